@@ -1,0 +1,20 @@
+package org.muster.roster;
+
+import com.google.protobuf.ByteString;
+
+/**
+ * One site of the pact, as the roster's records describe it now.
+ *
+ * @param id a hash of the name; its leading bits name the site's cell
+ * @param address host and port, for all traffic between peers
+ * @param publicKey in X.509 encoding
+ * @param linkMegabits what the site declares that its link carries each second
+ */
+public record Member(
+    String site,
+    long id,
+    String kind,
+    String region,
+    String address,
+    ByteString publicKey,
+    int linkMegabits) {}
