@@ -13,6 +13,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <build.folder>${project.basedir}/target</build.folder>
     <protobuf.version>4.36.2</protobuf.version>
     <test.jvm.options>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.nio=ALL-UNNAMED</test.jvm.options>
   </properties>
@@ -118,6 +119,7 @@
 
   <build>
     <finalName>muster</finalName>
+    <directory>${build.folder}</directory>
     <plugins>
       <plugin>
         <groupId>io.github.ascopes</groupId>
@@ -139,6 +141,63 @@
         <version>3.16.0</version>
       </plugin>
       <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <version>3.5.1</version>
+        <configuration>
+          <archive>
+            <manifest>
+              <mainClass>org.muster.cli.Main</mainClass>
+              <addClasspath>true</addClasspath>
+              <classpathPrefix>lib/</classpathPrefix>
+            </manifest>
+            <manifestEntries>
+              <Add-Opens>java.base/java.nio</Add-Opens>
+              <Enable-Native-Access>ALL-UNNAMED</Enable-Native-Access>
+            </manifestEntries>
+          </archive>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.11.0</version>
+        <executions>
+          <execution>
+            <phase>prepare-package</phase>
+            <goals><goal>copy-dependencies</goal></goals>
+            <configuration>
+              <outputDirectory>${build.folder}/lib</outputDirectory>
+              <includeScope>runtime</includeScope>
+              <excludeArtifactIds>duckdb_jdbc</excludeArtifactIds>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <!-- From its jar, each process would unpack a private 61 MB copy of DuckDB's library, and
+             leak it when killed. Lying beside the jar, one copy is mapped by all. -->
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.2.0</version>
+        <executions>
+          <execution>
+            <phase>prepare-package</phase>
+            <goals><goal>run</goal></goals>
+            <configuration>
+              <target>
+                <condition property="platform" value="osx_universal"><os family="mac"/></condition>
+                <condition property="platform" value="linux_arm64" else="linux_amd64"><os arch="aarch64"/></condition>
+                <basename property="duckdb.jar" file="${org.duckdb:duckdb_jdbc:jar}"/>
+                <unzip src="${org.duckdb:duckdb_jdbc:jar}" dest="${build.folder}/lib" overwrite="false">
+                  <patternset includes="libduckdb_java.so_${platform}"/>
+                </unzip>
+                <zip destfile="${build.folder}/lib/${duckdb.jar}">
+                  <zipfileset src="${org.duckdb:duckdb_jdbc:jar}" excludes="libduckdb_java.so_*"/>
+                </zip>
+              </target>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
@@ -151,6 +210,9 @@
         <version>3.5.4</version>
         <configuration>
           <argLine>${test.jvm.options}</argLine>
+          <environmentVariables>
+            <MUSTER_BUILD>${build.folder}</MUSTER_BUILD>
+          </environmentVariables>
         </configuration>
         <executions>
           <execution>

@@ -1,0 +1,68 @@
+package org.muster.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import picocli.AutoComplete;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/**
+ * The {@code muster} program.
+ *
+ * <p>A command reports trouble that its user can mend by throwing an {@link IOException} whose
+ * message says what to do. That is printed alone. Any other exception is a bug, and shows its
+ * trace.
+ */
+@Command(
+    name = "muster",
+    description = "Exact SQL across the sites of a pact, with no operator.",
+    mixinStandardHelpOptions = true,
+    version = "Muster 0.1.0",
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      // One a line, in the order in which the help lists them.
+      AutoComplete.GenerateCompletion.class,
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new Main())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setExpandAtFiles(false)
+            .setParameterExceptionHandler(Main::reportMisuse)
+            .setExecutionExceptionHandler(Main::reportTrouble)
+            .execute(arguments));
+  }
+
+  private static int reportMisuse(ParameterException misuse, String[] arguments) {
+    CommandLine command = misuse.getCommandLine();
+    command.getErr().println(misuse.getMessage());
+    if (!UnmatchedArgumentException.printSuggestions(misuse, command.getErr())) {
+      command.usage(command.getErr());
+    }
+    return ExitCode.USAGE;
+  }
+
+  private static int reportTrouble(Exception trouble, CommandLine command, ParseResult parsed)
+      throws Exception {
+    Exception cause = trouble instanceof UncheckedIOException wrap ? wrap.getCause() : trouble;
+    String sentence =
+        switch (cause) {
+          case NoSuchFileException missing -> "There is no file " + missing.getFile() + ".";
+          case AccessDeniedException denied -> "You have no access to " + denied.getFile() + ".";
+          case IOException other -> other.getMessage();
+          case null, default -> throw trouble;
+        };
+    command.getErr().println(sentence);
+    return ExitCode.SOFTWARE;
+  }
+}
