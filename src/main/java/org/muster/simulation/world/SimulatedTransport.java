@@ -1,0 +1,102 @@
+package org.muster.simulation.world;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.muster.transport.Frame;
+import org.muster.transport.Transport;
+
+/** The links of one process. It refuses connections until it is started. */
+public final class SimulatedTransport implements Transport {
+  final Host host;
+  final SimulatedLoop loop;
+  private final Network network;
+  private final Map<String, Link> links = new LinkedHashMap<>();
+  private @Nullable Receiver receiver;
+  private Predicate<String> dials = _ -> true;
+  private Predicate<String> accepts = _ -> true;
+
+  SimulatedTransport(Host host, SimulatedLoop loop, Network network) {
+    this.host = host;
+    this.loop = loop;
+    this.network = network;
+  }
+
+  /** Stands for the roster: whose address is known, and whose key. Unless set, every host's. */
+  public void restrict(Predicate<String> dials, Predicate<String> accepts) {
+    this.dials = dials;
+    this.accepts = accepts;
+  }
+
+  public int linkCount() {
+    return links.size();
+  }
+
+  @Override
+  public void start(Receiver receiver) {
+    this.receiver = receiver;
+  }
+
+  @Override
+  public void send(String site, Frame frame, long order, Runnable left) {
+    checkArgument(frame.getSerializedSize() <= MAX_FRAME_BYTES, "The frame is too large");
+    if (loop.isStopped()) {
+      return;
+    }
+    Link link = links.get(site);
+    if (link == null) {
+      Host remote = network.find(site);
+      if (remote == null || !dials.test(site)) {
+        loop.execute(left);
+        loop.execute(() -> receiver().broken(site));
+        return;
+      }
+      link = linkTo(remote);
+      new Dial(link, network).begin();
+    }
+    link.send(frame, order, left);
+  }
+
+  @Override
+  public void disconnect(String site) {
+    Link link = links.remove(site);
+    if (link != null) {
+      link.close(true);
+    }
+  }
+
+  boolean wouldAccept(String site) {
+    return receiver != null && !loop.isStopped() && accepts.test(site);
+  }
+
+  Link linkTo(Host remote) {
+    return links.computeIfAbsent(remote.site(), _ -> new Link(this, remote, network));
+  }
+
+  Receiver receiver() {
+    return requireNonNull(receiver, "The transport has not been started");
+  }
+
+  /** Only for an event of its own, since the receiver may hear of it at once. */
+  void lose(Link link) {
+    loop.run(
+        () -> {
+          if (links.remove(link.remote.site(), link)) {
+            link.close(true);
+            receiver().broken(link.remote.site());
+          }
+        });
+  }
+
+  void close(boolean withResets) {
+    for (Link link : links.values()) {
+      link.loseLastFramesByChance();
+      link.close(withResets);
+    }
+    links.clear();
+  }
+}
