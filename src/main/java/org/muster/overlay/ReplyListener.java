@@ -1,0 +1,12 @@
+package org.muster.overlay;
+
+/** Hears how a call goes. Nothing is heard inside {@code call}, nor after a reply or a cancel. */
+public interface ReplyListener<R> {
+  void replied(R reply);
+
+  /** The callee is suspected, perhaps since before the call. The call stays open. */
+  default void silent() {}
+
+  /** The callee has been heard again after {@link #silent}. */
+  default void back() {}
+}

@@ -1,0 +1,12 @@
+package org.muster.overlay;
+
+/** The callee's end of one call. */
+public interface Responder<R> {
+  String caller();
+
+  /** Only the first reply counts, and none once the call is abandoned. */
+  void reply(R reply);
+
+  /** Runs if the caller cancels or stops renewing before there is a reply. Keeps the last given. */
+  void onAbandoned(Runnable action);
+}
