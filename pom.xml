@@ -96,6 +96,13 @@
       <version>4.7.7</version>
     </dependency>
 
+    <!-- The benchmark's reference -->
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+      <version>8.5.18</version>
+    </dependency>
+
     <!-- Tests -->
     <dependency>
       <groupId>org.junit.jupiter</groupId>
