@@ -18,7 +18,8 @@ public final class BatchText {
   }
 
   private static String flows(SiteLogs site, Batch batch) {
-    StringBuilder text = new StringBuilder(SHARED_COLUMNS + "duration_ms,tcp_flags,packets,bytes\n");
+    StringBuilder text =
+        new StringBuilder(SHARED_COLUMNS + "duration_ms,tcp_flags,packets,bytes\n");
     site.scan(
         batch,
         row -> {
@@ -36,7 +37,10 @@ public final class BatchText {
         batch,
         row -> {
           shared(row, text);
-          text.append(row.action()).append(',').append(Objects.toString(row.rule(), "")).append('\n');
+          text.append(row.action())
+              .append(',')
+              .append(Objects.toString(row.rule(), ""))
+              .append('\n');
         });
     return text.toString();
   }

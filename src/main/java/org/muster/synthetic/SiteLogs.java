@@ -37,7 +37,11 @@ public final class SiteLogs {
     key = Dice.roll(scenario.seed(), number);
     slots = scenario.scaled(MEDIAN_SLOTS * size(number));
     flowsPerSlice =
-        MEDIAN_FLOWS_PER_WINDOW * scenario.scale() * size(number) * Batch.SLICE_MILLIS / WINDOW_MILLIS;
+        MEDIAN_FLOWS_PER_WINDOW
+            * scenario.scale()
+            * size(number)
+            * Batch.SLICE_MILLIS
+            / WINDOW_MILLIS;
     // Sites' slices are staggered, or the whole pact would write to its disks at one instant.
     sliceZeroMillis = scenario.originMillis() - Dice.below(key, Batch.SLICE_MILLIS);
   }

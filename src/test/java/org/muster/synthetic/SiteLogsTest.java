@@ -24,17 +24,21 @@ class SiteLogsTest {
     LongArrayList sources = sources(FULL, 0);
     Population population = new Population(FULL);
     LongOpenHashSet attackers =
-        LongOpenHashSet.toSet(IntStream.range(0, Population.ATTACKERS).mapToLong(population::attacker));
+        LongOpenHashSet.toSet(
+            IntStream.range(0, Population.ATTACKERS).mapToLong(population::attacker));
 
     assertThat(sources.size()).isCloseTo(300_000, within(1));
     assertThat(new LongOpenHashSet(sources).size()).isCloseTo(20_000, within(500));
-    assertThat(sources.longStream().filter(attackers::contains).count()).isBetween(89_000L, 91_000L);
-    assertThat(sources.longStream().filter(Addresses::isVersion6).count()).isBetween(27_000L, 33_000L);
+    assertThat(sources.longStream().filter(attackers::contains).count())
+        .isBetween(89_000L, 91_000L);
+    assertThat(sources.longStream().filter(Addresses::isVersion6).count())
+        .isBetween(27_000L, 33_000L);
   }
 
   @Test
   void theLargestSiteIsTwentyFiveTimesTheSmallest() {
-    DoubleSummaryStatistics sizes = IntStream.range(0, 3000).mapToDouble(SiteLogs::size).summaryStatistics();
+    DoubleSummaryStatistics sizes =
+        IntStream.range(0, 3000).mapToDouble(SiteLogs::size).summaryStatistics();
     assertThat(sizes.getMax() / sizes.getMin()).isCloseTo(25, within(0.1));
   }
 
@@ -43,9 +47,11 @@ class SiteLogsTest {
     Scenario hundredth = new Scenario(7, 0.01, ORIGIN, 15);
     Long2IntOpenHashMap sitesTouched = new Long2IntOpenHashMap();
     for (int site = 0; site < 3000; site++) {
-      new LongOpenHashSet(sources(hundredth, site)).forEach(source -> sitesTouched.addTo(source, 1));
+      new LongOpenHashSet(sources(hundredth, site))
+          .forEach(source -> sitesTouched.addTo(source, 1));
     }
-    assertThat(sitesTouched.values().intStream().filter(sites -> sites > 40).count()).isBetween(300L, 1000L);
+    assertThat(sitesTouched.values().intStream().filter(sites -> sites > 40).count())
+        .isBetween(300L, 1000L);
   }
 
   @Test
@@ -87,14 +93,19 @@ class SiteLogsTest {
   @Test
   void noQuestionComesTwiceAndTheFlagshipIsFortyPercent() {
     List<Question> questions =
-        Stream.generate(new QuestionMix(FULL, 3000, EnumSet.allOf(Shape.class), 1)).limit(10_000).toList();
+        Stream.generate(new QuestionMix(FULL, 3000, EnumSet.allOf(Shape.class), 1))
+            .limit(10_000)
+            .toList();
     assertThat(questions.stream().map(Question::sql).distinct().count()).isEqualTo(10_000);
-    assertThat(questions.stream().filter(Question.Flagship.class::isInstance).count()).isEqualTo(4000);
+    assertThat(questions.stream().filter(Question.Flagship.class::isInstance).count())
+        .isEqualTo(4000);
   }
 
   private static LongArrayList sources(Scenario scenario, int site) {
     LongArrayList sources = new LongArrayList();
-    scenario.site(site).scan(Table.FLOWS, Batch.lastOfHistory(scenario), 0, row -> sources.add(row.source()));
+    scenario
+        .site(site)
+        .scan(Table.FLOWS, Batch.lastOfHistory(scenario), 0, row -> sources.add(row.source()));
     return sources;
   }
 }
