@@ -1,5 +1,8 @@
 package org.muster.roster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 
 /**
@@ -17,4 +20,9 @@ public record Member(
     String region,
     String address,
     ByteString publicKey,
-    int linkMegabits) {}
+    int linkMegabits) {
+
+  public static long idOf(String site) {
+    return Hashing.farmHashFingerprint64().hashBytes(site.getBytes(UTF_8)).asLong();
+  }
+}
