@@ -8,8 +8,8 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.muster.synthetic.Event;
 import org.muster.synthetic.Question;
-import org.muster.synthetic.Row;
 
 /** The join on a hot key: each firewall row pairs with the flows of every site but its own. */
 final class HotJoinReference {
@@ -62,7 +62,7 @@ final class HotJoinReference {
     return side;
   }
 
-  private static boolean matches(Question.HotJoin question, Row row) {
+  private static boolean matches(Question.HotJoin question, Event row) {
     return row.destinationPort() == question.port() && row.source() == question.address();
   }
 }

@@ -17,8 +17,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.muster.reference.SourceTotals.Total;
 import org.muster.synthetic.Addresses;
+import org.muster.synthetic.Event;
 import org.muster.synthetic.Question;
-import org.muster.synthetic.Row;
 import org.muster.synthetic.Scenario;
 import org.muster.synthetic.SiteLogs;
 
@@ -139,9 +139,9 @@ public final class Reference {
     private final LongSummaryStatistics bytes = new LongSummaryStatistics();
     private final LongSummaryStatistics durations = new LongSummaryStatistics();
 
-    void add(Row row) {
+    void add(Event row) {
       bytes.accept(row.bytes());
-      if (row.durationMillis() != Row.ABSENT) {
+      if (row.durationMillis() != Event.ABSENT) {
         durations.accept(row.durationMillis());
       }
     }

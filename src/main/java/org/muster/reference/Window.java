@@ -2,18 +2,18 @@ package org.muster.reference;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.muster.plan.Table;
+import org.muster.synthetic.Event;
 import org.muster.synthetic.Listing;
-import org.muster.synthetic.Row;
 import org.muster.synthetic.SiteLogs;
-import org.muster.synthetic.Table;
 
 /** The part of one site's snapshot that a question looks at. */
 record Window(String site, SiteLogs logs, long sequence, long fromMillis) {
-  void flows(Consumer<Row> visitor) {
+  void flows(Consumer<Event> visitor) {
     logs.scan(Table.FLOWS, sequence, fromMillis, visitor);
   }
 
-  void firewall(Consumer<Row> visitor) {
+  void firewall(Consumer<Event> visitor) {
     logs.scan(Table.FIREWALL, sequence, fromMillis, visitor);
   }
 

@@ -1,5 +1,7 @@
 package org.muster.synthetic;
 
+import org.muster.plan.Table;
+
 /**
  * What a site's batch with some sequence holds: a table's rows in a run of ten-second slices. Slice
  * 0 is the first after the history.

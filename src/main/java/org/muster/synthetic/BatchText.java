@@ -13,7 +13,7 @@ public final class BatchText {
     return switch (batch.table()) {
       case FLOWS -> flows(site, batch);
       case FIREWALL -> firewall(site, batch);
-      case BLOCKLIST -> blocklist(site);
+      default -> blocklist(site);
     };
   }
 
@@ -54,7 +54,7 @@ public final class BatchText {
     return text.toString();
   }
 
-  private static void shared(Row row, StringBuilder text) {
+  private static void shared(Event row, StringBuilder text) {
     text.append(Instant.ofEpochMilli(row.millis())).append(',');
     text.append(Addresses.text(row.source())).append(',');
     text.append(Addresses.text(row.destination())).append(',');
@@ -64,7 +64,7 @@ public final class BatchText {
   }
 
   private static void number(int value, StringBuilder text) {
-    if (value != Row.ABSENT) {
+    if (value != Event.ABSENT) {
       text.append(value);
     }
     text.append(',');

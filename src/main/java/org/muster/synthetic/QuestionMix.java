@@ -17,7 +17,7 @@ import java.util.function.Supplier;
  */
 public final class QuestionMix implements Supplier<Question> {
   private static final int[] BUCKET_SECONDS = {10, 15, 20, 30, 60};
-  private static final int[] PROTOCOLS = {Row.TCP, Row.TCP, Row.UDP, Row.ICMP};
+  private static final int[] PROTOCOLS = {Event.TCP, Event.TCP, Event.UDP, Event.ICMP};
 
   private final Population population;
   private final int threshold;
@@ -62,12 +62,13 @@ public final class QuestionMix implements Supplier<Question> {
               random.nextInt(threshold * 3 / 4, threshold * 5 / 4 + 2),
               shape == Shape.FLAGSHIP_ANY_BLOCKLIST,
               random.nextInt(80, 121));
-      case TOP_TALKERS -> new Question.TopTalkers(window, pick(Row.PORTS), random.nextInt(20, 101));
+      case TOP_TALKERS ->
+          new Question.TopTalkers(window, pick(Event.PORTS), random.nextInt(20, 101));
       case HISTOGRAM -> new Question.Histogram(window, pick(BUCKET_SECONDS), pick(PROTOCOLS));
       case LOOKUP ->
           new Question.Lookup(
               window, random.nextInt(4) == 0 ? attacker() : population.scanner(random.nextLong()));
-      case HOT_JOIN -> new Question.HotJoin(window, attacker(), pick(Row.PORTS));
+      case HOT_JOIN -> new Question.HotJoin(window, attacker(), pick(Event.PORTS));
     };
   }
 

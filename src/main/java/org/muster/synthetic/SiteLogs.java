@@ -2,6 +2,7 @@ package org.muster.synthetic;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.muster.plan.Table;
 
 /**
  * The logs of one synthetic site.
@@ -72,12 +73,12 @@ public final class SiteLogs {
   }
 
   /** Visits a batch of flows or firewall rows, in order of time. */
-  public void scan(Batch batch, Consumer<Row> visitor) {
+  public void scan(Batch batch, Consumer<Event> visitor) {
     scan(batch, Long.MIN_VALUE, visitor);
   }
 
   /** Visits a table's rows from some time on, in the snapshot that has this sequence. */
-  public void scan(Table table, long sequence, long fromMillis, Consumer<Row> visitor) {
+  public void scan(Table table, long sequence, long fromMillis, Consumer<Event> visitor) {
     for (long earlier = 1; earlier <= sequence; earlier++) {
       Batch batch = batch(earlier);
       if (batch.table() == table && dueMillis(batch) > fromMillis) {
@@ -86,11 +87,11 @@ public final class SiteLogs {
     }
   }
 
-  private void scan(Batch batch, long fromMillis, Consumer<Row> visitor) {
+  private void scan(Batch batch, long fromMillis, Consumer<Event> visitor) {
     boolean flows = batch.table() == Table.FLOWS;
     long tableKey = Dice.roll(key, flows ? -1 : -2);
     double rate = flows ? flowsPerSlice : flowsPerSlice * FIREWALL_ROWS_PER_FLOW;
-    Row row = new Row(this);
+    Event row = new Event(this);
     for (long slice = batch.firstSlice(); slice < batch.endSlice(); slice++) {
       long start = startOf(slice);
       if (start + Batch.SLICE_MILLIS <= fromMillis) {

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.muster.plan.Table;
 
 class SiteLogsTest {
   private static final long ORIGIN = 1_800_000_000_000L;

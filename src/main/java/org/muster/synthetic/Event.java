@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * One row of {@code flows} or {@code firewall}. It is reused for the next row, and works out a
  * column only when asked, since most readers want two or three.
  */
-public final class Row {
+public final class Event {
   /** Stands for NULL in a whole-number column. */
   public static final int ABSENT = -1;
 
@@ -29,7 +29,7 @@ public final class Row {
   private long sourceRoll;
   private long roll;
 
-  Row(SiteLogs site) {
+  Event(SiteLogs site) {
     this.site = site;
   }
 
