@@ -23,6 +23,13 @@ public interface Transport {
    */
   void send(String site, Frame frame, long order, Runnable left);
 
+  /**
+   * Links up with whichever member listens at this host and port, which is then {@link
+   * Receiver#heard}. The two ends exchange their own roster records, so this is how a site joins. A
+   * failure is not reported.
+   */
+  default void greet(String address) {}
+
   /** Closes the link or gives up dialling, and drops what is queued. The next send dials anew. */
   void disconnect(String site);
 
