@@ -1,0 +1,46 @@
+package org.muster.client;
+
+import com.fasterxml.jackson.annotation.JacksonInject;
+import com.fasterxml.jackson.databind.InjectableValues;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An answer, as the contract describes it.
+ *
+ * @param json the whole, exactly as the peer sent it
+ */
+public record Answer(
+    String id,
+    String sql,
+    String asOf,
+    List<Column> columns,
+    List<List<JsonNode>> rows,
+    Manifest manifest,
+    @JacksonInject("json") String json) {
+  /** The type is named as in PostgreSQL. */
+  public record Column(String name, String type) {}
+
+  /** Every member is in exactly one of the lists. */
+  public record Manifest(int members, List<Covered> covered, List<Missing> missing) {}
+
+  /** A site that is counted, and its snapshot. */
+  public record Covered(
+      String site,
+      String snapshot,
+      long sequence,
+      @Nullable String newestRecord,
+      @Nullable String retainedFrom) {}
+
+  /** A site that is not counted, and why. */
+  public record Missing(String site, String reason) {}
+
+  public static Answer parse(String json) throws IOException {
+    return Json.MAPPER
+        .readerFor(Answer.class)
+        .with(new InjectableValues.Std().addValue("json", json))
+        .readValue(json);
+  }
+}

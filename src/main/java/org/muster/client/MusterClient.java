@@ -1,0 +1,162 @@
+package org.muster.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandler;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+
+/**
+ * Calls one peer. Thread-safe and cheap to make. Methods block, and throw {@link PeerException}
+ * when the peer says no. Interrupting a call hangs up, which cancels a query across the pact.
+ */
+public final class MusterClient {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration INGEST_PATIENCE = Duration.ofMinutes(5);
+
+  /** The peer may take one second beyond a deadline; the rest is for the way back. */
+  private static final Duration GRACE = Duration.ofSeconds(5);
+
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  /** The reply to {@code GET /v1/status}. */
+  public record Status(String site, boolean ready, boolean recovering, int members) {}
+
+  /** One site of the pact. */
+  public record Member(String site, String kind, String region) {}
+
+  /** Proof that a batch is on disk. */
+  public record Receipt(long rows, String snapshot, long sequence) {}
+
+  /** How far a query has come. */
+  public record Progress(int members, int reached, List<Answer.Missing> missing) {}
+
+  private final URI url;
+  private final String token;
+
+  public MusterClient(URI url, String token) {
+    this.url = url;
+    this.token = token;
+  }
+
+  public URI url() {
+    return url;
+  }
+
+  public Status status() throws IOException {
+    return Json.MAPPER.convertValue(get("/v1/status"), Status.class);
+  }
+
+  public List<Member> members() throws IOException {
+    return Json.MAPPER.readerForListOf(Member.class).readValue(get("/v1/members").path("members"));
+  }
+
+  public JsonNode counters() throws IOException {
+    return get("/v1/counters");
+  }
+
+  public void acceptLoss() throws IOException {
+    call("POST", "/v1/recovery/accept", BodyPublishers.noBody());
+  }
+
+  /**
+   * Appends one batch of CSV to a table, or replaces the blocklist with it. After a failure with no
+   * reply, it is safe to send it again with the same key.
+   */
+  public Receipt ingest(String table, BodyPublisher csv, String idempotencyKey) throws IOException {
+    HttpRequest.Builder request =
+        request(table.equals("blocklist") ? "PUT" : "POST", "/v1/tables/" + table, csv)
+            .header("Content-Type", "text/csv")
+            .header("Idempotency-Key", idempotencyKey);
+    return Json.MAPPER.readValue(send(request, INGEST_PATIENCE), Receipt.class);
+  }
+
+  public Answer ask(Question question) throws IOException {
+    return Answer.parse(send(query(question), question.deadline().plus(GRACE)));
+  }
+
+  /** The watcher is called on another thread. */
+  public Answer ask(Question question, Consumer<Progress> watcher) throws IOException {
+    QueryEvents events = new QueryEvents(watcher);
+    exchange(
+        query(question).header("Accept", "text/event-stream"),
+        BodyHandlers.fromLineSubscriber(events),
+        question.deadline().plus(GRACE));
+    return events.answer();
+  }
+
+  public Answer fetch(String id) throws IOException {
+    String path = "/v1/answers/" + URLEncoder.encode(id, UTF_8);
+    return Answer.parse(send(request("GET", path, BodyPublishers.noBody()), PATIENCE));
+  }
+
+  public JsonNode get(String path) throws IOException {
+    return call("GET", path, BodyPublishers.noBody());
+  }
+
+  /** Any call whose reply is JSON. */
+  public JsonNode call(String method, String path, BodyPublisher body) throws IOException {
+    return Json.MAPPER.readTree(send(request(method, path, body), PATIENCE));
+  }
+
+  private HttpRequest.Builder query(Question question) {
+    return request("POST", "/v1/queries", BodyPublishers.ofString(question.toJson()))
+        .header("Content-Type", "application/json");
+  }
+
+  private HttpRequest.Builder request(String method, String path, BodyPublisher body) {
+    return HttpRequest.newBuilder(url.resolve(path))
+        .header("Authorization", "Bearer " + token)
+        .method(method, body);
+  }
+
+  private String send(HttpRequest.Builder request, Duration patience) throws IOException {
+    HttpResponse<String> response = exchange(request, BodyHandlers.ofString(UTF_8), patience);
+    if (response.statusCode() != 200) {
+      throw PeerException.parse(response.body());
+    }
+    return response.body();
+  }
+
+  /** HttpClient's own timeout ends with the headers, and a peer can stall after them. */
+  private <T> HttpResponse<T> exchange(
+      HttpRequest.Builder request, BodyHandler<T> handler, Duration patience) throws IOException {
+    CompletableFuture<HttpResponse<T>> response = HTTP.sendAsync(request.build(), handler);
+    try {
+      return response.get(patience.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Cancelled.");
+    } catch (TimeoutException silence) {
+      throw new IOException(
+          "The peer at %s gave no reply in %d s. Try another.".formatted(url, patience.toSeconds()),
+          silence);
+    } catch (ExecutionException failure) {
+      throw new IOException(
+          failure.getCause() instanceof ConnectException
+              ? "No peer can be reached at " + url + ". Check that it runs, or try another."
+              : "The connection to " + url + " broke (" + failure.getCause() + ").",
+          failure);
+    } finally {
+      response.cancel(true);
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package org.muster.client;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+
+/** SQL, and the terms on which an answer is wanted. */
+public record Question(
+    String sql,
+    double minCoverage,
+    Duration deadline,
+    Optional<Instant> asOf,
+    List<String> requiredSites,
+    Optional<Duration> maxLag) {
+  /** With the contract's default terms. */
+  public static Question of(String sql) {
+    return new Question(
+        sql, 0.9, Duration.ofSeconds(20), Optional.empty(), List.of(), Optional.empty());
+  }
+
+  public Question withSql(String newSql) {
+    return new Question(newSql, minCoverage, deadline, asOf, requiredSites, maxLag);
+  }
+
+  public Question withMinCoverage(double share) {
+    return new Question(sql, share, deadline, asOf, requiredSites, maxLag);
+  }
+
+  public Question withDeadline(Duration limit) {
+    return new Question(sql, minCoverage, limit, asOf, requiredSites, maxLag);
+  }
+
+  public Question withAsOf(Instant instant) {
+    return new Question(sql, minCoverage, deadline, Optional.of(instant), requiredSites, maxLag);
+  }
+
+  String toJson() {
+    ObjectNode body =
+        Json.MAPPER
+            .createObjectNode()
+            .put("sql", sql)
+            .put("min_coverage", minCoverage)
+            .put("deadline_ms", deadline.toMillis());
+    requiredSites.forEach(body.putArray("require_sites")::add);
+    asOf.ifPresent(instant -> body.put("as_of", instant.toString()));
+    maxLag.ifPresent(lag -> body.put("max_lag_ms", lag.toMillis()));
+    return body.toString();
+  }
+}

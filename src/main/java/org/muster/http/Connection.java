@@ -1,0 +1,167 @@
+package org.muster.http;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.muster.http.Router.Action;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's requests, one at a time. Whenever it is the client's turn, a clock runs, which
+ * trickling bytes does not reset.
+ */
+final class Connection extends SimpleChannelInboundHandler<HttpObject> {
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+  private static final long SLOWEST_BYTES_PER_SECOND = 64 << 10;
+
+  private record Arriving(Exchange exchange, Body body, Action action) {}
+
+  private final Router router;
+  private final Path spoolFolder;
+  private final Duration patience;
+
+  /** Null also while the body of a request that was turned away is read and dropped. */
+  private @Nullable Arriving arriving;
+
+  private @Nullable Exchange unanswered;
+  private @Nullable Future<?> timeout;
+
+  Connection(Router router, Path spoolFolder, Duration patience) {
+    this.router = router;
+    this.spoolFolder = spoolFolder;
+    this.patience = patience;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    closeAfter(context, patience);
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+    if (part instanceof HttpRequest head) {
+      begin(context, head);
+    }
+    if (part instanceof HttpContent content && arriving != null) {
+      receive(arriving, content);
+    }
+  }
+
+  private void begin(ChannelHandlerContext context, HttpRequest head) {
+    if (unanswered != null) {
+      // Pipelining, which no common client uses, would need a queue of requests.
+      var _ = context.close();
+      return;
+    }
+    Body body = new Body(spoolFolder);
+    Exchange exchange = new Exchange(context.channel(), head, body, () -> replied(context, body));
+    unanswered = exchange;
+    try {
+      if (head.decoderResult().isFailure()) {
+        throw HttpException.badRequest("This is not an HTTP request, or its headers are too long.");
+      }
+      Action action = router.route(head);
+      checkLength(HttpUtil.getContentLength(head, 0L), action);
+      arriving = new Arriving(exchange, body, action);
+      closeAfter(context, patience.plusSeconds(action.maxBodyBytes() / SLOWEST_BYTES_PER_SECOND));
+      if (HttpUtil.is100ContinueExpected(head)) {
+        var _ =
+            context.writeAndFlush(
+                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      }
+    } catch (HttpException error) {
+      exchange.reply(error);
+      if (head.decoderResult().isFailure() || HttpUtil.is100ContinueExpected(head)) {
+        // There is no telling where the next request would begin.
+        closeAfter(context, Duration.ofMillis(100));
+      }
+    }
+  }
+
+  private void receive(Arriving request, HttpContent content) {
+    try {
+      if (content.decoderResult().isFailure()) {
+        throw HttpException.badRequest("The body is cut short or wrongly chunked.");
+      }
+      checkLength(request.body().length() + content.content().readableBytes(), request.action());
+      request.body().append(content.content());
+      if (content instanceof LastHttpContent) {
+        arriving = null;
+        stopClock();
+        request.action().handler().handle(request.exchange());
+      }
+    } catch (HttpException error) {
+      request.exchange().reply(error);
+    } catch (IOException trouble) {
+      request.exchange().reply(new HttpException(507, "storage", trouble.toString()));
+    } catch (RuntimeException bug) {
+      request.exchange().fail(bug);
+    }
+  }
+
+  private static void checkLength(long length, Action action) throws HttpException {
+    if (length > action.maxBodyBytes()) {
+      throw new HttpException(
+          413, "too_large", "The body may have %,d bytes at most.".formatted(action.maxBodyBytes()));
+    }
+  }
+
+  private void replied(ChannelHandlerContext context, Body body) {
+    arriving = null;
+    unanswered = null;
+    release(body);
+    if (context.channel().isActive()) {
+      closeAfter(context, patience.multipliedBy(4));
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    stopClock();
+    if (arriving != null) {
+      release(arriving.body());
+    } else if (unanswered != null) {
+      unanswered.abandon();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("Closing the connection from {}", context.channel().remoteAddress(), cause);
+    var _ = context.close();
+  }
+
+  private void closeAfter(ChannelHandlerContext context, Duration delay) {
+    stopClock();
+    timeout =
+        context.executor().schedule(() -> context.close(), delay.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private void stopClock() {
+    if (timeout != null) {
+      timeout.cancel(false);
+    }
+  }
+
+  private static void release(Body body) {
+    try {
+      body.close();
+    } catch (IOException trouble) {
+      LOG.warn("Could not close an upload's file: {}", trouble.toString());
+    }
+  }
+}
