@@ -86,10 +86,8 @@ public final class QueryCalls {
   }
 
   private static HttpException invalid(InvalidQueryException problem) {
-    HttpException reply = new HttpException(400, "invalid_query", problem.getMessage());
-    if (problem.line() > 0) {
-      reply.error().put("line", problem.line()).put("column", problem.column());
-    }
+    HttpException reply =
+        new HttpException(400, "invalid_query", String.valueOf(problem.getMessage()));
     return reply;
   }
 
@@ -101,7 +99,8 @@ public final class QueryCalls {
 
   private void fetch(Call call) throws HttpException {
     if (!questions.isAnswerId(call.parameter())) {
-      throw new HttpException(404, "not_found", "'" + call.parameter() + "' is not an answer's ID.");
+      throw new HttpException(
+          404, "not_found", "'" + call.parameter() + "' is not an answer's ID.");
     }
     Exchange exchange = call.exchange();
     String absent =

@@ -39,7 +39,8 @@ final class QuestionReader {
     // A misspelt min_coverage must not quietly become the default.
     for (String field : (Iterable<String>) body::fieldNames) {
       if (!FIELDS.contains(field)) {
-        throw invalid("There is no field \"" + field + "\". Use " + String.join(", ", FIELDS) + ".");
+        throw invalid(
+            "There is no field \"" + field + "\". Use " + String.join(", ", FIELDS) + ".");
       }
     }
     Terms.Builder terms =
@@ -70,7 +71,8 @@ final class QuestionReader {
   private long millis(String field, long least, long most) throws HttpException {
     JsonNode value = body.path(field);
     if (!value.isNumber() || value.asDouble() < least || value.asDouble() > most) {
-      throw invalid("%s must be a number of milliseconds from %d to %d.".formatted(field, least, most));
+      throw invalid(
+          "%s must be a number of milliseconds from %d to %d.".formatted(field, least, most));
     }
     return value.asLong();
   }

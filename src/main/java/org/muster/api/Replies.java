@@ -9,10 +9,12 @@ import java.util.Locale;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import org.muster.http.Exchange;
 import org.muster.http.HttpException;
 import org.muster.query.MissingSite;
+import org.muster.store.BadRowException;
 
 /** What the calls share in making their replies. */
 public final class Replies {
@@ -38,6 +40,11 @@ public final class Replies {
       case CompletionException wrapper when wrapper.getCause() != null ->
           report(exchange, wrapper.getCause());
       case HttpException error -> exchange.reply(error);
+      case BadRowException bad ->
+          exchange.reply(
+              new HttpException(400, "bad_row", "Nothing was stored: " + bad.getMessage()));
+      case RejectedExecutionException _ ->
+          exchange.reply(new HttpException(429, "overloaded", "The peer is busy. Try again soon."));
       case CancellationException _ ->
           exchange.reply(new HttpException(409, "cancelled", "The query was cancelled."));
       case IOException disk ->

@@ -129,7 +129,9 @@ public final class Routes implements Router {
         .orElseThrow(
             () ->
                 new HttpException(
-                    405, "wrong_method", "Use " + atPath.getFirst().method() + " for " + path + "."));
+                    405,
+                    "wrong_method",
+                    "Use " + atPath.getFirst().method() + " for " + path + "."));
   }
 
   private static HttpException notFound(String path) {

@@ -30,7 +30,9 @@ public final class SiteCalls {
   /** Replies are built on the server's thread: a pact's worth of names would hold up the loop. */
   private static <T> void reply(Call call, CompletableFuture<T> work, Function<T, JsonNode> json) {
     whenDone(
-        call.exchange(), work.thenApplyAsync(json, call.exchange().thread()), call.exchange()::reply);
+        call.exchange(),
+        work.thenApplyAsync(json, call.exchange().thread()),
+        call.exchange()::reply);
   }
 
   private static JsonNode status(Site.Status status) {

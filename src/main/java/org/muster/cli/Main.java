@@ -1,9 +1,14 @@
 package org.muster.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import org.muster.display.Durations;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -11,6 +16,7 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /**
@@ -28,6 +34,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
     scope = ScopeType.INHERIT,
     subcommands = {
       // One a line, in the order in which the help lists them.
+      QueryCommand.class,
+      FetchCommand.class,
+      ProfileCommand.class,
+      ClusterCommand.class,
       AutoComplete.GenerateCompletion.class,
     })
 public final class Main {
@@ -37,17 +47,27 @@ public final class Main {
     System.exit(
         new CommandLine(new Main())
             .setCaseInsensitiveEnumValuesAllowed(true)
+            .registerConverter(Duration.class, Main::duration)
+            .setOut(new PrintWriter(System.out, true, UTF_8))
             .setExpandAtFiles(false)
             .setParameterExceptionHandler(Main::reportMisuse)
             .setExecutionExceptionHandler(Main::reportTrouble)
             .execute(arguments));
   }
 
+  private static Duration duration(String text) {
+    try {
+      return Durations.parse(text);
+    } catch (IllegalArgumentException malformed) {
+      throw new TypeConversionException(malformed.getMessage());
+    }
+  }
+
   private static int reportMisuse(ParameterException misuse, String[] arguments) {
     CommandLine command = misuse.getCommandLine();
     command.getErr().println(misuse.getMessage());
     if (!UnmatchedArgumentException.printSuggestions(misuse, command.getErr())) {
-      command.usage(command.getErr());
+      command.getErr().println("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
     }
     return ExitCode.USAGE;
   }

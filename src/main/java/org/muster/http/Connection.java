@@ -116,7 +116,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private static void checkLength(long length, Action action) throws HttpException {
     if (length > action.maxBodyBytes()) {
       throw new HttpException(
-          413, "too_large", "The body may have %,d bytes at most.".formatted(action.maxBodyBytes()));
+          413,
+          "too_large",
+          "The body may have %,d bytes at most.".formatted(action.maxBodyBytes()));
     }
   }
 

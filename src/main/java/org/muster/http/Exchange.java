@@ -161,7 +161,7 @@ public final class Exchange {
     onConnection(
         () -> {
           if (!replied) {
- replied = true;
+            replied = true;
             whenReplied.run();
             var _ = channel.writeAndFlush(lastPart);
           }
