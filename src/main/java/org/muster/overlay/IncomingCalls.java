@@ -123,6 +123,12 @@ final class IncomingCalls {
     }
 
     @Override
+    public void putOff() {
+      ended = true;
+      calls.remove(key, this);
+    }
+
+    @Override
     public void onAbandoned(Runnable action) {
       onAbandoned = action;
     }

@@ -1,0 +1,156 @@
+package org.muster.dataflow;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import org.muster.dataflow.wire.CollectRequest;
+import org.muster.dataflow.wire.ContributeReply;
+import org.muster.dataflow.wire.ContributeRequest;
+import org.muster.dataflow.wire.Seal;
+import org.muster.overlay.Cells;
+import org.muster.overlay.ReplyListener;
+import org.muster.query.Bundle;
+import org.muster.query.Contribution;
+import org.muster.query.CoveredSite;
+import org.muster.query.MissingSite.Reason;
+import org.muster.roster.Member;
+
+/**
+ * Asks every roster member of the custodian's cell for its contribution, merges them, and seals.
+ *
+ * <p>It seals when each site has replied or fallen silent, or time is up. The calls stay open after
+ * that, and what comes late goes into a wider seal that replaces the last.
+ */
+final class CellCollection {
+  /** Once time is up, stragglers are gathered for this long rather than sealed one by one. */
+  private static final long RESEAL_GAP_MILLIS = 500;
+
+  /** A custodian appointed after the ceiling still has to give its sites a moment. */
+  private static final long SHORTEST_COLLECTION_MILLIS = 600;
+
+  private final Job job;
+  private final BiConsumer<Seal.Builder, Bundle> onSeal;
+  private final Map<String, Reason> missing = new LinkedHashMap<>();
+  private final List<CoveredSite> covered = new ArrayList<>();
+  private final SortedSet<String> otherMembers = new TreeSet<>();
+  private final List<Long> busyUntil = new ArrayList<>();
+
+  /** The rows of all in {@link #covered}, but for those that are being merged just now. */
+  private final List<Bundle> bundles = new ArrayList<>();
+
+  private boolean news = true;
+  private boolean merging;
+
+  CellCollection(Job job, BiConsumer<Seal.Builder, Bundle> onSeal) {
+    this.job = job;
+    this.onSeal = onSeal;
+  }
+
+  void start(CollectRequest request) {
+    var overlay = job.context().overlay();
+    Cells cells = new Cells(overlay.roster(), job.query().getCellBits());
+    int cell = cells.cellOf(overlay.roster().find(overlay.self()).map(Member::id).orElse(0L));
+    var contribute =
+        ContributeRequest.newBuilder()
+            .setQuery(request.getQuery())
+            .addAllRosterSummary(request.getRosterSummaryList())
+            .build();
+    for (Member member : cells.members(cell)) {
+      missing.put(member.site(), Reason.LATE);
+      job.call(member.site(), Procedures.CONTRIBUTE, contribute, new Site(member.site()));
+    }
+    job.schedule(
+        Math.clamp(request.getSealWithinMillis(), SHORTEST_COLLECTION_MILLIS, Timetable.LONGEST_MILLIS),
+        this::sealWithoutStragglers);
+  }
+
+  private void sealWithoutStragglers() {
+    seal();
+    job.schedule(RESEAL_GAP_MILLIS, this::sealWithoutStragglers);
+  }
+
+  private void sealIfComplete() {
+    if (!missing.containsValue(Reason.LATE)) {
+      seal();
+    }
+  }
+
+  private void seal() {
+    if (merging || !news) {
+      return;
+    }
+    merging = true;
+    news = false;
+    job.context().admission().heard(busyUntil);
+    Seal.Builder seal = Seal.newBuilder().addAllCovered(covered).addAllOtherMembers(otherMembers);
+    missing.forEach((site, reason) -> seal.addMissingBuilder().setSite(site).setReason(reason));
+    List<Bundle> inputs = List.copyOf(bundles);
+    bundles.clear();
+    job.<Bundle>compute(
+        done -> job.context().engine().merge(job.query(), inputs, done),
+        merged -> {
+          merging = false;
+          bundles.add(merged);
+          onSeal.accept(seal, merged);
+          sealIfComplete();
+        });
+  }
+
+  private final class Site implements ReplyListener<ContributeReply> {
+    private final String name;
+
+    Site(String name) {
+      this.name = name;
+    }
+
+    @Override
+    public void replied(ContributeReply reply) {
+      Contribution contribution = reply.getContribution();
+      news = true;
+      switch (contribution.getKindCase()) {
+        case ROWS -> accept(reply);
+        case ABSENT -> missing.put(name, finalReason(contribution.getAbsent()));
+        case FAILURE -> {
+          job.failQuery(contribution.getFailure());
+          return;
+        }
+        case KIND_NOT_SET -> missing.put(name, Reason.FAILED);
+      }
+      sealIfComplete();
+    }
+
+    @Override
+    public void silent() {
+      missing.put(name, Reason.UNREACHABLE);
+      sealIfComplete();
+    }
+
+    @Override
+    public void back() {
+      missing.put(name, Reason.LATE);
+    }
+
+    private void accept(ContributeReply reply) {
+      Contribution.Rows rows = reply.getContribution().getRows();
+      if (!rows.getSnapshot().getSite().equals(name)) {
+        missing.put(name, Reason.FAILED);
+        return;
+      }
+      missing.remove(name);
+      covered.add(rows.getSnapshot());
+      bundles.add(rows.getBundle());
+      otherMembers.addAll(reply.getOtherMembersList());
+      busyUntil.add(job.context().loop().now() + reply.getBacklogMillis());
+      job.rowsCameFrom(name);
+    }
+
+    /** Late means awaited here, and a site that has replied is not. */
+    private static Reason finalReason(Reason given) {
+      return given == Reason.LATE || given == Reason.UNRECOGNIZED ? Reason.FAILED : given;
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package org.muster.dataflow;
+
+import org.muster.dataflow.wire.CollectReply;
+import org.muster.dataflow.wire.CollectRequest;
+import org.muster.dataflow.wire.ContributeReply;
+import org.muster.dataflow.wire.ContributeRequest;
+import org.muster.dataflow.wire.ProgressRequest;
+import org.muster.dataflow.wire.ReduceReply;
+import org.muster.dataflow.wire.ReduceRequest;
+import org.muster.dataflow.wire.RunRequest;
+import org.muster.dataflow.wire.SliceReply;
+import org.muster.dataflow.wire.SliceRequest;
+import org.muster.overlay.Procedure;
+import org.muster.overlay.Vigilance;
+import org.muster.query.Outcome;
+import org.muster.query.Progress;
+
+/** The calls between a query's roles, in the order in which they are made. */
+final class Procedures {
+  static final Procedure<RunRequest, Outcome> RUN =
+      new Procedure<>("run", RunRequest.parser(), Outcome.parser(), Vigilance.CLOSE);
+
+  static final Procedure<CollectRequest, CollectReply> COLLECT =
+      new Procedure<>("collect", CollectRequest.parser(), CollectReply.parser(), Vigilance.CLOSE);
+
+  static final Procedure<ContributeRequest, ContributeReply> CONTRIBUTE =
+      new Procedure<>("contribute", ContributeRequest.parser(), ContributeReply.parser(), Vigilance.NORMAL);
+
+  static final Procedure<ReduceRequest, ReduceReply> REDUCE =
+      new Procedure<>("reduce", ReduceRequest.parser(), ReduceReply.parser(), Vigilance.PATIENT);
+
+  static final Procedure<SliceRequest, SliceReply> SLICE =
+      new Procedure<>("slice", SliceRequest.parser(), SliceReply.parser(), Vigilance.PATIENT);
+
+  static final Procedure<ProgressRequest, Progress> PROGRESS =
+      new Procedure<>("progress", ProgressRequest.parser(), Progress.parser(), Vigilance.PATIENT);
+
+  private Procedures() {}
+}

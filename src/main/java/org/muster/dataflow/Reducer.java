@@ -1,0 +1,142 @@
+package org.muster.dataflow;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.muster.dataflow.Counters.Counter;
+import org.muster.dataflow.wire.ReduceRequest;
+import org.muster.dataflow.wire.Round;
+import org.muster.dataflow.wire.SliceRequest;
+import org.muster.plan.Plan;
+import org.muster.query.Batch;
+import org.muster.query.Bundle;
+
+/**
+ * Runs one partition of every stage after the sites'.
+ *
+ * <p>A stage runs when it has one slice, even an empty one, from each producer that the round
+ * names, and never on less. If one is gone it waits for ever: the root starts another round.
+ */
+final class Reducer {
+  private record Output(int round, int stage) {}
+
+  private final Job job;
+  private final long attempt;
+  private final Plan plan;
+  private final Map<Integer, Eventual<ByteString>> rowsByRound = new HashMap<>();
+  private final Map<Output, Eventual<List<Bundle>>> outputs = new HashMap<>();
+
+  /** A request for a slice of a seal names no round, so later rounds find it here. */
+  private final Map<SliceRequest, Eventual<Bundle>> inputs = new HashMap<>();
+
+  Reducer(Job job, long attempt) {
+    this.job = job;
+    this.attempt = attempt;
+    this.plan = job.query().getPlan();
+  }
+
+  /** Starts the round unless it has been started. Only partition 0 ever gets the answer's rows. */
+  Eventual<ByteString> run(ReduceRequest request) {
+    Round round = request.getRound();
+    Eventual<ByteString> rows = new Eventual<>();
+    Eventual<ByteString> known = rowsByRound.putIfAbsent(round.getNumber(), rows);
+    if (known != null) {
+      return known;
+    }
+    job.context().counters().add(Counter.PARTITIONS_REDUCED, 1);
+    for (int source = 0; source < Math.min(request.getSlicesCount(), round.getSourcesCount()); source++) {
+      Eventual<Bundle> slice = new Eventual<>();
+      slice.set(request.getSlices(source));
+      inputs.put(sliceRequest(request, 0, source), slice);
+      job.rowsCameFrom(round.getSources(source).getCustodian());
+    }
+    for (int stage = 1; stage < plan.getStagesCount(); stage++) {
+      if (request.getPartition() < width(round, stage)) {
+        runStage(request, stage, rows);
+      }
+    }
+    return rows;
+  }
+
+  /** One slice for each partition. It may be asked for before this peer has heard of the round. */
+  Eventual<List<Bundle>> output(int round, int stage) {
+    return outputs.computeIfAbsent(new Output(round, stage), _ -> new Eventual<>());
+  }
+
+  private void runStage(ReduceRequest request, int stage, Eventual<ByteString> rows) {
+    Round round = request.getRound();
+    Engine engine = job.context().engine();
+    Eventual.all(inputsOf(request, stage))
+        .then(
+            slices -> {
+              if (stage == plan.getStagesCount() - 1) {
+                job.<ByteString>compute(done -> engine.finish(job.query(), slices, done), rows::set);
+              } else {
+                job.<List<Bundle>>compute(
+                    done -> engine.reduce(job.query(), stage, slices, round.getLayout(), done),
+                    output(round.getNumber(), stage)::set);
+              }
+            });
+  }
+
+  private List<Eventual<Bundle>> inputsOf(ReduceRequest request, int stage) {
+    List<Eventual<Bundle>> slices = new ArrayList<>();
+    int[] producers =
+        plan.getStages(stage).getReadsList().stream()
+            .mapToInt(exchange -> plan.getExchanges(exchange).getStage())
+            .distinct()
+            .toArray();
+    for (int producer : producers) {
+      for (int source = 0; source < width(request.getRound(), producer); source++) {
+        String custodian = request.getRound().getSources(source).getCustodian();
+        slices.add(inputs.computeIfAbsent(sliceRequest(request, producer, source), slice -> fetch(custodian, slice)));
+      }
+    }
+    return slices;
+  }
+
+  /** How many of the round's sources, from the first on, run the stage. */
+  private int width(Round round, int stage) {
+    if (stage == 0) {
+      return round.getSourcesCount();
+    }
+    return plan.getStages(stage).getSingle() ? 1 : round.getLayout().getPartitions();
+  }
+
+  private SliceRequest sliceRequest(ReduceRequest request, int producer, int source) {
+    Round round = request.getRound();
+    return SliceRequest.newBuilder()
+        .setAttempt(attempt)
+        .setSeal(round.getSources(source).getSeal())
+        .setPartition(request.getPartition())
+        .setStage(producer)
+        .setLayout(round.getLayout())
+        .setRound(producer == 0 ? 0 : round.getNumber())
+        .build();
+  }
+
+  private Eventual<Bundle> fetch(String custodian, SliceRequest request) {
+    Eventual<Bundle> slice = new Eventual<>();
+    job.call(
+        custodian,
+        Procedures.SLICE,
+        request,
+        reply -> {
+          if (reply.hasSlice()) {
+            count(custodian, request, reply.getSlice());
+            slice.set(reply.getSlice());
+          }
+        });
+    return slice;
+  }
+
+  private void count(String custodian, SliceRequest request, Bundle slice) {
+    job.rowsCameFrom(custodian);
+    if (request.getStage() == 0) {
+      long rows = slice.getBatchesList().stream().mapToLong(Batch::getRows).sum();
+      job.context().counters().add(Counter.REHASHED_ROWS_IN, rows);
+    }
+  }
+}

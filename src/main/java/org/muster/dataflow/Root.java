@@ -1,0 +1,204 @@
+package org.muster.dataflow;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.muster.dataflow.CellSeat.Sealed;
+import org.muster.dataflow.Counters.Counter;
+import org.muster.dataflow.wire.CollectRequest;
+import org.muster.dataflow.wire.ReduceReply;
+import org.muster.dataflow.wire.ReduceRequest;
+import org.muster.dataflow.wire.Round;
+import org.muster.dataflow.wire.RunRequest;
+import org.muster.dataflow.wire.SignedQuery;
+import org.muster.overlay.Cells;
+import org.muster.query.Bundle;
+import org.muster.query.Layout;
+import org.muster.query.Outcome;
+import org.muster.query.Progress;
+import org.muster.query.Query;
+import org.muster.roster.Member;
+import org.muster.runtime.Cancellable;
+import org.muster.runtime.Scope;
+
+/**
+ * One attempt at a query: has every cell sealed, chooses the manifest, and runs a round over it.
+ *
+ * <p>When a round loses a custodian, that one cell is collected again and another round begins.
+ * Earlier rounds are left running. Each is exact over its own manifest, so the first to finish
+ * wins, and a false suspicion costs no time.
+ */
+final class Root implements CellSeat.Listener, Cancellable {
+  /** How often the ceilings are looked at, and cells without a custodian tried again. */
+  private static final long REVIEW_GAP_MILLIS = 250;
+
+  /** A round, and the seals whose custodians it cannot finish without. */
+  private record Started(Layout layout, List<Sealed> needed) {}
+
+  private final Context context;
+  private final Archive archive;
+  private final Query query;
+  private final SignedQuery signed;
+  private final Timetable timetable;
+  private final Consumer<Outcome> done;
+  private final long attempt;
+  private final List<Long> rosterSummary;
+  private final int home;
+  private final List<CellSeat> seats = new ArrayList<>();
+  private final List<Started> rounds = new ArrayList<>();
+  private final Scope computing = new Scope();
+  private final Scope scope = new Scope();
+  private @Nullable Choice answered;
+
+  Root(Context context, Archive archive, Query query, RunRequest request, Consumer<Outcome> done) {
+    this.context = context;
+    this.archive = archive;
+    this.query = query;
+    this.signed = request.getQuery();
+    this.timetable = Timetable.of(context.loop().now(), request.getRemainingMillis());
+    this.done = done;
+    this.attempt = context.loop().random().nextLong();
+    Cells cells = new Cells(context.overlay().roster(), query.getCellBits());
+    this.rosterSummary = cells.roster().summary();
+    this.home = cells.cellOf(cells.roster().find(context.overlay().self()).map(Member::id).orElse(0L));
+  }
+
+  void start() {
+    context.counters().add(Counter.QUERIES_ROOTED, 1);
+    scope.add(computing);
+    scope.add(context.loop().schedule(timetable.replyBy() - context.loop().now(), this::runOutOfTime));
+    for (int cell = 0; cell < cells().count(); cell++) {
+      seats.add(new CellSeat(context, query, cell, this::collectRequest, this));
+    }
+    seats.forEach(computing::add);
+    seats.get(home).fillWithSelf();
+    review();
+  }
+
+  Progress progress() {
+    return (answered == null ? choice() : answered).progress();
+  }
+
+  @Override
+  public void cancel() {
+    scope.cancel();
+  }
+
+  @Override
+  public void changed() {
+    if (computing.isCancelled() || rounds.stream().anyMatch(this::canFinish)) {
+      return;
+    }
+    long now = context.loop().now();
+    boolean awaited = seats.stream().anyMatch(seat -> seat.isFilled() && seat.sealed().isEmpty());
+    if (awaited && now < timetable.chooseBy()) {
+      return;
+    }
+    Choice choice = choice();
+    Optional<String> objection = choice.objection(query.getTerms());
+    if (objection.isEmpty() && !choice.seals().isEmpty()) {
+      startRound(choice);
+    } else if (objection.isPresent() && (now >= timetable.coverBy() || choice.isHopeless(query.getTerms()))) {
+      finish(choice.refusal(objection.get()));
+    }
+  }
+
+  @Override
+  public void failed(String message) {
+    finish(Outcome.newBuilder().setFailure(message).build());
+  }
+
+  private void review() {
+    computing.add(context.loop().schedule(REVIEW_GAP_MILLIS, this::review));
+    seats.forEach(CellSeat::fill);
+    changed();
+  }
+
+  private CollectRequest.Builder collectRequest() {
+    return CollectRequest.newBuilder()
+        .setAttempt(attempt)
+        .setQuery(signed)
+        .setSealWithinMillis(timetable.sealBy() - context.loop().now())
+        .addAllRosterSummary(rosterSummary);
+  }
+
+  private Cells cells() {
+    return new Cells(context.overlay().roster(), query.getCellBits());
+  }
+
+  /** The root's own cell comes first, so that partition 0, and with it the answer, ends up here. */
+  private Choice choice() {
+    List<Sealed> offered = new ArrayList<>();
+    for (int step = 0; step < seats.size(); step++) {
+      seats.get((home + step) % seats.size()).sealed().ifPresent(offered::add);
+    }
+    return Choice.of(cells(), offered, cell -> seats.get(cell).isFilled() && seats.get(cell).sealed().isEmpty());
+  }
+
+  private boolean canFinish(Started round) {
+    return round.needed().stream().allMatch(sealed -> seats.get(sealed.cell()).stillHolds(sealed));
+  }
+
+  private void startRound(Choice choice) {
+    List<Sealed> seals = choice.seals();
+    List<Bundle> bundles = seals.stream().map(sealed -> sealed.seal().getBundle()).toList();
+    Layout layout = layoutFor(bundles);
+    var round = Round.newBuilder().setNumber(rounds.size()).setLayout(layout);
+    seals.forEach(sealed -> round.addSources(sealed.source()));
+    var request = ReduceRequest.newBuilder().setAttempt(attempt).setRound(round);
+    boolean rowsAreHere = layout.getPartitions() == 1 && seals.stream().allMatch(sealed -> sealed.seal().getWhole());
+    if (rowsAreHere) {
+      request.addAllSlices(bundles);
+    }
+    rounds.add(new Started(layout, rowsAreHere ? seals.subList(0, 1) : seals));
+    context.counters().add(Counter.ROUNDS, 1);
+    context.counters().add(Counter.ROUND_PARTITIONS, layout.getPartitions());
+    for (int partition = 0; partition < layout.getPartitions(); partition++) {
+      computing.add(
+          context.calls().call(
+              seals.get(partition).custodian(),
+              Procedures.REDUCE,
+              request.setPartition(partition).build(),
+              query.getIssuedAtMillis(),
+              reply -> reduced(choice, reply)));
+    }
+  }
+
+  /** With the layout unchanged, reducers already have the slices of the seals that survived. */
+  private Layout layoutFor(List<Bundle> bundles) {
+    return !rounds.isEmpty() && rounds.getLast().layout().getPartitions() <= bundles.size()
+        ? rounds.getLast().layout()
+        : Layouts.choose(query.getPlan(), bundles);
+  }
+
+  private void reduced(Choice choice, ReduceReply reply) {
+    if (reply.hasRows()) {
+      store(choice, reply.getRows());
+    }
+  }
+
+  private void store(Choice choice, ByteString rows) {
+    answered = choice;
+    computing.cancel();
+    scope.add(
+        archive.store(
+            query, choice.manifest(), rows, answer -> finish(Outcome.newBuilder().setAnswer(answer).build())));
+  }
+
+  private void runOutOfTime() {
+    if (answered != null) {
+      finish(answered.refusal("The answer could not be stored safely by the deadline."));
+      return;
+    }
+    Choice choice = choice();
+    finish(choice.refusal(choice.objection(query.getTerms()).orElse("The query could not be finished by the deadline.")));
+  }
+
+  private void finish(Outcome outcome) {
+    scope.cancel();
+    done.accept(outcome);
+  }
+}
