@@ -56,7 +56,7 @@ public final class Asking implements Cancellable {
             .setTerms(question.terms())
             .build();
     this.signed = context.signatures().sign(query);
-    int home = cells.cellOf(cells.roster().find(self).map(Member::id).orElse(0L));
+    int home = cells.cellOf(self);
     this.succession = new Succession(context.overlay(), cells.bits(), query.getKey(), home);
   }
 
@@ -67,13 +67,22 @@ public final class Asking implements Cancellable {
     appointRoot();
   }
 
-  /** Asks the root how far it is. No reply comes if the query ends, or this is called again, first. */
+  /**
+   * Asks the root how far it is. No reply comes if the query ends, or this is called again, first.
+   */
   public void progress(Consumer<Progress> reply) {
     progressCall.cancel();
     if (!scope.isCancelled() && !liveRoots.isEmpty()) {
       var request = ProgressRequest.newBuilder().setKey(query.getKey()).build();
       progressCall =
-          context.calls().call(liveRoots.getFirst(), Procedures.PROGRESS, request, Calls.BACKGROUND, reply::accept);
+          context
+              .calls()
+              .call(
+                  liveRoots.getFirst(),
+                  Procedures.PROGRESS,
+                  request,
+                  Calls.BACKGROUND,
+                  reply::accept);
     }
   }
 
@@ -89,7 +98,8 @@ public final class Asking implements Cancellable {
 
   private void putAt(String root) {
     liveRoots.add(root);
-    var request = RunRequest.newBuilder().setQuery(signed).setRemainingMillis(remainingMillis()).build();
+    var request =
+        RunRequest.newBuilder().setQuery(signed).setRemainingMillis(remainingMillis()).build();
     var listener =
         new ReplyListener<Outcome>() {
           @Override
@@ -115,7 +125,8 @@ public final class Asking implements Cancellable {
             liveRoots.add(root);
           }
         };
-    scope.add(context.calls().call(root, Procedures.RUN, request, query.getIssuedAtMillis(), listener));
+    scope.add(
+        context.calls().call(root, Procedures.RUN, request, query.getIssuedAtMillis(), listener));
   }
 
   private long remainingMillis() {
@@ -124,7 +135,8 @@ public final class Asking implements Cancellable {
 
   private void giveUp() {
     var refusal =
-        Outcome.Refusal.newBuilder().setMessage("No peer that could run the query replied by the deadline.");
+        Outcome.Refusal.newBuilder()
+            .setMessage("No peer that could run the query replied by the deadline.");
     context.overlay().roster().members().stream()
         .map(Member::site)
         .sorted()
@@ -133,7 +145,9 @@ public final class Asking implements Cancellable {
   }
 
   private MissingSite.Reason reasonFor(String site) {
-    return context.overlay().links().isLinked(site) ? MissingSite.Reason.LATE : MissingSite.Reason.UNREACHABLE;
+    return context.overlay().links().isLinked(site)
+        ? MissingSite.Reason.LATE
+        : MissingSite.Reason.UNREACHABLE;
   }
 
   private void finish(Outcome outcome) {

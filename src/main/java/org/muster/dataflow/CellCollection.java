@@ -53,7 +53,7 @@ final class CellCollection {
   void start(CollectRequest request) {
     var overlay = job.context().overlay();
     Cells cells = new Cells(overlay.roster(), job.query().getCellBits());
-    int cell = cells.cellOf(overlay.roster().find(overlay.self()).map(Member::id).orElse(0L));
+    int cell = cells.cellOf(overlay.self());
     var contribute =
         ContributeRequest.newBuilder()
             .setQuery(request.getQuery())
@@ -64,7 +64,8 @@ final class CellCollection {
       job.call(member.site(), Procedures.CONTRIBUTE, contribute, new Site(member.site()));
     }
     job.schedule(
-        Math.clamp(request.getSealWithinMillis(), SHORTEST_COLLECTION_MILLIS, Timetable.LONGEST_MILLIS),
+        Math.clamp(
+            request.getSealWithinMillis(), SHORTEST_COLLECTION_MILLIS, Timetable.LONGEST_MILLIS),
         this::sealWithoutStragglers);
   }
 

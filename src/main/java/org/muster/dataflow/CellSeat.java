@@ -47,7 +47,12 @@ final class CellSeat implements Cancellable {
   private final Succession succession;
   private final List<Custodian> custodians = new ArrayList<>();
 
-  CellSeat(Context context, Query query, int cell, Supplier<CollectRequest.Builder> request, Listener listener) {
+  CellSeat(
+      Context context,
+      Query query,
+      int cell,
+      Supplier<CollectRequest.Builder> request,
+      Listener listener) {
     this.context = context;
     this.query = query;
     this.cell = cell;
@@ -77,14 +82,18 @@ final class CellSeat implements Cancellable {
     return custodians.stream()
         .filter(custodian -> custodian.live)
         .flatMap(custodian -> custodian.sealed().stream())
-        .max(Comparator.comparingInt(sealed -> sealed.seal().getCoveredCount()));
+        .max(Comparator.comparingInt(held -> held.seal().getCoveredCount()));
   }
 
   /** Whether the rows of that seal can still be had, as far as the root can tell. */
   boolean stillHolds(Sealed chosen) {
     long custody = chosen.seal().getId().getCustody();
     return custodians.stream()
-        .anyMatch(custodian -> custodian.live && custodian.seal != null && custodian.seal.getId().getCustody() == custody);
+        .anyMatch(
+            custodian ->
+                custodian.live
+                    && custodian.seal != null
+                    && custodian.seal.getId().getCustody() == custody);
   }
 
   @Override
@@ -147,7 +156,10 @@ final class CellSeat implements Cancellable {
       if (seal != null) {
         next.setKnown(seal.getId());
       }
-      call = context.calls().call(site, Procedures.COLLECT, next.build(), query.getIssuedAtMillis(), this);
+      call =
+          context
+              .calls()
+              .call(site, Procedures.COLLECT, next.build(), query.getIssuedAtMillis(), this);
     }
   }
 }

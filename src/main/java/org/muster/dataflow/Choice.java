@@ -32,28 +32,37 @@ record Choice(List<Sealed> seals, Manifest manifest) {
     Map<String, CoveredSite> covered = new HashMap<>();
     Map<String, Reason> missing = new HashMap<>();
     List<Sealed> chosen = new ArrayList<>();
-    for (Sealed sealed : offered) {
-      List<CoveredSite> sites = sealed.seal().getCoveredList();
+    for (Sealed held : offered) {
+      List<CoveredSite> sites = held.seal().getCoveredList();
       // Cells cannot overlap. But counting once is a promise, so it does not rest on that.
       if (sites.stream().noneMatch(site -> covered.containsKey(site.getSite()))) {
-        chosen.add(sealed);
+        chosen.add(held);
         sites.forEach(site -> covered.put(site.getSite(), site));
-        sealed.seal().getMissingList().forEach(site -> missing.put(site.getSite(), site.getReason()));
-        sealed.seal().getOtherMembersList().forEach(site -> missing.putIfAbsent(site, Reason.UNREACHABLE));
+        held.seal().getMissingList().forEach(site -> missing.put(site.getSite(), site.getReason()));
+        held.seal()
+            .getOtherMembersList()
+            .forEach(site -> missing.putIfAbsent(site, Reason.UNREACHABLE));
       }
     }
     for (Member member : cells.roster().members()) {
       if (!covered.containsKey(member.site())) {
-        missing.putIfAbsent(member.site(), isLate.test(cells.cellOf(member.id())) ? Reason.LATE : Reason.UNREACHABLE);
+        missing.putIfAbsent(
+            member.site(),
+            isLate.test(cells.cellOf(member.id())) ? Reason.LATE : Reason.UNREACHABLE);
       }
     }
-    missing.keySet().removeIf(site -> covered.containsKey(site) || cells.roster().hasDeparted(site));
+    missing
+        .keySet()
+        .removeIf(site -> covered.containsKey(site) || cells.roster().hasDeparted(site));
 
     var manifest = Manifest.newBuilder();
-    covered.values().stream().sorted(Comparator.comparing(CoveredSite::getSite)).forEach(manifest::addCovered);
+    covered.values().stream()
+        .sorted(Comparator.comparing(CoveredSite::getSite))
+        .forEach(manifest::addCovered);
     missing.entrySet().stream()
         .sorted(Map.Entry.comparingByKey())
-        .forEach(site -> manifest.addMissingBuilder().setSite(site.getKey()).setReason(site.getValue()));
+        .forEach(
+            site -> manifest.addMissingBuilder().setSite(site.getKey()).setReason(site.getValue()));
     return new Choice(List.copyOf(chosen), manifest.build());
   }
 
@@ -64,7 +73,9 @@ record Choice(List<Sealed> seals, Manifest manifest) {
 
   /** Whether it would not do even if every site that has not said no were to contribute. */
   boolean isHopeless(Terms terms) {
-    return objection(terms, site -> site.getReason() == Reason.UNREACHABLE || site.getReason() == Reason.LATE)
+    return objection(
+            terms,
+            site -> site.getReason() == Reason.UNREACHABLE || site.getReason() == Reason.LATE)
         .isPresent();
   }
 
@@ -78,7 +89,8 @@ record Choice(List<Sealed> seals, Manifest manifest) {
   }
 
   Progress progress() {
-    var progress = Progress.newBuilder().setMembers(members()).addAllMissing(manifest.getMissingList());
+    var progress =
+        Progress.newBuilder().setMembers(members()).addAllMissing(manifest.getMissingList());
     manifest.getCoveredList().forEach(site -> progress.addReached(site.getSite()));
     return progress.build();
   }

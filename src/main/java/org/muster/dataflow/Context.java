@@ -6,7 +6,11 @@ import org.muster.runtime.Loop;
 
 /** What every role at one peer works with. */
 record Context(
-    Overlay overlay, Engine engine, QuerySignatures signatures, Admission admission, Counters counters) {
+    Overlay overlay,
+    Engine engine,
+    QuerySignatures signatures,
+    Admission admission,
+    Counters counters) {
   Loop loop() {
     return overlay.loop();
   }

@@ -51,9 +51,15 @@ final class Contributor {
   }
 
   void contribute(ContributeRequest request, Responder<ContributeReply> responder) {
-    context.signatures()
+    context
+        .signatures()
         .open(request.getQuery(), responder, absent(MissingSite.Reason.DECLINED))
-        .ifPresent(query -> contribute(query, request.getQuery().getSignature(), new Waiter(responder, request.getRosterSummaryList())));
+        .ifPresent(
+            query ->
+                contribute(
+                    query,
+                    request.getQuery().getSignature(),
+                    new Waiter(responder, request.getRosterSummaryList())));
   }
 
   private void contribute(Query query, ByteString key, Waiter waiter) {
@@ -68,19 +74,22 @@ final class Contributor {
       Entry entry = new Entry();
       entries.put(key, entry, Timetable.LONGEST_MILLIS);
       await(key, entry, waiter);
-      entry.work = context.engine().contribute(query, contribution -> computed(key, entry, contribution));
+      entry.work =
+          context.engine().contribute(query, contribution -> computed(key, entry, contribution));
     }
   }
 
   private void await(ByteString key, Entry entry, Waiter waiter) {
     entry.waiters.add(waiter);
-    waiter.responder().onAbandoned(
-        () -> {
-          entry.waiters.remove(waiter);
-          if (entry.waiters.isEmpty()) {
-            entries.expire(key);
-          }
-        });
+    waiter
+        .responder()
+        .onAbandoned(
+            () -> {
+              entry.waiters.remove(waiter);
+              if (entry.waiters.isEmpty()) {
+                entries.expire(key);
+              }
+            });
   }
 
   private void computed(ByteString key, Entry entry, Contribution contribution) {
@@ -90,7 +99,9 @@ final class Contributor {
     entry.waiters.forEach(waiter -> reply(waiter, contribution));
     entry.waiters.clear();
     entries.remove(key, entry);
-    if (contribution.hasRows() && keptBytes + bytes <= MOST_KEPT_BYTES && entries.size() < MOST_QUERIES / 2) {
+    if (contribution.hasRows()
+        && keptBytes + bytes <= MOST_KEPT_BYTES
+        && entries.size() < MOST_QUERIES / 2) {
       entry.contribution = contribution;
       entry.work = Cancellable.NOTHING;
       keptBytes += bytes;
@@ -99,12 +110,14 @@ final class Contributor {
   }
 
   private void reply(Waiter waiter, Contribution contribution) {
-    waiter.responder().reply(
-        ContributeReply.newBuilder()
-            .setContribution(contribution)
-            .addAllOtherMembers(context.overlay().roster().namesBeyond(waiter.rosterSummary()))
-            .setBacklogMillis(context.engine().backlogMillis())
-            .build());
+    waiter
+        .responder()
+        .reply(
+            ContributeReply.newBuilder()
+                .setContribution(contribution)
+                .addAllOtherMembers(context.overlay().roster().namesBeyond(waiter.rosterSummary()))
+                .setBacklogMillis(context.engine().backlogMillis())
+                .build());
   }
 
   private void drop(Entry entry) {
@@ -115,6 +128,8 @@ final class Contributor {
   }
 
   private static ContributeReply absent(MissingSite.Reason reason) {
-    return ContributeReply.newBuilder().setContribution(Contribution.newBuilder().setAbsent(reason)).build();
+    return ContributeReply.newBuilder()
+        .setContribution(Contribution.newBuilder().setAbsent(reason))
+        .build();
   }
 }

@@ -71,7 +71,8 @@ final class Custody {
             end();
           }
         });
-    if (newest != null && !(newest.hasSeal() && newest.getSeal().getId().equals(request.getKnown()))) {
+    if (newest != null
+        && !(newest.hasSeal() && newest.getSeal().getId().equals(request.getKnown()))) {
       report(newest);
     }
   }
@@ -84,7 +85,9 @@ final class Custody {
         && partition < partitions
         && partitions <= round.getSourcesCount()
         && holds(round.getSources(partition).getSeal())) {
-      reducer.run(request).then(rows -> responder.reply(ReduceReply.newBuilder().setRows(rows).build()));
+      reducer
+          .run(request)
+          .then(rows -> responder.reply(ReduceReply.newBuilder().setRows(rows).build()));
     } else {
       responder.reply(ReduceReply.getDefaultInstance());
     }
@@ -93,7 +96,10 @@ final class Custody {
   void slice(SliceRequest request, Responder<SliceReply> responder) {
     int partitions = request.getLayout().getPartitions();
     int partition = request.getPartition();
-    if (!holds(request.getSeal()) || partition < 0 || partition >= partitions || partitions > 1 << Cells.MOST_BITS) {
+    if (!holds(request.getSeal())
+        || partition < 0
+        || partition >= partitions
+        || partitions > 1 << Cells.MOST_BITS) {
       responder.reply(SliceReply.getDefaultInstance());
       return;
     }
@@ -110,7 +116,9 @@ final class Custody {
   }
 
   private boolean holds(SealId seal) {
-    return seal.getCustody() == id && seal.getVersion() >= 0 && seal.getVersion() < mergedByVersion.size();
+    return seal.getCustody() == id
+        && seal.getVersion() >= 0
+        && seal.getVersion() < mergedByVersion.size();
   }
 
   private Eventual<List<Bundle>> slicesOf(Slicing slicing) {
@@ -121,7 +129,9 @@ final class Custody {
     Eventual<List<Bundle>> split = new Eventual<>();
     slices.put(slicing, split);
     Bundle merged = mergedByVersion.get(slicing.version());
-    job.<List<Bundle>>compute(done -> job.context().engine().split(job.query(), merged, slicing.layout(), done), split::set);
+    job.<List<Bundle>>compute(
+        done -> job.context().engine().split(job.query(), merged, slicing.layout(), done),
+        split::set);
     return split;
   }
 
@@ -150,7 +160,8 @@ final class Custody {
     Cells cells = new Cells(overlay.roster(), job.query().getCellBits());
     int track = cells.trackOf(job.query().getKey());
     for (int cell = 0; cell < cells.count(); cell++) {
-      cells.owner(track, cell, site -> !overlay.links().suspects(site))
+      cells
+          .owner(track, cell, site -> !overlay.links().suspects(site))
           .ifPresent(owner -> overlay.links().check(owner.site(), Long.MAX_VALUE));
     }
   }

@@ -31,7 +31,8 @@ public final class Dataflow {
 
   private static final Outcome OVERLOADED =
       Outcome.newBuilder()
-          .setOverloaded("The pact has more queries than it can finish by this deadline. Try again shortly.")
+          .setOverloaded(
+              "The pact has more queries than it can finish by this deadline. Try again shortly.")
           .build();
 
   private static final CollectReply RESIGNED =
@@ -45,7 +46,12 @@ public final class Dataflow {
 
   public Dataflow(Overlay overlay, Notary notary, Engine engine, Archive archive) {
     this.context =
-        new Context(overlay, engine, new QuerySignatures(overlay, notary), new Admission(overlay.loop(), engine), new Counters());
+        new Context(
+            overlay,
+            engine,
+            new QuerySignatures(overlay, notary),
+            new Admission(overlay.loop(), engine),
+            new Counters());
     this.archive = archive;
     this.contributor = new Contributor(context);
     Calls calls = overlay.calls();
@@ -64,7 +70,9 @@ public final class Dataflow {
     return asking;
   }
 
-  /** Totals since the start, and with names that end in "_held", the query state that is here now. */
+  /**
+   * Totals since the start, and with names that end in "_held", the query state that is here now.
+   */
   public SortedMap<String, Long> counters() {
     SortedMap<String, Long> counters = context.counters().byName();
     counters.put("roots_held", (long) rootsByKey.size());
@@ -74,7 +82,10 @@ public final class Dataflow {
   }
 
   private void run(RunRequest request, Responder<Outcome> responder) {
-    context.signatures().open(request.getQuery(), responder, UNSOUND_QUERY).ifPresent(query -> run(query, request, responder));
+    context
+        .signatures()
+        .open(request.getQuery(), responder, UNSOUND_QUERY)
+        .ifPresent(query -> run(query, request, responder));
   }
 
   private void run(Query query, RunRequest request, Responder<Outcome> responder) {
@@ -83,7 +94,8 @@ public final class Dataflow {
       responder.reply(UNSOUND_QUERY);
     } else if (rootsByKey.containsKey(key)) {
       responder.putOff();
-    } else if (rootsByKey.size() >= MOST_ROOTS || !context.admission().admits(request.getRemainingMillis())) {
+    } else if (rootsByKey.size() >= MOST_ROOTS
+        || !context.admission().admits(request.getRemainingMillis())) {
       context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);
       responder.reply(OVERLOADED);
     } else {
@@ -115,11 +127,13 @@ public final class Dataflow {
     } else if (custodiesByAttempt.size() >= MOST_CUSTODIES) {
       responder.putOff();
     } else {
-      context.signatures()
+      context
+          .signatures()
           .open(request.getQuery(), responder, RESIGNED)
           .ifPresent(
               query -> {
-                Custody custody = new Custody(context, query, attempt, () -> custodiesByAttempt.remove(attempt));
+                Custody custody =
+                    new Custody(context, query, attempt, () -> custodiesByAttempt.remove(attempt));
                 custodiesByAttempt.put(attempt, custody);
                 custody.collect(request, responder);
                 custody.start(request);

@@ -13,7 +13,9 @@ import org.muster.query.Query;
 import org.muster.runtime.Cancellable;
 import org.muster.runtime.Scope;
 
-/** The calls, timers and computing of one custody, which all stop when it ends or any part fails. */
+/**
+ * The calls, timers and computing of one custody, which all stop when it ends or any part fails.
+ */
 final class Job implements Cancellable {
   private final Context context;
   private final Query query;
@@ -52,7 +54,8 @@ final class Job implements Cancellable {
               switch (computed) {
                 case Computed.Value<T>(T value) -> done.accept(value);
                 case Computed.QueryFault<T>(String message) -> failQuery(message);
-                case Computed.PeerFault<T>(String message) -> fault(CollectReply.newBuilder().setResigned(message).build());
+                case Computed.PeerFault<T>(String message) ->
+                    fault(CollectReply.newBuilder().setResigned(message).build());
               }
             }));
   }

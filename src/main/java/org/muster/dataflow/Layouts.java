@@ -27,8 +27,12 @@ final class Layouts {
     for (Bundle bundle : sizes) {
       for (Batch batch : bundle.getBatchesList()) {
         rows.merge(batch.getExchange(), batch.getRows(), Long::sum);
-        batch.getHeavyKeysList()
-            .forEach(key -> heavyKeysOf(batch.getExchange()).merge(key.getHash(), key.getRows(), Long::sum));
+        batch
+            .getHeavyKeysList()
+            .forEach(
+                key ->
+                    heavyKeysOf(batch.getExchange())
+                        .merge(key.getHash(), key.getRows(), Long::sum));
       }
     }
   }

@@ -24,7 +24,8 @@ final class Procedures {
       new Procedure<>("collect", CollectRequest.parser(), CollectReply.parser(), Vigilance.CLOSE);
 
   static final Procedure<ContributeRequest, ContributeReply> CONTRIBUTE =
-      new Procedure<>("contribute", ContributeRequest.parser(), ContributeReply.parser(), Vigilance.NORMAL);
+      new Procedure<>(
+          "contribute", ContributeRequest.parser(), ContributeReply.parser(), Vigilance.NORMAL);
 
   static final Procedure<ReduceRequest, ReduceReply> REDUCE =
       new Procedure<>("reduce", ReduceRequest.parser(), ReduceReply.parser(), Vigilance.PATIENT);

@@ -26,7 +26,10 @@ final class QuerySignatures {
 
   SignedQuery sign(Query query) {
     ByteString content = query.toByteString();
-    return SignedQuery.newBuilder().setQuery(content).setSignature(notary.sign(PURPOSE, content)).build();
+    return SignedQuery.newBuilder()
+        .setQuery(content)
+        .setSignature(notary.sign(PURPOSE, content))
+        .build();
   }
 
   /** The query if it is sound. Otherwise the call has been dealt with, mostly by the rejection. */
@@ -45,7 +48,8 @@ final class QuerySignatures {
       return Optional.empty();
     }
     if (asker.isEmpty()
-        || !notary.verify(asker.get().publicKey(), PURPOSE, signed.getQuery(), signed.getSignature())
+        || !notary.verify(
+            asker.get().publicKey(), PURPOSE, signed.getQuery(), signed.getSignature())
         || !isWellFormed(query)) {
       responder.reply(rejection);
       return Optional.empty();

@@ -46,7 +46,9 @@ final class Reducer {
       return known;
     }
     job.context().counters().add(Counter.PARTITIONS_REDUCED, 1);
-    for (int source = 0; source < Math.min(request.getSlicesCount(), round.getSourcesCount()); source++) {
+    for (int source = 0;
+        source < Math.min(request.getSlicesCount(), round.getSourcesCount());
+        source++) {
       Eventual<Bundle> slice = new Eventual<>();
       slice.set(request.getSlices(source));
       inputs.put(sliceRequest(request, 0, source), slice);
@@ -72,7 +74,8 @@ final class Reducer {
         .then(
             slices -> {
               if (stage == plan.getStagesCount() - 1) {
-                job.<ByteString>compute(done -> engine.finish(job.query(), slices, done), rows::set);
+                job.<ByteString>compute(
+                    done -> engine.finish(job.query(), slices, done), rows::set);
               } else {
                 job.<List<Bundle>>compute(
                     done -> engine.reduce(job.query(), stage, slices, round.getLayout(), done),
@@ -91,7 +94,9 @@ final class Reducer {
     for (int producer : producers) {
       for (int source = 0; source < width(request.getRound(), producer); source++) {
         String custodian = request.getRound().getSources(source).getCustodian();
-        slices.add(inputs.computeIfAbsent(sliceRequest(request, producer, source), slice -> fetch(custodian, slice)));
+        slices.add(
+            inputs.computeIfAbsent(
+                sliceRequest(request, producer, source), slice -> fetch(custodian, slice)));
       }
     }
     return slices;

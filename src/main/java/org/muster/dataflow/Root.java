@@ -20,7 +20,6 @@ import org.muster.query.Layout;
 import org.muster.query.Outcome;
 import org.muster.query.Progress;
 import org.muster.query.Query;
-import org.muster.roster.Member;
 import org.muster.runtime.Cancellable;
 import org.muster.runtime.Scope;
 
@@ -63,13 +62,14 @@ final class Root implements CellSeat.Listener, Cancellable {
     this.attempt = context.loop().random().nextLong();
     Cells cells = new Cells(context.overlay().roster(), query.getCellBits());
     this.rosterSummary = cells.roster().summary();
-    this.home = cells.cellOf(cells.roster().find(context.overlay().self()).map(Member::id).orElse(0L));
+    this.home = cells.cellOf(context.overlay().self());
   }
 
   void start() {
     context.counters().add(Counter.QUERIES_ROOTED, 1);
     scope.add(computing);
-    scope.add(context.loop().schedule(timetable.replyBy() - context.loop().now(), this::runOutOfTime));
+    scope.add(
+        context.loop().schedule(timetable.replyBy() - context.loop().now(), this::runOutOfTime));
     for (int cell = 0; cell < cells().count(); cell++) {
       seats.add(new CellSeat(context, query, cell, this::collectRequest, this));
     }
@@ -101,7 +101,8 @@ final class Root implements CellSeat.Listener, Cancellable {
     Optional<String> objection = choice.objection(query.getTerms());
     if (objection.isEmpty() && !choice.seals().isEmpty()) {
       startRound(choice);
-    } else if (objection.isPresent() && (now >= timetable.coverBy() || choice.isHopeless(query.getTerms()))) {
+    } else if (objection.isPresent()
+        && (now >= timetable.coverBy() || choice.isHopeless(query.getTerms()))) {
       finish(choice.refusal(objection.get()));
     }
   }
@@ -135,21 +136,23 @@ final class Root implements CellSeat.Listener, Cancellable {
     for (int step = 0; step < seats.size(); step++) {
       seats.get((home + step) % seats.size()).sealed().ifPresent(offered::add);
     }
-    return Choice.of(cells(), offered, cell -> seats.get(cell).isFilled() && seats.get(cell).sealed().isEmpty());
+    return Choice.of(
+        cells(), offered, cell -> seats.get(cell).isFilled() && seats.get(cell).sealed().isEmpty());
   }
 
   private boolean canFinish(Started round) {
-    return round.needed().stream().allMatch(sealed -> seats.get(sealed.cell()).stillHolds(sealed));
+    return round.needed().stream().allMatch(held -> seats.get(held.cell()).stillHolds(held));
   }
 
   private void startRound(Choice choice) {
     List<Sealed> seals = choice.seals();
-    List<Bundle> bundles = seals.stream().map(sealed -> sealed.seal().getBundle()).toList();
+    List<Bundle> bundles = seals.stream().map(held -> held.seal().getBundle()).toList();
     Layout layout = layoutFor(bundles);
     var round = Round.newBuilder().setNumber(rounds.size()).setLayout(layout);
-    seals.forEach(sealed -> round.addSources(sealed.source()));
+    seals.forEach(held -> round.addSources(held.source()));
     var request = ReduceRequest.newBuilder().setAttempt(attempt).setRound(round);
-    boolean rowsAreHere = layout.getPartitions() == 1 && seals.stream().allMatch(sealed -> sealed.seal().getWhole());
+    boolean rowsAreHere =
+        layout.getPartitions() == 1 && seals.stream().allMatch(held -> held.seal().getWhole());
     if (rowsAreHere) {
       request.addAllSlices(bundles);
     }
@@ -158,12 +161,14 @@ final class Root implements CellSeat.Listener, Cancellable {
     context.counters().add(Counter.ROUND_PARTITIONS, layout.getPartitions());
     for (int partition = 0; partition < layout.getPartitions(); partition++) {
       computing.add(
-          context.calls().call(
-              seals.get(partition).custodian(),
-              Procedures.REDUCE,
-              request.setPartition(partition).build(),
-              query.getIssuedAtMillis(),
-              reply -> reduced(choice, reply)));
+          context
+              .calls()
+              .call(
+                  seals.get(partition).custodian(),
+                  Procedures.REDUCE,
+                  request.setPartition(partition).build(),
+                  query.getIssuedAtMillis(),
+                  reply -> reduced(choice, reply)));
     }
   }
 
@@ -185,7 +190,10 @@ final class Root implements CellSeat.Listener, Cancellable {
     computing.cancel();
     scope.add(
         archive.store(
-            query, choice.manifest(), rows, answer -> finish(Outcome.newBuilder().setAnswer(answer).build())));
+            query,
+            choice.manifest(),
+            rows,
+            answer -> finish(Outcome.newBuilder().setAnswer(answer).build())));
   }
 
   private void runOutOfTime() {
@@ -194,7 +202,11 @@ final class Root implements CellSeat.Listener, Cancellable {
       return;
     }
     Choice choice = choice();
-    finish(choice.refusal(choice.objection(query.getTerms()).orElse("The query could not be finished by the deadline.")));
+    finish(
+        choice.refusal(
+            choice
+                .objection(query.getTerms())
+                .orElse("The query could not be finished by the deadline.")));
   }
 
   private void finish(Outcome outcome) {

@@ -44,6 +44,11 @@ public record Cells(Roster roster, int bits) {
     return (int) (id >>> (Long.SIZE - bits));
   }
 
+  /** A site that has left the roster is given the first cell. */
+  public int cellOf(String site) {
+    return cellOf(roster.find(site).map(Member::id).orElse(0L));
+  }
+
   public List<Member> members(int cell) {
     return roster.members().subList(firstIndex(cell), firstIndex(cell + 1));
   }

@@ -1,0 +1,4 @@
+/**
+ * Puts the protocol's state machines together, in the same way for real peers and simulated ones.
+ */
+package org.muster.protocol;
