@@ -1,0 +1,192 @@
+package org.muster.engine;
+
+import static org.muster.engine.rows.QueryException.checkPlan;
+
+import com.google.protobuf.ByteString;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.muster.engine.duckdb.Execution;
+import org.muster.engine.duckdb.Interruption;
+import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.rows.Batches;
+import org.muster.engine.rows.Dealer;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.JsonRows;
+import org.muster.engine.rows.Packer;
+import org.muster.engine.rows.RowSink;
+import org.muster.engine.rows.RowSource;
+import org.muster.engine.sql.Home;
+import org.muster.engine.sql.Statements;
+import org.muster.plan.Column;
+import org.muster.plan.Exchange;
+import org.muster.plan.Plan;
+import org.muster.plan.Relation;
+import org.muster.plan.Stage;
+import org.muster.plan.Type;
+import org.muster.query.Batch;
+import org.muster.query.Bundle;
+import org.muster.query.Layout;
+
+/** The engine's five steps, each run to its end on a worker's thread. */
+final class Computation {
+  private static final int MAX_PARTITIONS = 4096;
+
+  private record Target(Relation relation, List<Type> types, RowSink sink) {}
+
+  /** Takes an exchange's rows, and then gives the batches of partitions 0, 1 and so on. */
+  private record Sender(RowSink sink, Supplier<List<Batch>> batches) {}
+
+  private final Plan plan;
+  private final Workspace workspace;
+  private final Interruption interruption;
+
+  Computation(Plan plan, Workspace workspace, Interruption interruption) {
+    checkPlan(plan.getStagesCount() >= 2, "too few stages");
+    this.plan = plan;
+    this.workspace = workspace;
+    this.interruption = interruption;
+  }
+
+  Bundle contribute(Connection site, Home home) throws SQLException {
+    List<Packer> packers = new ArrayList<>();
+    List<Target> targets = new ArrayList<>();
+    for (int number : producedBy(0)) {
+      Exchange exchange = plan.getExchanges(number);
+      packers.add(new Packer(number, exchange, false));
+      targets.add(new Target(exchange.getSource(), exchange.getTypesList(), packers.getLast()));
+    }
+    run(site, plan.getStages(0), List.of(), targets, home);
+    return Batches.bundle(packers.stream().map(Packer::finish).toList());
+  }
+
+  Bundle merge(List<Bundle> bundles) throws SQLException {
+    List<Batch> merged = new ArrayList<>();
+    for (int number : producedBy(0)) {
+      Exchange exchange = plan.getExchanges(number);
+      Packer packer = new Packer(number, exchange, mayBeSpread(number));
+      Batches received = received(number, bundles);
+      if (exchange.hasMerge() && received.count() > 0) {
+        Stage stage = Stage.newBuilder().addReads(number).build();
+        Target target = new Target(exchange.getMerge(), exchange.getTypesList(), packer);
+        run(workspace.connection(), stage, bundles, List.of(target), null);
+      } else {
+        received.copyTo(packer);
+      }
+      merged.add(packer.finish());
+    }
+    return Batches.bundle(merged);
+  }
+
+  List<Bundle> split(Bundle merged, Layout layout) {
+    if (layout.getPartitions() == 1) {
+      return List.of(merged);
+    }
+    List<Sender> senders = new ArrayList<>();
+    for (int number : producedBy(0)) {
+      senders.add(sender(number, layout));
+      received(number, List.of(merged)).copyTo(senders.getLast().sink);
+    }
+    return slices(senders, layout);
+  }
+
+  List<Bundle> reduce(int stage, List<Bundle> slices, Layout layout) throws SQLException {
+    checkPlan(stage > 0 && stage < plan.getStagesCount(), "no such stage");
+    List<Sender> senders = new ArrayList<>();
+    List<Target> targets = new ArrayList<>();
+    for (int number : producedBy(stage)) {
+      Exchange exchange = plan.getExchanges(number);
+      senders.add(sender(number, layout));
+      targets.add(
+          new Target(exchange.getSource(), exchange.getTypesList(), senders.getLast().sink));
+    }
+    run(workspace.connection(), plan.getStages(stage), slices, targets, null);
+    return slices(senders, layout);
+  }
+
+  ByteString finish(List<Bundle> slices) throws SQLException {
+    List<Type> types = plan.getColumnsList().stream().map(Column::getType).toList();
+    JsonRows rows = new JsonRows(types);
+    Target target = new Target(plan.getResult(), types, rows);
+    run(workspace.connection(), plan.getStagesList().getLast(), slices, List.of(target), null);
+    return rows.finish();
+  }
+
+  private void run(
+      Connection connection,
+      Stage stage,
+      List<Bundle> bundles,
+      List<Target> targets,
+      @Nullable Home home)
+      throws SQLException {
+    if (targets.isEmpty()) {
+      return;
+    }
+    List<RowSource> inputs = new ArrayList<>();
+    stage.getReadsList().forEach(number -> inputs.add(received(number, bundles)));
+    Execution execution = new Execution(inputs, interruption);
+    List<Statements.Output> outputs = new ArrayList<>();
+    for (Target target : targets) {
+      execution.into(Field.of(target.types), target.sink);
+      outputs.add(new Statements.Output(target.relation, target.types));
+    }
+    execution.run(
+        connection,
+        Statements.render(plan, stage.getReadsList(), stage.getSharedList(), outputs, home));
+  }
+
+  private Batches received(int number, List<Bundle> bundles) {
+    checkPlan(number >= 0 && number < plan.getExchangesCount(), "no such exchange");
+    return Batches.of(number, Field.of(plan.getExchanges(number).getTypesList()), bundles);
+  }
+
+  private Sender sender(int number, Layout layout) {
+    int partitions = layout.getPartitions();
+    checkPlan(partitions > 0 && partitions <= MAX_PARTITIONS, "too many or too few partitions");
+    Exchange exchange = plan.getExchanges(number);
+    if (exchange.getDistribution() == Exchange.Distribution.HASH) {
+      Dealer dealer = new Dealer(plan, number, layout);
+      return new Sender(dealer, dealer::finish);
+    }
+    Packer packer = new Packer(number, exchange, false);
+    int copies = exchange.getDistribution() == Exchange.Distribution.BROADCAST ? partitions : 1;
+    return new Sender(packer, () -> Collections.nCopies(copies, packer.finish()));
+  }
+
+  private static List<Bundle> slices(List<Sender> senders, Layout layout) {
+    List<List<Batch>> slices = new ArrayList<>();
+    for (int partition = 0; partition < layout.getPartitions(); partition++) {
+      slices.add(new ArrayList<>());
+    }
+    for (Sender sender : senders) {
+      List<Batch> batches = sender.batches.get();
+      for (int partition = 0; partition < batches.size(); partition++) {
+        slices.get(partition).add(batches.get(partition));
+      }
+    }
+    return slices.stream().map(Batches::bundle).toList();
+  }
+
+  private List<Integer> producedBy(int stage) {
+    List<Integer> numbers =
+        IntStream.range(0, plan.getExchangesCount())
+            .filter(number -> plan.getExchanges(number).getStage() == stage)
+            .boxed()
+            .toList();
+    numbers.forEach(
+        number ->
+            checkPlan(plan.getExchanges(number).getTypesCount() > 0, "an exchange of nothing"));
+    return numbers;
+  }
+
+  private boolean mayBeSpread(int number) {
+    return plan.getExchanges(number).hasSpreadAgainst()
+        || plan.getExchangesList().stream()
+            .anyMatch(other -> other.hasSpreadAgainst() && other.getSpreadAgainst() == number);
+  }
+}

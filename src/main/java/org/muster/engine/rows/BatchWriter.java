@@ -1,0 +1,92 @@
+package org.muster.engine.rows;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.muster.dataflow.Engine;
+import org.muster.query.Batch;
+
+/**
+ * Writes a batch as a sequence of pages, so that two batches laid end to end are a batch too.
+ *
+ * <p>A page is its number of rows and then each field: a byte of flags, which rows are NULL if any
+ * is, the dictionary if it is text, the values that are not NULL, and the carries if there are any.
+ */
+final class BatchWriter {
+  /** One of DuckDB's vectors. */
+  static final int PAGE_ROWS = 2048;
+
+  static final int HAS_NULLS = 1;
+  static final int HAS_CARRIES = 2;
+
+  private final ByteString.Output bytes = ByteString.newOutput();
+  private final CodedOutputStream out = CodedOutputStream.newInstance(bytes, 512);
+  private long rowCount;
+
+  /** Writes the rows that {@code picks[from..to)} name. */
+  void write(Rows rows, int[] picks, int from, int to) {
+    try {
+      for (int start = from; start < to; start += PAGE_ROWS) {
+        Rows page = Rows.empty(rows.fields());
+        page.append(rows, picks, start, Math.min(to, start + PAGE_ROWS));
+        out.writeUInt32NoTag(page.size());
+        for (Vector vector : page.vectors()) {
+          write(vector);
+        }
+        checkSize(out.getTotalBytesWritten());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    rowCount += to - from;
+  }
+
+  Batch.Builder finish(int exchange) {
+    try {
+      out.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Batch.newBuilder().setExchange(exchange).setRows(rowCount).setData(bytes.toByteString());
+  }
+
+  static void checkSize(long bytes) {
+    if (bytes > Engine.MAX_BUNDLE_BYTES) {
+      throw new QueryException(
+          "the query would send more than %d MB between two sites; filter or group more"
+              .formatted(Engine.MAX_BUNDLE_BYTES >> 20));
+    }
+  }
+
+  /** Spoils the vector, which is the page's own copy. */
+  private void write(Vector vector) throws IOException {
+    boolean[] nulls = vector.nulls();
+    long[] carries = vector.carries();
+    long[] values = vector.values();
+    int present = vector.size();
+    out.writeUInt32NoTag((nulls == null ? 0 : HAS_NULLS) | (carries == null ? 0 : HAS_CARRIES));
+    if (nulls != null) {
+      long[] marks = new long[vector.size()];
+      present = 0;
+      for (int row = 0; row < marks.length; row++) {
+        if (nulls[row]) {
+          marks[row] = 1;
+        } else {
+          values[present++] = values[row];
+        }
+      }
+      NumberPacking.write(marks, marks.length, out);
+    }
+    if (vector.field() == Field.VARCHAR) {
+      out.writeUInt32NoTag(vector.dictionary().size());
+      for (String text : vector.dictionary()) {
+        out.writeStringNoTag(text);
+      }
+    }
+    NumberPacking.write(values, present, out);
+    if (carries != null) {
+      NumberPacking.write(carries, vector.size(), out);
+    }
+  }
+}

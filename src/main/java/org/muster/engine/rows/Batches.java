@@ -1,0 +1,53 @@
+package org.muster.engine.rows;
+
+import com.google.common.collect.Iterators;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.muster.query.Batch;
+import org.muster.query.Bundle;
+
+/** All that some bundles hold of one exchange. Rows are unpacked only as they are read. */
+public record Batches(List<Field> fields, List<Batch> batches) implements RowSource {
+  public static Batches of(int exchange, List<Field> fields, List<Bundle> bundles) {
+    return new Batches(
+        fields,
+        bundles.stream()
+            .flatMap(bundle -> bundle.getBatchesList().stream())
+            .filter(batch -> batch.getExchange() == exchange)
+            .toList());
+  }
+
+  /** Fails the query if the bundle would be too large to send. */
+  public static Bundle bundle(List<Batch> batches) {
+    Bundle bundle = Bundle.newBuilder().addAllBatches(batches).build();
+    BatchWriter.checkSize(bundle.getSerializedSize());
+    return bundle;
+  }
+
+  @Override
+  public long count() {
+    return batches.stream().mapToLong(Batch::getRows).sum();
+  }
+
+  @Override
+  public Iterator<Rows> read() {
+    return Iterators.concat(
+        Iterators.transform(batches.iterator(), batch -> new BatchReader(fields, batch)));
+  }
+
+  /** Hands over the rows in runs that are long enough to pack well. */
+  public void copyTo(RowSink sink) {
+    int[] all = new int[BatchWriter.PAGE_ROWS];
+    Arrays.setAll(all, row -> row);
+    Rows run = Rows.empty(fields);
+    for (Iterator<Rows> pages = read(); pages.hasNext(); ) {
+      Rows page = pages.next();
+      run.append(page, all, 0, page.size());
+      if (run.bytes() >= RowSink.RUN_BYTES || !pages.hasNext()) {
+        sink.accept(run);
+        run = Rows.empty(fields);
+      }
+    }
+  }
+}

@@ -1,0 +1,11 @@
+package org.muster.engine.rows;
+
+import java.util.Iterator;
+
+/** Rows that a statement reads, any number of times. */
+public interface RowSource {
+  /** About how many there are, which decides the build side of a join. */
+  long count();
+
+  Iterator<Rows> read();
+}

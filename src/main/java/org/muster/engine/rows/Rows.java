@@ -1,0 +1,40 @@
+package org.muster.engine.rows;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Some rows in memory, as one vector for each field. There is always at least one field. */
+public record Rows(List<Vector> vectors) {
+  public static Rows empty(List<Field> fields) {
+    List<Vector> vectors = new ArrayList<>(fields.size());
+    fields.forEach(field -> vectors.add(new Vector(field)));
+    return new Rows(vectors);
+  }
+
+  public Vector vector(int position) {
+    return vectors.get(position);
+  }
+
+  public List<Field> fields() {
+    return vectors.stream().map(Vector::field).toList();
+  }
+
+  public int size() {
+    return vectors.getFirst().size();
+  }
+
+  public long bytes() {
+    long bytes = 0;
+    for (Vector vector : vectors) {
+      bytes += vector.bytes();
+    }
+    return bytes;
+  }
+
+  /** Appends the rows of {@code source} that {@code picks[from..to)} name. */
+  public void append(Rows source, int[] picks, int from, int to) {
+    for (int i = 0; i < vectors.size(); i++) {
+      vectors.get(i).append(source.vector(i), picks, from, to);
+    }
+  }
+}

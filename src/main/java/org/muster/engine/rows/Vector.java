@@ -1,0 +1,159 @@
+package org.muster.engine.rows;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One field of many rows. Every value is a number, so that sorting, hashing and packing are written
+ * once: a double is its bits, and a text is its place in the vector's dictionary.
+ */
+public final class Vector {
+  private static final long[] NONE = {};
+
+  private final Field field;
+  private final List<String> dictionary = new ArrayList<>();
+  private final Map<String, Integer> places = new HashMap<>();
+  private long[] values = NONE;
+  private long @Nullable [] carries;
+  private boolean @Nullable [] nulls;
+  private int size;
+  private long textBytes;
+
+  public Vector(Field field) {
+    this.field = field;
+  }
+
+  public Field field() {
+    return field;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** May be longer than the vector. A NULL holds zero. */
+  public long[] values() {
+    return values;
+  }
+
+  /** A HUGEINT is its signed value plus its carry times 2^64. Absent while all carries are zero. */
+  public long @Nullable [] carries() {
+    return carries;
+  }
+
+  /** Absent while there is no NULL. */
+  public boolean @Nullable [] nulls() {
+    return nulls;
+  }
+
+  public boolean isNull(int row) {
+    return nulls != null && nulls[row];
+  }
+
+  public long carry(int row) {
+    return carries == null ? 0 : carries[row];
+  }
+
+  public String text(int row) {
+    return dictionary.get((int) values[row]);
+  }
+
+  public List<String> dictionary() {
+    return dictionary;
+  }
+
+  BigInteger wholeNumber(int row) {
+    return BigInteger.valueOf(carry(row)).shiftLeft(Long.SIZE).add(BigInteger.valueOf(values[row]));
+  }
+
+  /** About how much of the heap the values take. */
+  public long bytes() {
+    return (long) size * Long.BYTES + textBytes;
+  }
+
+  /** Adds rows that hold zero, and gives the first of them. */
+  public int grow(int rows) {
+    int first = size;
+    size += rows;
+    if (size > values.length) {
+      int capacity = Math.max(size, 2 * values.length);
+      values = Arrays.copyOf(values, capacity);
+      carries = carries == null ? null : Arrays.copyOf(carries, capacity);
+      nulls = nulls == null ? null : Arrays.copyOf(nulls, capacity);
+    }
+    return first;
+  }
+
+  public void setNull(int row) {
+    if (nulls == null) {
+      nulls = new boolean[values.length];
+    }
+    nulls[row] = true;
+    values[row] = 0;
+    setCarry(row, 0);
+  }
+
+  public void setCarry(int row, long carry) {
+    if (carries == null) {
+      if (carry == 0) {
+        return;
+      }
+      carries = new long[values.length];
+    }
+    carries[row] = carry;
+  }
+
+  /** The value that stands for this text. */
+  public int intern(String text) {
+    Integer known = places.putIfAbsent(text, dictionary.size());
+    if (known != null) {
+      return known;
+    }
+    dictionary.add(text);
+    textBytes += 100 + text.length();
+    return dictionary.size() - 1;
+  }
+
+  /** Appends the rows of {@code source} that {@code picks[from..to)} name. */
+  void append(Vector source, int[] picks, int from, int to) {
+    int offset = grow(to - from) - from;
+    long[] sourceValues = source.values;
+    for (int i = from; i < to; i++) {
+      values[offset + i] = sourceValues[picks[i]];
+    }
+    if (source.carries != null) {
+      for (int i = from; i < to; i++) {
+        setCarry(offset + i, source.carries[picks[i]]);
+      }
+    }
+    if (source.nulls != null) {
+      for (int i = from; i < to; i++) {
+        if (source.nulls[picks[i]]) {
+          setNull(offset + i);
+        }
+      }
+    }
+    if (field == Field.VARCHAR) {
+      translateTexts(source, offset + from);
+    }
+  }
+
+  private void translateTexts(Vector source, int firstRow) {
+    long previous = -1;
+    long translated = 0;
+    for (int row = firstRow; row < size; row++) {
+      if (!isNull(row)) {
+        if (values[row] != previous) {
+          previous = values[row];
+          translated = intern(source.dictionary.get((int) previous));
+        }
+        values[row] = translated;
+      }
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package org.muster.engine.sql;
+
+import static org.muster.engine.rows.QueryException.checkPlan;
+import static org.muster.engine.rows.QueryException.invalidPlan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.muster.plan.Aggregate;
+import org.muster.plan.Join;
+import org.muster.plan.Relation;
+import org.muster.plan.Sort;
+import org.muster.plan.Type;
+import org.muster.plan.Union;
+import org.muster.plan.Values;
+import org.muster.plan.Window;
+
+/** Renders the relations of one statement. */
+final class Relations {
+  private final Names names;
+  private final Leaves leaves;
+  private final List<Supplier<Select>> shared = new ArrayList<>();
+
+  Relations(Names names, Leaves leaves, List<Relation> sharedRelations) {
+    this.names = names;
+    this.leaves = leaves;
+    sharedRelations.forEach(relation -> shared.add(names.share(render(relation))));
+  }
+
+  Select render(Relation relation) {
+    return switch (relation.getKindCase()) {
+      case SCAN -> leaves.scan(relation.getScan());
+      case RECEIVE -> leaves.receive(relation.getReceive());
+      case SHARED -> {
+        checkPlan(
+            relation.getShared() >= 0 && relation.getShared() < shared.size(),
+            "no such shared relation");
+        yield shared.get(relation.getShared()).get();
+      }
+      case VALUES -> values(relation.getValues());
+      case FILTER -> {
+        Select input = plain(relation.getFilter().getInput());
+        yield input.where(
+            Operators.render(relation.getFilter().getCondition(), input.columns(), leaves).sql());
+      }
+      case PROJECT -> {
+        Select input = plain(relation.getProject().getInput());
+        yield input.with(
+            Operators.render(relation.getProject().getExpressionsList(), input.columns(), leaves));
+      }
+      case AGGREGATE -> aggregate(relation.getAggregate());
+      case JOIN -> join(relation.getJoin());
+      case SORT -> sort(relation.getSort());
+      case UNION -> union(relation.getUnion());
+      case WINDOW -> window(relation.getWindow());
+      case KIND_NOT_SET -> throw invalidPlan("a relation that this peer does not know");
+    };
+  }
+
+  private Select plain(Relation relation) {
+    return names.plain(render(relation));
+  }
+
+  private Select values(Values values) {
+    List<Type> types = values.getTypesList();
+    if (values.getRowsCount() == 0) {
+      return new Select("(SELECT 1)", types.stream().map(Literals::nullOf).toList()).where("false");
+    }
+    List<String> rows = new ArrayList<>();
+    for (Values.Row row : values.getRowsList()) {
+      checkPlan(row.getValuesCount() == types.size(), "a row of the wrong width");
+      List<String> parts = new ArrayList<>();
+      for (int i = 0; i < types.size(); i++) {
+        parts.addAll(Literals.render(row.getValues(i), types.get(i)).parts());
+      }
+      rows.add(parts.isEmpty() ? "(1)" : "(" + String.join(", ", parts) + ")");
+    }
+    return names.alias("(VALUES " + String.join(", ", rows) + ")", types);
+  }
+
+  private Select aggregate(Aggregate aggregate) {
+    Select input = plain(aggregate.getInput());
+    List<Value> keys = input.columns(aggregate.getKeysList());
+    List<Value> measures =
+        aggregate.getMeasuresList().stream().map(each -> Measures.render(each, input, "")).toList();
+    String groups = keys.isEmpty() ? "()" : String.join(", ", Value.partsOf(keys));
+    return names.close(input.with(Joins.concat(keys, measures)), " GROUP BY " + groups);
+  }
+
+  private Select join(Join join) {
+    Select left = render(join.getLeft());
+    Select right = render(join.getRight());
+    JoinConditions conditions = JoinConditions.of(join.getConditionsList(), left.columns().size());
+    return new Joins(names, leaves, conditions).render(join.getKind(), left, right);
+  }
+
+  private Select sort(Sort sort) {
+    Select input = plain(sort.getInput());
+    checkPlan(sort.getOffset() >= 0 && sort.getLimit() >= 0, "a negative limit");
+    return names.close(
+        input,
+        Measures.orderBy(sort.getKeysList(), input)
+            + (sort.hasLimit() ? " LIMIT " + sort.getLimit() : "")
+            + (sort.getOffset() > 0 ? " OFFSET " + sort.getOffset() : ""));
+  }
+
+  private Select union(Union union) {
+    checkPlan(union.getInputsCount() > 0, "an empty union");
+    List<Select> inputs = union.getInputsList().stream().map(this::render).toList();
+    StringBuilder others = new StringBuilder();
+    inputs.stream().skip(1).forEach(input -> others.append(" UNION ALL ").append(input.text()));
+    return names.close(inputs.getFirst(), others.toString());
+  }
+
+  private Select window(Window window) {
+    Select input = plain(window.getInput());
+    List<Value> calls =
+        window.getCallsList().stream().map(call -> Measures.render(call, input, leaves)).toList();
+    return names.close(input.with(Joins.concat(input.columns(), calls)));
+  }
+}
