@@ -1,0 +1,43 @@
+package org.muster.answers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import org.junit.jupiter.api.Test;
+import org.muster.query.PackedAnswer;
+
+class AnswerCodecTest {
+  private static final ByteString OBJECT =
+      ByteString.copyFromUtf8("{\"rows\":[[\"203.0.113.0/24\",912345]]}");
+
+  private final PackedAnswer answer =
+      AnswerCodec.pack(OBJECT, 1, 2, locator -> locator.startsWith("a"));
+
+  @Test
+  void theTextBearsAnIdThatIsItsOwnHash() {
+    String text = AnswerCodec.open(answer).toStringUtf8();
+    assertThat(text).startsWith("{\"id\":\"" + answer.getId()).endsWith("912345]]}");
+    assertThat(AnswerCodec.provenId(ByteString.copyFromUtf8(text))).contains(answer.getId());
+    assertThat(AnswerCodec.provenId(ByteString.copyFromUtf8(text.replace("912345", "912346"))))
+        .isEmpty();
+  }
+
+  @Test
+  void theSaltPutsTheAnswerWhereItIsWanted() {
+    assertThat(AnswerCodec.locator(answer.getId())).startsWith("a");
+  }
+
+  @Test
+  void aCopyOpensOnlyUndamagedAndUnderItsOwnId() {
+    byte[] damaged = answer.getCiphertext().toByteArray();
+    damaged[5] ^= 1;
+    assertThat(
+            AnswerCodec.tryOpen(
+                answer.toBuilder().setCiphertext(ByteString.copyFrom(damaged)).build()))
+        .isEmpty();
+    assertThat(
+            AnswerCodec.tryOpen(
+                answer.toBuilder().setId(AnswerCodec.locator(answer.getId())).build()))
+        .isEmpty();
+  }
+}
