@@ -1,6 +1,6 @@
 package org.muster.api;
 
-import java.util.Map;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import org.muster.roster.Roster;
 
@@ -17,6 +17,6 @@ public interface Site {
   /** Completes once the acceptance is on disk. Harmless when nothing was lost. */
   CompletableFuture<Void> acceptLoss();
 
-  /** By the part that counts. Each value is a record or a map, fit to be written as JSON. */
-  CompletableFuture<Map<String, Object>> counters();
+  /** What the peer has done since it started, and what it holds now. */
+  CompletableFuture<SortedMap<String, Long>> counters();
 }

@@ -34,9 +34,12 @@ import picocli.CommandLine.UnmatchedArgumentException;
     scope = ScopeType.INHERIT,
     subcommands = {
       // One a line, in the order in which the help lists them.
+      DemoCommand.class,
+      ShellCommand.class,
       QueryCommand.class,
       FetchCommand.class,
       ProfileCommand.class,
+      PeerCommand.class,
       ClusterCommand.class,
       AutoComplete.GenerateCompletion.class,
     })

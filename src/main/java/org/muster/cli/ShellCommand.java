@@ -1,0 +1,20 @@
+package org.muster.cli;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.muster.shell.Shell;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "shell", description = "Ask questions interactively.")
+final class ShellCommand implements Callable<Integer> {
+  @Mixin private PeerOptions peer;
+  @Mixin private TermsOptions terms;
+
+  @Override
+  public Integer call() throws IOException {
+    Shell.run(peer.client(), terms.question(""));
+    return ExitCode.OK;
+  }
+}

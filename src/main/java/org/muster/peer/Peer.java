@@ -1,0 +1,154 @@
+package org.muster.peer;
+
+import com.google.common.io.Closer;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.BindException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.muster.api.Caller;
+import org.muster.api.QueryCalls;
+import org.muster.api.Routes;
+import org.muster.api.SiteCalls;
+import org.muster.api.TableCalls;
+import org.muster.configuration.SiteConfiguration;
+import org.muster.configuration.Tokens;
+import org.muster.dataflow.Engine;
+import org.muster.engine.DuckDbEngine;
+import org.muster.engine.SiteProfile;
+import org.muster.http.HttpServer;
+import org.muster.protocol.ProtocolStack;
+import org.muster.runtime.Disk;
+import org.muster.runtime.files.FileDisk;
+import org.muster.runtime.netty.NettyLoop;
+import org.muster.store.SiteStore;
+import org.muster.synthetic.Feeder;
+import org.muster.synthetic.Scenario;
+import org.muster.transport.netty.Credentials;
+import org.muster.transport.netty.Emulation;
+import org.muster.transport.netty.LinkSettings;
+import org.muster.transport.netty.NettyTransport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One site, running: its store and engine, its links and protocol, and its servers for clients. */
+final class Peer implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
+  private static final Duration CLIENT_PATIENCE = Duration.ofSeconds(30);
+
+  private final Closer closer = Closer.create();
+  private final SiteConfiguration configuration;
+  private final SiteStore store;
+  private final Commons commons;
+  private final NettyLoop loop;
+  private final PeerQuestions questions;
+
+  /** Starts the peer. After a failure, nothing of it is left running. */
+  Peer(SiteConfiguration configuration, SiteStore store, Commons commons) throws IOException {
+    this.configuration = configuration;
+    this.store = store;
+    this.commons = commons;
+    this.loop = commons.loops.newLoop();
+    try {
+      SiteIdentity identity = SiteIdentity.read(configuration, commons);
+      feedSyntheticLogs();
+      NettyTransport transport = listenToPeers(identity);
+      ProtocolStack stack = protocol(identity, transport);
+      questions = new PeerQuestions(loop, stack, commons);
+      loop.execute(stack::start);
+      serveClients(new PeerSite(loop, stack, transport, questions), new PeerIntake(store, commons));
+    } catch (IOException failure) {
+      closer.close();
+      throw failure;
+    }
+    LOG.info(
+        "{} listens to peers on {} and to clients on {}",
+        configuration.site(),
+        configuration.links().listen(),
+        configuration.api().listen());
+  }
+
+  private NettyTransport listenToPeers(SiteIdentity identity) throws IOException {
+    SiteConfiguration.Links links = configuration.links();
+    LinkSettings settings = LinkSettings.listeningOn(SiteConfiguration.socket(links.listen()));
+    if (links.uplinkMegabits() != null) {
+      settings = settings.withUplinkMegabits(links.uplinkMegabits());
+    }
+    if (configuration.emulation()
+        instanceof SiteConfiguration.Emulation(long seed, int least, int most, int downlink)) {
+      settings = settings.withEmulation(new Emulation(seed, least, most, downlink));
+    }
+    try {
+      Credentials credentials = new Credentials(identity.notary(), identity.directory());
+      NettyTransport transport = NettyTransport.listen(loop, commons.tls, credentials, settings);
+      closer.register(loop::close);
+      closer.register(transport::close);
+      return transport;
+    } catch (BindException taken) {
+      throw new IOException(
+          "Cannot listen to peers on %s (%s): stop what is using that port, or configure another."
+              .formatted(links.listen(), taken.getMessage()),
+          taken);
+    }
+  }
+
+  private ProtocolStack protocol(SiteIdentity identity, NettyTransport transport)
+      throws IOException {
+    String site = configuration.site();
+    SiteProfile profile = new SiteProfile(site, identity.kind(), identity.region());
+    Engine engine = new DuckDbEngine(loop, commons.workers, store, profile);
+    return new ProtocolStack(
+        site, loop, transport, identity.directory(), identity.notary(), engine, disk("answers"));
+  }
+
+  private Disk disk(String name) throws IOException {
+    return new FileDisk(configuration.stateDir().resolve(name));
+  }
+
+  private void serveClients(PeerSite site, PeerIntake intake) throws IOException {
+    Routes routes = new Routes(this::findCaller);
+    SiteCalls.addTo(routes, site);
+    TableCalls.addTo(routes, intake);
+    QueryCalls.addTo(routes, questions);
+    HttpServer.Settings settings =
+        new HttpServer.Settings(
+            SiteConfiguration.socket(configuration.api().listen()),
+            Optional.empty(),
+            Files.createDirectories(configuration.stateDir().resolve("uploads")),
+            CLIENT_PATIENCE);
+    closer.register(new HttpServer(commons.httpThreads, settings, routes)::close);
+  }
+
+  private Optional<Caller> findCaller(String token) {
+    return Tokens.sha256(token).equals(configuration.api().tokenSha256())
+        ? Optional.of(new Caller("operator", EnumSet.allOf(Caller.Right.class)))
+        : Optional.empty();
+  }
+
+  private void feedSyntheticLogs() throws IOException {
+    if (configuration.synthetic()
+        instanceof
+        SiteConfiguration.Synthetic(
+            long seed,
+            double scale,
+            long originMillis,
+            int historyMinutes)) {
+      Scenario scenario = new Scenario(seed, scale, originMillis, historyMinutes);
+      closer.register(Feeder.start(store, scenario, configuration.site())::close);
+    }
+  }
+
+  /** Takes no more questions, and completes when those that were asked here have ended. */
+  CompletableFuture<?> beginLeaving() {
+    LOG.info("{} is leaving", configuration.site());
+    return questions.finish();
+  }
+
+  @Override
+  public void close() throws IOException {
+    closer.close();
+  }
+}

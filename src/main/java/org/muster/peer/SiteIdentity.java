@@ -1,0 +1,48 @@
+package org.muster.peer;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.muster.configuration.SiteConfiguration;
+import org.muster.identity.Notary;
+import org.muster.identity.SigningKey;
+import org.muster.roster.Directory;
+import org.muster.roster.InvalidRecordException;
+import org.muster.roster.Member;
+import org.muster.roster.SiteRecords;
+
+/** Who a site is, and whom it knows before it has read its disk or heard from anyone. */
+record SiteIdentity(Notary notary, Directory directory, String kind, String region) {
+  static SiteIdentity read(SiteConfiguration configuration, Commons commons) throws IOException {
+    SiteConfiguration.Identity files = configuration.identity();
+    String site = configuration.site();
+    SigningKey key = SigningKey.read(files.key());
+    Directory directory = new Directory(site, commons.foundingRoster(files.charter()));
+    if (files.admission() != null) {
+      admit(directory, files.admission());
+    }
+    Member member =
+        directory
+            .get()
+            .find(site)
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        site + " is not among the charter's founders: set identity.admission."));
+    if (!member.publicKey().equals(key.publicKey())) {
+      throw new IOException(files.key() + " is not the key with which " + site + " was admitted.");
+    }
+    return new SiteIdentity(key.notary(), directory, member.kind(), member.region());
+  }
+
+  private static void admit(Directory directory, Path admission) throws IOException {
+    try {
+      directory.learn(List.of(SiteRecords.parseFrom(Files.readAllBytes(admission))));
+    } catch (InvalidProtocolBufferException | InvalidRecordException invalid) {
+      throw new IOException(
+          admission + " is no admission to this pact: " + invalid.getMessage(), invalid);
+    }
+  }
+}
