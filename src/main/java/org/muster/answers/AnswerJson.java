@@ -2,12 +2,14 @@ package org.muster.answers;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.Locale;
 import org.muster.plan.Column;
+import org.muster.query.Attestation;
 import org.muster.query.CoveredSite;
 import org.muster.query.Manifest;
 import org.muster.query.MissingSite;
@@ -27,6 +29,8 @@ final class AnswerJson {
       json.writeStartObject();
       json.writeStringField("sql", query.getSql());
       json.writeStringField("as_of", Timestamps.format(query.getAsOfMillis()));
+      json.writeStringField("query", HexFormat.of().toHexDigits(query.getKey()));
+      json.writeStringField("asked_by", query.getAskingSite());
       json.writeArrayFieldStart("columns");
       for (Column column : query.getPlan().getColumnsList()) {
         json.writeStartObject();
@@ -72,6 +76,26 @@ final class AnswerJson {
       json.writeEndObject();
     }
     json.writeEndArray();
+    json.writeArrayFieldStart("seals");
+    for (Attestation seal : manifest.getSealsList()) {
+      write(seal, json);
+    }
+    json.writeEndArray();
+    json.writeFieldName("root");
+    write(manifest.getRoot(), json);
+    json.writeEndObject();
+  }
+
+  private static void write(Attestation attestation, JsonGenerator json) throws IOException {
+    json.writeStartObject();
+    json.writeStringField("site", attestation.getSite());
+    json.writeBinaryField("key", attestation.getPublicKey().toByteArray());
+    json.writeBinaryField("signature", attestation.getSignature().toByteArray());
+    if (!attestation.getEvidence().isEmpty()) {
+      json.writeBinaryField("evidence", attestation.getEvidence().toByteArray());
+      json.writeFieldName("covers");
+      json.writeArray(Ints.toArray(attestation.getCoversList()), 0, attestation.getCoversCount());
+    }
     json.writeEndObject();
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -15,8 +16,8 @@ import org.muster.overlay.Cells;
 import org.muster.overlay.ReplyListener;
 import org.muster.query.Bundle;
 import org.muster.query.Contribution;
-import org.muster.query.CoveredSite;
 import org.muster.query.MissingSite.Reason;
+import org.muster.query.Receipt;
 import org.muster.roster.Member;
 
 /**
@@ -35,7 +36,7 @@ final class CellCollection {
   private final Job job;
   private final BiConsumer<Seal.Builder, Bundle> onSeal;
   private final Map<String, Reason> missing = new LinkedHashMap<>();
-  private final List<CoveredSite> covered = new ArrayList<>();
+  private final List<Receipt> covered = new ArrayList<>();
   private final SortedSet<String> otherMembers = new TreeSet<>();
   private final List<Long> busyUntil = new ArrayList<>();
 
@@ -87,7 +88,8 @@ final class CellCollection {
     merging = true;
     news = false;
     job.context().admission().heard(busyUntil);
-    Seal.Builder seal = Seal.newBuilder().addAllCovered(covered).addAllOtherMembers(otherMembers);
+    Seal.Builder seal =
+        job.context().attestations().seal(job.query(), covered).addAllOtherMembers(otherMembers);
     missing.forEach((site, reason) -> seal.addMissingBuilder().setSite(site).setReason(reason));
     List<Bundle> inputs = List.copyOf(bundles);
     bundles.clear();
@@ -137,12 +139,13 @@ final class CellCollection {
 
     private void accept(ContributeReply reply) {
       Contribution.Rows rows = reply.getContribution().getRows();
-      if (!rows.getSnapshot().getSite().equals(name)) {
+      Optional<Receipt> receipt = job.context().attestations().receiptFor(job.query(), name, rows);
+      if (receipt.isEmpty()) {
         missing.put(name, Reason.FAILED);
         return;
       }
       missing.remove(name);
-      covered.add(rows.getSnapshot());
+      covered.add(receipt.get());
       bundles.add(rows.getBundle());
       otherMembers.addAll(reply.getOtherMembersList());
       busyUntil.add(job.context().loop().now() + reply.getBacklogMillis());

@@ -124,6 +124,10 @@ final class CellSeat implements Cancellable {
     public void replied(CollectReply reply) {
       switch (reply.getKindCase()) {
         case SEAL -> {
+          if (!context.attestations().isSealedBy(site, query, reply.getSeal())) {
+            silent();
+            return;
+          }
           live = true;
           seal = reply.getSeal();
           askForNextSeal();

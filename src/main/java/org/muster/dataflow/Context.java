@@ -9,6 +9,7 @@ record Context(
     Overlay overlay,
     Engine engine,
     QuerySignatures signatures,
+    Attestations attestations,
     Admission admission,
     Counters counters) {
   Loop loop() {

@@ -75,7 +75,12 @@ final class Contributor {
       entries.put(key, entry, Timetable.LONGEST_MILLIS);
       await(key, entry, waiter);
       entry.work =
-          context.engine().contribute(query, contribution -> computed(key, entry, contribution));
+          context
+              .engine()
+              .contribute(
+                  query,
+                  contribution ->
+                      computed(key, entry, context.attestations().signed(query, contribution)));
     }
   }
 

@@ -1,8 +1,10 @@
 package org.muster.dataflow;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.muster.dataflow.Counters.Counter;
 import org.muster.dataflow.wire.CollectReply;
@@ -20,6 +22,7 @@ import org.muster.overlay.Responder;
 import org.muster.query.Outcome;
 import org.muster.query.Progress;
 import org.muster.query.Query;
+import org.muster.query.Receipt;
 
 /** One peer's part in all queries. It takes up whichever role it is called to. */
 public final class Dataflow {
@@ -50,6 +53,7 @@ public final class Dataflow {
             overlay,
             engine,
             new QuerySignatures(overlay, notary),
+            new Attestations(overlay, notary),
             new Admission(overlay.loop(), engine),
             new Counters());
     this.archive = archive;
@@ -61,6 +65,11 @@ public final class Dataflow {
     calls.serve(Procedures.REDUCE, this::reduce);
     calls.serve(Procedures.SLICE, this::slice);
     calls.serve(Procedures.PROGRESS, this::progress);
+  }
+
+  /** The keeper is given the sites' signatures behind each seal that this peer makes. */
+  public void keepReceiptsWith(BiConsumer<Query, List<Receipt>> keeper) {
+    context.attestations().keepReceiptsWith(keeper);
   }
 
   /** Gives an outcome within half a second of the remaining time, unless it is cancelled. */

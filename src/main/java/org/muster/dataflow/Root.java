@@ -191,7 +191,7 @@ final class Root implements CellSeat.Listener, Cancellable {
     scope.add(
         archive.store(
             query,
-            choice.manifest(),
+            context.attestations().attested(query, choice, rows),
             rows,
             answer -> finish(Outcome.newBuilder().setAnswer(answer).build())));
   }

@@ -1,7 +1,9 @@
 package org.muster.protocol;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.muster.answers.Answers;
@@ -13,6 +15,8 @@ import org.muster.identity.Notary;
 import org.muster.overlay.Overlay;
 import org.muster.query.Outcome;
 import org.muster.query.PackedAnswer;
+import org.muster.query.Query;
+import org.muster.query.Receipt;
 import org.muster.roster.Roster;
 import org.muster.runtime.Disk;
 import org.muster.runtime.Loop;
@@ -52,6 +56,11 @@ public final class ProtocolStack {
 
   public void fetch(String id, Consumer<Optional<PackedAnswer>> done) {
     answers.fetch(id, done);
+  }
+
+  /** See {@link Dataflow#keepReceiptsWith}. */
+  public void keepReceiptsWith(BiConsumer<Query, List<Receipt>> keeper) {
+    dataflow.keepReceiptsWith(keeper);
   }
 
   public Overlay overlay() {
