@@ -1,5 +1,6 @@
 package org.muster.schema;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.plan.Table;
 
@@ -26,6 +27,34 @@ public record Flow(
     Values.checkCount("packets", packets);
     Values.checkCount("bytes", bytes);
     Values.checkRange("tcp_flags", tcpFlags, 65_535);
+  }
+
+  /** NULL for a flow that ends before it starts, or lasts longer than the column can say. */
+  public static @Nullable Integer duration(long millis) {
+    return millis < 0 || millis > Integer.MAX_VALUE ? null : (int) millis;
+  }
+
+  /**
+   * The rows for a record of both directions. An unanswered connection has no second row, or the
+   * victims of a scan would look like sources.
+   */
+  public List<Flow> withReply(long packetsBack, long bytesBack, @Nullable Integer flagsBack) {
+    if (packetsBack == 0 && bytesBack == 0) {
+      return List.of(this);
+    }
+    return List.of(
+        this,
+        new Flow(
+            timeMillis,
+            durationMillis,
+            destination,
+            source,
+            destinationPort,
+            sourcePort,
+            protocol,
+            packetsBack,
+            bytesBack,
+            flagsBack));
   }
 
   @Override

@@ -15,29 +15,35 @@ import java.nio.charset.CodingErrorAction;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.plan.Table;
 import org.muster.schema.Row;
 import org.muster.schema.RowText;
 
-/** The rows of one CSV batch, parsed as they are asked for. Stops at the first bad one. */
-final class CsvRows extends AbstractIterator<Row> {
+/**
+ * The rows of RFC 4180 text, parsed as they are asked for. A bad header, or quoting that leaves the
+ * next row's start in doubt, always ends in a {@link BadRowException}.
+ */
+public final class CsvRows extends AbstractIterator<Row> {
   /**
    * Follows the input. The parser lets an unclosed quote swallow every later row without a word; it
-   * then swallows this too, and no column takes a NUL.
+   * then swallows this too, and so gives itself away.
    */
   private static final String END_MARK = "\0";
 
   private static final int MAX_FIELD_CHARACTERS = 1 << 20;
 
-  private final Table table;
+  private final @Nullable Table table;
+  private final Consumer<BadRowException> badRows;
   private final Iterator<CsvRecord> records;
   private @Nullable RowText text;
   private long line;
 
-  CsvRows(Table table, InputStream csv) {
+  private CsvRows(@Nullable Table table, InputStream csv, Consumer<BadRowException> badRows) {
     this.table = table;
-    // Bytes that are not UTF-8 become NUL as well, so that they are refused on their own line.
+    this.badRows = badRows;
+    // Bytes that are not UTF-8 become NUL, which no column takes: so they are refused by line.
     CharsetDecoder decoder =
         UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith("\0");
     InputStream end = new ByteArrayInputStream(("\n" + END_MARK).getBytes(UTF_8));
@@ -50,28 +56,33 @@ final class CsvRows extends AbstractIterator<Row> {
             .iterator();
   }
 
+  /** Throws at the first bad row. */
+  static CsvRows strict(Table table, InputStream csv) {
+    return new CsvRows(
+        table,
+        csv,
+        bad -> {
+          throw bad;
+        });
+  }
+
+  /** Tells the table by the header, and goes on after a bad row. */
+  public static CsvRows tolerant(InputStream csv, Consumer<BadRowException> badRows) {
+    return new CsvRows(null, csv, badRows);
+  }
+
   @Override
   protected @Nullable Row computeNext() {
-    try {
-      while (records.hasNext()) {
-        CsvRecord record = records.next();
-        line = record.getStartingLineNumber();
-        List<String> fields = record.getFields();
-        if (fields.size() == 1 && fields.getFirst().equals(END_MARK) && !records.hasNext()) {
-          break;
-        }
-        if (fields.getLast().endsWith("\n" + END_MARK)) {
-          throw new BadRowException(line, "a quote is never closed");
-        }
-        if (text != null) {
-          return text.parse(fields);
-        }
-        text = new RowText(table, withoutByteOrderMark(fields));
+    for (List<String> fields = nextFields(); fields != null; fields = nextFields()) {
+      if (text == null) {
+        text = readHeader(fields);
+        continue;
       }
-    } catch (IllegalArgumentException e) {
-      throw new BadRowException(line, e.getMessage());
-    } catch (CsvParseException e) {
-      throw new BadRowException(line + 1, "not CSV: a stray quote, or an endless field");
+      try {
+        return text.parse(fields);
+      } catch (IllegalArgumentException e) {
+        badRows.accept(new BadRowException(line, e.getMessage()));
+      }
     }
     if (text == null && table != Table.BLOCKLIST) {
       throw new BadRowException(1, "the header is missing");
@@ -79,9 +90,35 @@ final class CsvRows extends AbstractIterator<Row> {
     return endOfData();
   }
 
-  private static List<String> withoutByteOrderMark(List<String> header) {
-    List<String> names = new ArrayList<>(header);
-    names.set(0, names.getFirst().replace("\uFEFF", ""));
-    return names;
+  private @Nullable List<String> nextFields() {
+    try {
+      CsvRecord record = records.next();
+      line = record.getStartingLineNumber();
+      List<String> fields = record.getFields();
+      if (fields.getLast().endsWith("\n" + END_MARK)) {
+        throw new BadRowException(line, "a quote is never closed");
+      }
+      boolean mark = fields.size() == 1 && fields.getFirst().equals(END_MARK);
+      return mark && !records.hasNext() ? null : fields;
+    } catch (CsvParseException e) {
+      throw new BadRowException(line + 1, "not CSV: a stray quote, or an endless field");
+    }
+  }
+
+  private RowText readHeader(List<String> fields) {
+    List<String> header = new ArrayList<>(fields);
+    header.set(0, header.getFirst().replace("\uFEFF", ""));
+    try {
+      return new RowText(table != null ? table : tableOf(header), header);
+    } catch (IllegalArgumentException e) {
+      throw new BadRowException(line, e.getMessage());
+    }
+  }
+
+  private static Table tableOf(List<String> header) {
+    if (header.contains("network")) {
+      return Table.BLOCKLIST;
+    }
+    return header.contains("action") ? Table.FIREWALL : Table.FLOWS;
   }
 }

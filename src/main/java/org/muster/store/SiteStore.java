@@ -95,7 +95,7 @@ public final class SiteStore implements Closeable {
    */
   public Receipt appendCsv(Table table, InputStream csv, @Nullable String key)
       throws StoreException {
-    Iterable<Row> rows = () -> new CsvRows(table, csv);
+    Iterable<Row> rows = () -> CsvRows.strict(table, csv);
     return append(LogBatch.of(table, rows).withKey(key));
   }
 
