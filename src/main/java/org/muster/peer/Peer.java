@@ -7,6 +7,8 @@ import java.net.BindException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.muster.api.Caller;
@@ -25,6 +27,7 @@ import org.muster.runtime.Disk;
 import org.muster.runtime.files.FileDisk;
 import org.muster.runtime.netty.NettyLoop;
 import org.muster.store.SiteStore;
+import org.muster.store.StoreHistory;
 import org.muster.synthetic.Feeder;
 import org.muster.synthetic.Scenario;
 import org.muster.transport.netty.Credentials;
@@ -58,8 +61,12 @@ final class Peer implements Closeable {
       NettyTransport transport = listenToPeers(identity);
       ProtocolStack stack = protocol(identity, transport);
       questions = new PeerQuestions(loop, stack, commons);
-      loop.execute(stack::start);
-      serveClients(new PeerSite(loop, stack, transport, questions), new PeerIntake(store, commons));
+      List<String> contacts =
+          Objects.requireNonNullElse(configuration.links().contacts(), List.of());
+      loop.execute(() -> stack.start(contacts));
+      serveClients(
+          new PeerSite(loop, stack, transport, questions),
+          new PeerIntake(store, loop, stack.recovery(), commons));
     } catch (IOException failure) {
       closer.close();
       throw failure;
@@ -100,8 +107,11 @@ final class Peer implements Closeable {
     String site = configuration.site();
     SiteProfile profile = new SiteProfile(site, identity.kind(), identity.region());
     Engine engine = new DuckDbEngine(loop, commons.workers, store, profile);
+    ProtocolStack.Storage storage =
+        new ProtocolStack.Storage(
+            disk("roster"), disk("answers"), disk("recovery"), new StoreHistory(store));
     return new ProtocolStack(
-        site, loop, transport, identity.directory(), identity.notary(), engine, disk("answers"));
+        loop, transport, identity.directory(), identity.notary(), engine, storage);
   }
 
   private Disk disk(String name) throws IOException {

@@ -6,16 +6,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.muster.api.TableCalls;
 import org.muster.plan.Table;
+import org.muster.recovery.Recovery;
+import org.muster.runtime.Loop;
 import org.muster.store.Receipt;
 import org.muster.store.SiteStore;
 import org.muster.store.StoreException;
 
-/** Stores a client's batches. */
+/** Stores a client's batches, and has witnesses note each before it is acknowledged. */
 final class PeerIntake implements TableCalls.Intake {
   private final SiteStore store;
+  private final Loop loop;
+  private final Recovery recovery;
   private final Commons commons;
 
-  PeerIntake(SiteStore store, Commons commons) {
+  PeerIntake(SiteStore store, Loop loop, Recovery recovery, Commons commons) {
+    this.loop = loop;
+    this.recovery = recovery;
     this.store = store;
     this.commons = commons;
   }
@@ -23,7 +29,14 @@ final class PeerIntake implements TableCalls.Intake {
   @Override
   public CompletableFuture<Receipt> append(Table table, InputStream csv, Optional<String> key) {
     return CompletableFuture.completedFuture(csv)
-        .thenApplyAsync(text -> write(table, text, key), commons.ingestThreads);
+        .thenApplyAsync(text -> write(table, text, key), commons.ingestThreads)
+        .thenCompose(this::whenNoted);
+  }
+
+  private CompletableFuture<Receipt> whenNoted(Receipt receipt) {
+    CompletableFuture<Receipt> noted = new CompletableFuture<>();
+    loop.execute(() -> recovery.whenNoted(() -> noted.complete(receipt)));
+    return noted;
   }
 
   private Receipt write(Table table, InputStream csv, Optional<String> key) {

@@ -1,9 +1,11 @@
 package org.muster.peer;
 
+import java.io.IOException;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import org.muster.api.Site;
 import org.muster.protocol.ProtocolStack;
+import org.muster.recovery.Standing;
 import org.muster.runtime.Loop;
 import org.muster.transport.netty.NettyTransport;
 import org.muster.transport.netty.Traffic;
@@ -29,14 +31,22 @@ final class PeerSite implements Site {
             new Status(
                 stack.overlay().self(),
                 stack.isReady() && !questions.isLeaving(),
-                false,
+                stack.recovery().standing() == Standing.RECOVERING,
                 stack.overlay().roster()),
         loop::execute);
   }
 
   @Override
   public CompletableFuture<Void> acceptLoss() {
-    return CompletableFuture.completedFuture(null);
+    CompletableFuture<Boolean> saved = new CompletableFuture<>();
+    loop.execute(() -> stack.recovery().accept(saved::complete));
+    return saved.thenCompose(
+        done ->
+            done
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(
+                    new IOException(
+                        "The acceptance cannot be saved: check the state folder's disk.")));
   }
 
   @Override
