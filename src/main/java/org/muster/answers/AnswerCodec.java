@@ -94,7 +94,8 @@ public final class AnswerCodec {
     }
   }
 
-  static String locator(String id) {
+  /** The name under which keepers know the answer. */
+  public static String locator(String id) {
     return name("locator " + id);
   }
 

@@ -41,6 +41,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ProfileCommand.class,
       PeerCommand.class,
       ClusterCommand.class,
+      SimulateCommand.class,
       AutoComplete.GenerateCompletion.class,
     })
 public final class Main {

@@ -29,7 +29,7 @@ public final class Calls {
   public static final long BACKGROUND = Long.MAX_VALUE;
 
   /** A body of up to this size never queues behind rows, whatever its order. */
-  static final int CONTROL_BYTES = 16 << 10;
+  public static final int CONTROL_BYTES = 16 << 10;
 
   static final long NOTICE = 0;
 

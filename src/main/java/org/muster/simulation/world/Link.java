@@ -8,6 +8,9 @@ import org.muster.transport.Frame;
 final class Link {
   private static final int MICROS_PER_MILLI = 1000;
 
+  /** Of TCP, IP and TLS. */
+  private static final int HEADER_BYTES = 80;
+
   final SimulatedTransport transport;
   final Host remote;
   private final Network network;
@@ -25,7 +28,8 @@ final class Link {
   }
 
   void send(Frame frame, long order, Runnable left) {
-    queue.add(new Outgoing(frame, order, queuedCount++, left, network.weigh(frame)));
+    Weigher.Load load = network.weigh(frame, order);
+    queue.add(new Outgoing(frame, load.order(), queuedCount++, left, load.bytes() + HEADER_BYTES));
     feed();
   }
 

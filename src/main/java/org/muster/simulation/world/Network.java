@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
-import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.muster.runtime.Cancellable;
@@ -24,9 +23,6 @@ public final class Network {
 
   private static final long MIXER = 0x9E3779B97F4A7C15L;
 
-  /** Of TCP, IP and TLS. */
-  private static final int OVERHEAD_BYTES = 80;
-
   final EventQueue events;
   final RandomGenerator random;
   private final long geography;
@@ -34,7 +30,7 @@ public final class Network {
   private final List<BiPredicate<String, String>> cuts = new ArrayList<>();
   private final List<Observer> observers = new ArrayList<>();
   private Flakiness flakiness = Flakiness.NONE;
-  private ToLongFunction<Frame> weigher = Frame::getSerializedSize;
+  private Weigher weigher = (frame, order) -> new Weigher.Load(frame.getSerializedSize(), order);
   private int shortestRoundTripMillis = 30;
   private int longestRoundTripMillis = 250;
   private long framesDelivered;
@@ -56,8 +52,7 @@ public final class Network {
     this.flakiness = flakiness;
   }
 
-  /** Lets a frame take the time of more bytes than it holds, so that bulk costs no memory. */
-  public void setWeigher(ToLongFunction<Frame> weigher) {
+  public void setWeigher(Weigher weigher) {
     this.weigher = weigher;
   }
 
@@ -131,8 +126,8 @@ public final class Network {
     return chance > 0 && random.nextDouble() < chance;
   }
 
-  long weigh(Frame frame) {
-    return weigher.applyAsLong(frame) + OVERHEAD_BYTES;
+  Weigher.Load weigh(Frame frame, long order) {
+    return weigher.weigh(frame, order);
   }
 
   void after(long delayMillis, Runnable task) {

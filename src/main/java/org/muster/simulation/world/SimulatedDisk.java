@@ -21,7 +21,7 @@ public final class SimulatedDisk implements Disk {
   /** What a disk held at one moment. */
   public record Backup(
       ImmutableSortedMap<String, ByteString> files, ImmutableSortedMap<String, Backup> folders) {
-    static final Backup EMPTY = new Backup(ImmutableSortedMap.of(), ImmutableSortedMap.of());
+    public static final Backup EMPTY = new Backup(ImmutableSortedMap.of(), ImmutableSortedMap.of());
   }
 
   SimulatedDisk(RandomGenerator random) {

@@ -1,0 +1,38 @@
+package org.muster.simulation.model;
+
+import java.util.List;
+import org.muster.plan.Exchange.Distribution;
+
+/**
+ * One exchange of a {@link Shape}, with the sizes that the real engine would see.
+ *
+ * @param perSite for stage 0: what the median site sends
+ * @param commonKeys for stage 0: how many common rows a merge leaves at most
+ * @param survival for later stages: the share of its input that a partition sends on
+ */
+record Flow(
+    int stage,
+    Distribution distribution,
+    int bytesPerRow,
+    Volume perSite,
+    long commonKeys,
+    double survival) {
+  static Flow fromSites(Distribution distribution, int bytesPerRow, Volume perSite, long keys) {
+    return new Flow(0, distribution, bytesPerRow, perSite, keys, 1);
+  }
+
+  static Flow fromStage(int stage, Distribution distribution, int bytesPerRow, double survival) {
+    return new Flow(stage, distribution, bytesPerRow, Volume.NOTHING, Long.MAX_VALUE, survival);
+  }
+
+  /** A stage after the first. */
+  record Reader(boolean single, List<Integer> reads) {
+    static Reader everywhere(Integer... reads) {
+      return new Reader(false, List.of(reads));
+    }
+
+    static Reader once(Integer... reads) {
+      return new Reader(true, List.of(reads));
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package org.muster.simulation.pact;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.muster.query.MissingSite;
+import org.muster.runtime.Cancellable;
+import org.muster.simulation.world.Flakiness;
+import org.muster.simulation.world.Network;
+import org.muster.simulation.world.SimulatedDisk;
+
+/**
+ * What can be done to a pact. Each fault is noted in the health of the sites that it strikes, and
+ * returns its own repair.
+ */
+public final class Faults {
+  /** The ways in which a process stops answering. */
+  public enum Outage {
+    CRASH,
+    POWER_LOSS,
+    PAUSE
+  }
+
+  private final Pact pact;
+  private final Network network;
+  private final Set<Cancellable> unrepaired = new LinkedHashSet<>();
+
+  public Faults(Pact pact) {
+    this.pact = pact;
+    network = pact.world().network();
+  }
+
+  /** Does nothing to a site that is down or paused already. */
+  public Cancellable strike(Site site, Outage outage) {
+    if (!site.isAwake()) {
+      return Cancellable.NOTHING;
+    }
+    if (outage == Outage.PAUSE) {
+      return repairedBy(outage + " of " + site, site.pause()::cancel);
+    }
+    site.stop(outage == Outage.POWER_LOSS);
+    return repairedBy(outage + " of " + site, site::start);
+  }
+
+  /** Nothing passes between these sites and the rest, or nothing outward, or nothing inward. */
+  public Cancellable cutOff(List<Site> side, boolean outward, boolean inward) {
+    Set<String> inside = side.stream().map(Site::name).collect(Collectors.toSet());
+    Cancellable cut =
+        network.cut(
+            (from, to) ->
+                inside.contains(from)
+                    ? outward && !inside.contains(to)
+                    : inward && inside.contains(to));
+    return troubling("cut (outward " + outward + ", inward " + inward + ")", side, cut);
+  }
+
+  /** Both stay healthy: each can still reach the other through a third. */
+  public Cancellable cutPair(Site one, Site other) {
+    return repairedBy(
+        "cut between " + one + " and " + other, network.cutPair(one.name(), other.name())::cancel);
+  }
+
+  public Cancellable makeFlaky(Flakiness flakiness) {
+    network.setFlakiness(flakiness);
+    return repairedBy(flakiness.toString(), () -> network.setFlakiness(Flakiness.NONE));
+  }
+
+  public Cancellable skewClock(Site site, long errorMillis) {
+    site.host().setClockError(errorMillis);
+    return repairedBy("wrong clock at " + site, () -> site.host().setClockError(0));
+  }
+
+  public Cancellable fillDisk(Site site) {
+    site.host().disk().setFull(true);
+    return troubling("full disk", List.of(site), () -> site.host().disk().setFull(false));
+  }
+
+  public Cancellable breakEngine(Site site) {
+    site.model().setFailing(true);
+    return troubling("failing engine", List.of(site), () -> site.model().setFailing(false));
+  }
+
+  public Cancellable keepOut(Site site, MissingSite.Reason reason) {
+    site.model().setAbsence(reason);
+    return troubling(reason.name(), List.of(site), () -> site.model().setAbsence(null));
+  }
+
+  /** The site comes back with the disk of that backup. */
+  public Cancellable loseDisk(Site site, SimulatedDisk.Backup backup) {
+    if (!site.isAwake()) {
+      return Cancellable.NOTHING;
+    }
+    Cancellable outage = strike(site, Outage.POWER_LOSS);
+    pact.tell("fault: older or empty disk at " + site);
+    site.host().disk().restore(backup);
+    site.noteHarmToDisk();
+    return outage;
+  }
+
+  /** Damages every copy of an answer that the site holds. */
+  public void damageAnswers(Site site) {
+    pact.tell("fault: damaged answers at " + site);
+    site.answersDisk().names().forEach(site.answersDisk()::damage);
+    site.noteHarmToDisk();
+  }
+
+  /** The site never comes back, and stays a member. */
+  public void destroy(Site site) {
+    pact.tell("fault: " + site + " is destroyed");
+    site.destroy();
+  }
+
+  /** The news starts at one member, and spreads as it can. The expelled site goes on running. */
+  public void expel(Site site, Site through) {
+    pact.tell("fault: " + site + " is expelled through " + through);
+    site.noteExpulsion();
+    through.publish(pact.keys().expel(site.name()));
+    // That member may lose the news before it has told anyone, so in the end it is handed in again.
+    repairedBy(
+        "expulsion of " + site, () -> pact.publishWhenPossible(pact.keys().expel(site.name())));
+  }
+
+  public void repairAfter(long millis, Cancellable fault) {
+    pact.world().schedule(millis, fault::cancel);
+  }
+
+  public void repairAll() {
+    List.copyOf(unrepaired).forEach(Cancellable::cancel);
+  }
+
+  private Cancellable troubling(String fault, List<Site> sites, Cancellable repair) {
+    List<Cancellable> ends = new ArrayList<>(List.of(repair));
+    sites.forEach(site -> ends.add(site.health().beginTrouble()));
+    return repairedBy(fault + " at " + sites, () -> ends.forEach(Cancellable::cancel));
+  }
+
+  private Cancellable repairedBy(String fault, Runnable repair) {
+    pact.tell("fault: " + fault);
+    Cancellable once =
+        new Cancellable() {
+          @Override
+          public void cancel() {
+            if (unrepaired.remove(this)) {
+              pact.tell("repaired: " + fault);
+              repair.run();
+            }
+          }
+        };
+    unrepaired.add(once);
+    return once;
+  }
+}

@@ -1,0 +1,32 @@
+package org.muster.simulation.promises;
+
+import org.muster.simulation.model.Shape;
+import org.muster.simulation.pact.Answer;
+import org.muster.simulation.pact.Auditor;
+import org.muster.simulation.pact.Question;
+import org.muster.simulation.pact.Reply;
+
+/** Promise 3: the rows come from the listed snapshots, and from one attempt at each step. */
+final class ExactOverManifest implements Auditor {
+  private static final String NAME = "exact over the manifest";
+
+  @Override
+  public void replied(Question question, Reply reply) {
+    if (reply instanceof Reply.Answered(Answer answer)) {
+      BrokenPromise.unless(
+          answer.sql().equals(question.sql())
+              && answer.rows().equals(question.shape().exactAnswer(answer.sql(), answer.covered())),
+          NAME,
+          "%s has rows from other snapshots, or from a mix of attempts",
+          question);
+    }
+    if (reply instanceof Reply.Failed(String message)) {
+      BrokenPromise.unless(
+          question.shape() == Shape.DIVISION_BY_ZERO || question.asker().isExpelled(),
+          NAME,
+          "%s is sound, but was blamed: %s",
+          question,
+          message);
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package org.muster.simulation.scenarios;
+
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.muster.simulation.pact.Profile;
+
+/** What a scenario is given: the setup, and where to narrate if anyone listens. */
+record Run(Setup setup, @Nullable Consumer<String> log) {
+  /** The most that the attack load allows a site. */
+  private static final double CORES = 1 / 3.0;
+
+  /** For choices that come before there is a world. */
+  RandomGenerator random() {
+    return new SplittableRandom(~setup.seed());
+  }
+
+  int sites(int unlessSet) {
+    return setup.sites().orElse(unlessSet);
+  }
+
+  long millis(int secondsUnlessSet) {
+    return 1000L * setup.seconds().orElse(secondsUnlessSet);
+  }
+
+  /** A pact whose founders are all ready. */
+  Trial found(int sites, double scale) {
+    Trial trial =
+        new Trial(setup.seed(), new Profile(sites, scale, setup.cores().orElse(CORES)), log);
+    trial.awaitReady();
+    return trial;
+  }
+}
