@@ -8,13 +8,14 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.query.CoveredSite;
 import org.muster.query.MissingSite;
+import org.muster.recovery.History;
 import org.muster.simulation.world.World;
 
 /**
  * One site's logs and processor. It ingests on a schedule, so that asking it twice can give two
- * snapshots. It outlasts the site's processes.
+ * snapshots. It outlasts the site's processes, and its disks.
  */
-public final class ModelSite {
+public final class ModelSite implements History {
   private static final int BATCH_GAP_MILLIS = 700;
 
   private final String site;
@@ -52,6 +53,17 @@ public final class ModelSite {
         .setSequence(sequence)
         .setNewestRecordMillis(World.EPOCH_MILLIS + sequence * BATCH_GAP_MILLIS - phaseMillis)
         .build();
+  }
+
+  @Override
+  public Mark newest() {
+    CoveredSite head = head();
+    return new Mark(head.getSequence(), head.getSnapshot());
+  }
+
+  @Override
+  public boolean contradicts(Mark earlier) {
+    return !earlier.chain().equals(snapshot(earlier.sequence()).getSnapshot());
   }
 
   /** Has the site stay out of queries for this reason, or with null take part again. */

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.muster.membership.Membership;
 import org.muster.protocol.ProtocolStack;
 import org.muster.roster.Directory;
 import org.muster.roster.SiteRecords;
@@ -24,8 +23,7 @@ public final class Site {
   private static final long READY_POLL_MILLIS = 100;
   private static final long NEVER = Long.MAX_VALUE;
 
-  private record Process(
-      Directory directory, ModelEngine engine, ProtocolStack stack, Membership membership) {}
+  private record Process(Directory directory, ModelEngine engine, ProtocolStack stack) {}
 
   private final Pact pact;
   private final Host host;
@@ -126,14 +124,13 @@ public final class Site {
     ModelEngine engine = new ModelEngine(model, host.loop());
     ModelNotary notary = new ModelNotary(directory.get().find(name()).orElseThrow().publicKey());
     try {
-      ProtocolStack stack =
-          new ProtocolStack(
-              name(), host.loop(), host.transport(), directory, notary, engine, answersDisk());
-      Membership membership =
-          Membership.open(stack.overlay(), directory, host.disk().folder("roster"));
-      process = new Process(directory, engine, stack, membership);
-      stack.start();
-      membership.start(() -> {});
+      var storage =
+          new ProtocolStack.Storage(
+              host.disk().folder("roster"), answersDisk(), host.disk().folder("recovery"), model);
+      var stack =
+          new ProtocolStack(host.loop(), host.transport(), directory, notary, engine, storage);
+      process = new Process(directory, engine, stack);
+      stack.start(List.of());
     } catch (IOException e) {
       throw new UncheckedIOException(name() + " cannot start", e);
     }
@@ -183,7 +180,7 @@ public final class Site {
   }
 
   void publish(SiteRecords records) {
-    process().membership().publish(records, _ -> {});
+    stack().membership().publish(records, _ -> {});
   }
 
   /** Stands for the handshake, in which a newcomer shows its admission. */
@@ -196,7 +193,7 @@ public final class Site {
   }
 
   private void pollReadiness() {
-    if (stack().isReady() && process().membership().isReady()) {
+    if (stack().isReady()) {
       pact.tell(name() + " is ready");
       firstReadyAt = Math.min(firstReadyAt, pact.world().now());
       downtime.cancel();

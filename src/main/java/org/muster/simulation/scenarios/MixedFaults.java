@@ -6,6 +6,7 @@ import org.muster.query.Terms;
 import org.muster.runtime.Cancellable;
 import org.muster.simulation.model.Shape;
 import org.muster.simulation.pact.Churn;
+import org.muster.simulation.promises.AnswersWhenItCan;
 
 /**
  * Questions of every shape and on all sorts of terms, under a storm of faults. The seed also draws
@@ -25,6 +26,7 @@ final class MixedFaults {
     RandomGenerator random = run.random();
     int drawnSize = drawSize(random);
     Trial trial = run.found(run.sites(drawnSize), SCALES[random.nextInt(SCALES.length)]);
+    trial.clients.reportTo(new AnswersWhenItCan(trial.pact));
     List<Cancellable> activities =
         List.of(
             new Storm(trial).start(),
