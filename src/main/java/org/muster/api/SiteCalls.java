@@ -20,6 +20,7 @@ public final class SiteCalls {
   public static void addTo(Routes routes, Site site) {
     routes.add("GET /v1/status", call -> reply(call, site.status(), SiteCalls::status));
     routes.add("GET /v1/members", call -> reply(call, site.status(), SiteCalls::members));
+    routes.add("GET /v1/keys", call -> reply(call, site.status(), SiteCalls::keys));
     routes.add("GET /v1/counters", call -> reply(call, site.counters(), JSON::valueToTree));
     routes.add(
         "POST /v1/recovery/accept",
@@ -41,6 +42,15 @@ public final class SiteCalls {
         .put("ready", status.ready())
         .put("recovering", status.recovering())
         .put("members", status.roster().members().size());
+  }
+
+  private static JsonNode keys(Site.Status status) {
+    ObjectNode reply = JSON.createObjectNode();
+    ObjectNode keys = reply.putObject("keys");
+    for (Member member : status.roster().members()) {
+      keys.put(member.site(), member.publicKey().toByteArray());
+    }
+    return reply;
   }
 
   private static JsonNode members(Site.Status status) {

@@ -80,7 +80,7 @@ public record Claim(String purpose, ByteString digest) {
   }
 
   /** For a reader who has no key of their own. */
-  boolean isSigned(ByteString publicKey, ByteString signature) {
+  public boolean isSigned(ByteString publicKey, ByteString signature) {
     return Signatures.verify(publicKey, purpose, digest, signature);
   }
 

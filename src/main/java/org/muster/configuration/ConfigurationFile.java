@@ -21,6 +21,7 @@ import java.lang.reflect.RecordComponent;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -118,6 +119,10 @@ public final class ConfigurationFile {
       case Number _, Boolean _ -> value.toString();
       case List<?> list ->
           list.stream().map(ConfigurationFile::literal).collect(joining(", ", "[", "]"));
+      case Map<?, ?> map ->
+          map.entrySet().stream()
+              .map(entry -> literal(entry.getKey()) + " = " + literal(entry.getValue()))
+              .collect(joining(", ", "{ ", " }"));
       default -> TextNode.valueOf(value.toString()).toString();
     };
   }

@@ -6,6 +6,7 @@ import com.google.common.net.HostAndPort;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** All that an operator decides about one site. A setting that may be left out is nullable. */
@@ -17,6 +18,8 @@ public record SiteConfiguration(
     @Comment("Traffic with the other sites.") Links links,
     @Comment("HTTP, for this site's own analysts and log sources.") Api api,
     @Comment("PostgreSQL's protocol, with a token as the password.") @Nullable Sql sql,
+    @Comment("What may leave this site. docs/security.md gives the defaults.")
+        @Nullable Rules policy,
     @Comment("Test pacts only: made-up logs, which the site keeps ingesting.")
         @Nullable Synthetic synthetic,
     @Comment("Test pacts only: a wide-area network on one machine.")
@@ -59,6 +62,33 @@ public record SiteConfiguration(
 
   /** The server for PostgreSQL clients. It shares the API's tokens and TLS. */
   public record Sql(@Comment("A loopback address, unless there is TLS.") HostAndPort listen) {}
+
+  /** See {@code policy.Policy}. */
+  public record Rules(
+      @Comment("Set to true to start from no limits at all, instead of the defaults.")
+          @Nullable Boolean unlimited,
+      @Comment("As in { \"firewall.rule\" = \"never\", \"flows.dst_ip\" = \"/24 /48\" }.")
+          @Nullable Map<String, String> columns,
+      @Comment("Addresses in these networks leave only as subnets.")
+          @Nullable List<String> ownNetworks,
+      @Comment("How fine those subnets may be. Default: \"/24 /48\".") @Nullable String ownSubnets,
+      @Comment("Any of summary_rows, pair_rows, record_rows, bytes and work_millis.")
+          @Nullable Map<String, Long> perQuery,
+      @Comment("The same for each asking site in an hour, as in { record_rows = 500 }.")
+          @Nullable Map<String, Long> perHour,
+      @Comment("The most memory for work on this site's logs. Default: 512.")
+          @Nullable Integer memoryMegabytes,
+      @Comment("How much of the audit log is kept. Default: 2048.")
+          @Nullable Integer auditMegabytes) {
+    public static final Rules STANDARD = new Rules(null, null, null, null, null, null, null, null);
+    public static final Rules UNLIMITED = new Rules(true, null, null, null, null, null, null, null);
+
+    public Rules {
+      checkArgument(
+          memoryMegabytes == null || memoryMegabytes >= 64, "Allow at least 64 MB of memory");
+      checkArgument(auditMegabytes == null || auditMegabytes > 0, "Keep some of the audit log");
+    }
+  }
 
   /** See {@code synthetic.Scenario}. */
   public record Synthetic(

@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.CancellationException;
@@ -36,6 +37,8 @@ public final class DuckDbEngine implements Engine {
   private static final Logger LOG = LoggerFactory.getLogger(DuckDbEngine.class);
   private static final String OVERLOADED = "too much work is waiting";
 
+  private static final String SNAPSHOT_GONE = "This site no longer holds that snapshot.";
+
   private interface Step<T> {
     T compute(Computation computation) throws SQLException, IOException;
   }
@@ -55,9 +58,17 @@ public final class DuckDbEngine implements Engine {
 
   @Override
   public Cancellable contribute(Query query, Consumer<Contribution> done) {
+    return contribute(query, () -> {}, done);
+  }
+
+  /** The same, and calls {@code started} on a worker's thread when the work leaves the queue. */
+  public Cancellable contribute(Query query, Runnable started, Consumer<Contribution> done) {
     return submit(
         query,
-        computation -> contribution(query, computation),
+        computation -> {
+          started.run();
+          return contribution(query, computation);
+        },
         (Computed<Contribution> computed) ->
             done.accept(
                 switch (computed) {
@@ -70,6 +81,18 @@ public final class DuckDbEngine implements Engine {
                               ? MissingSite.Reason.OVERLOADED
                               : MissingSite.Reason.FAILED);
                 }));
+  }
+
+  /** Computes a contribution again, from an earlier snapshot. May be called from any thread. */
+  public void replay(Query query, CoveredSite earlier, Consumer<Computed<Contribution.Rows>> done) {
+    Step<Contribution.Rows> step =
+        computation -> {
+          Optional<Snapshot> pinned = store.pin(earlier);
+          try (Snapshot snapshot = pinned.orElseThrow(() -> new QueryException(SNAPSHOT_GONE))) {
+            return rows(snapshot, computation);
+          }
+        };
+    var _ = submit(query, step, done);
   }
 
   @Override
@@ -112,13 +135,15 @@ public final class DuckDbEngine implements Engine {
       if (isStale(snapshot.covered(), query)) {
         return absent(MissingSite.Reason.STALE);
       }
-      equip(snapshot.connection());
-      Home home = new Home(profile.site(), profile.kind(), profile.region(), snapshot::relation);
-      Bundle bundle = computation.contribute(snapshot.connection(), home);
-      return Contribution.newBuilder()
-          .setRows(Contribution.Rows.newBuilder().setSnapshot(snapshot.covered()).setBundle(bundle))
-          .build();
+      return Contribution.newBuilder().setRows(rows(snapshot, computation)).build();
     }
+  }
+
+  private Contribution.Rows rows(Snapshot snapshot, Computation computation) throws SQLException {
+    equip(snapshot.connection());
+    Home home = new Home(profile.site(), profile.kind(), profile.region(), snapshot::relation);
+    Bundle bundle = computation.contribute(snapshot.connection(), home);
+    return Contribution.Rows.newBuilder().setSnapshot(snapshot.covered()).setBundle(bundle).build();
   }
 
   private synchronized void equip(Connection connection) throws SQLException {

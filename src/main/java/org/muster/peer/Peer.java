@@ -6,22 +6,23 @@ import java.io.IOException;
 import java.net.BindException;
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.muster.api.Caller;
+import org.muster.access.Callers;
+import org.muster.access.ClientTls;
+import org.muster.access.TokenFile;
 import org.muster.api.QueryCalls;
 import org.muster.api.Routes;
 import org.muster.api.SiteCalls;
 import org.muster.api.TableCalls;
 import org.muster.configuration.SiteConfiguration;
-import org.muster.configuration.Tokens;
 import org.muster.dataflow.Engine;
 import org.muster.engine.DuckDbEngine;
 import org.muster.engine.SiteProfile;
 import org.muster.http.HttpServer;
+import org.muster.policy.Bookkeeper;
+import org.muster.policy.GuardedEngine;
 import org.muster.protocol.ProtocolStack;
 import org.muster.runtime.Disk;
 import org.muster.runtime.files.FileDisk;
@@ -47,6 +48,7 @@ final class Peer implements Closeable {
   private final SiteStore store;
   private final Commons commons;
   private final NettyLoop loop;
+  private final DuckDbEngine engine;
   private final PeerQuestions questions;
 
   /** Starts the peer. After a failure, nothing of it is left running. */
@@ -57,9 +59,15 @@ final class Peer implements Closeable {
     this.loop = commons.loops.newLoop();
     try {
       SiteIdentity identity = SiteIdentity.read(configuration, commons);
+      SiteProfile profile =
+          new SiteProfile(configuration.site(), identity.kind(), identity.region());
+      engine = new DuckDbEngine(loop, commons.workers, store, profile);
+      Bookkeeper books = SiteRules.openBooks(configuration, loop);
+      closer.register(books::close);
       feedSyntheticLogs();
       NettyTransport transport = listenToPeers(identity);
-      ProtocolStack stack = protocol(identity, transport);
+      ProtocolStack stack = protocol(identity, transport, books);
+      stack.keepReceiptsWith(books::sealed);
       questions = new PeerQuestions(loop, stack, commons);
       List<String> contacts =
           Objects.requireNonNullElse(configuration.links().contacts(), List.of());
@@ -102,16 +110,15 @@ final class Peer implements Closeable {
     }
   }
 
-  private ProtocolStack protocol(SiteIdentity identity, NettyTransport transport)
+  private ProtocolStack protocol(SiteIdentity identity, NettyTransport transport, Bookkeeper books)
       throws IOException {
-    String site = configuration.site();
-    SiteProfile profile = new SiteProfile(site, identity.kind(), identity.region());
-    Engine engine = new DuckDbEngine(loop, commons.workers, store, profile);
+    Engine guarded =
+        new GuardedEngine(loop, engine, engine::contribute, SiteRules.policy(configuration), books);
     ProtocolStack.Storage storage =
         new ProtocolStack.Storage(
             disk("roster"), disk("answers"), disk("recovery"), new StoreHistory(store));
     return new ProtocolStack(
-        loop, transport, identity.directory(), identity.notary(), engine, storage);
+        loop, transport, identity.directory(), identity.notary(), guarded, storage);
   }
 
   private Disk disk(String name) throws IOException {
@@ -119,23 +126,19 @@ final class Peer implements Closeable {
   }
 
   private void serveClients(PeerSite site, PeerIntake intake) throws IOException {
-    Routes routes = new Routes(this::findCaller);
+    Routes routes =
+        new Routes(new Callers(configuration.api().tokenSha256(), TokenFile.of(configuration)));
     SiteCalls.addTo(routes, site);
     TableCalls.addTo(routes, intake);
     QueryCalls.addTo(routes, questions);
+    new Replays(configuration.site(), questions, engine, commons).addTo(routes);
     HttpServer.Settings settings =
         new HttpServer.Settings(
             SiteConfiguration.socket(configuration.api().listen()),
-            Optional.empty(),
+            ClientTls.forServer(configuration.api().listen(), configuration.api()),
             Files.createDirectories(configuration.stateDir().resolve("uploads")),
             CLIENT_PATIENCE);
     closer.register(new HttpServer(commons.httpThreads, settings, routes)::close);
-  }
-
-  private Optional<Caller> findCaller(String token) {
-    return Tokens.sha256(token).equals(configuration.api().tokenSha256())
-        ? Optional.of(new Caller("operator", EnumSet.allOf(Caller.Right.class)))
-        : Optional.empty();
   }
 
   private void feedSyntheticLogs() throws IOException {

@@ -41,7 +41,10 @@ public final class PeerProcess implements Closeable {
     // A store locks its folder. Until then this may be a second start, which must touch nothing.
     List<SiteStore> stores = new ArrayList<>();
     for (SiteConfiguration site : sites) {
-      stores.add(closer.register(SiteStore.open(site.stateDir().resolve("logs"), site.site())));
+      stores.add(
+          closer.register(
+              SiteStore.open(
+                  site.stateDir().resolve("logs"), site.site(), SiteRules.storeLimits(site))));
     }
     for (Path pidFile :
         sites.stream()

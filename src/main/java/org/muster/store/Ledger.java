@@ -64,11 +64,22 @@ final class Ledger {
   }
 
   /** Empty if there is no such batch, or its line has been trimmed. */
-  Optional<ByteString> chainAt(long sequence) throws SQLException {
+  Optional<Head> headAt(long sequence) throws SQLException {
     try (PreparedStatement statement =
             connection.prepareStatement(SELECT_HEAD + "WHERE sequence = " + sequence);
         ResultSet line = statement.executeQuery()) {
-      return line.next() ? Optional.of(head(line).chain()) : Optional.empty();
+      return line.next() ? Optional.of(head(line)) : Optional.empty();
+    }
+  }
+
+  /** The batch of the oldest among the last so many blocklists. */
+  long oldestBlocklist(int last) throws SQLException {
+    String sql =
+        "SELECT min(batch) FROM (SELECT DISTINCT blocklist_sequence AS batch FROM ledger ORDER BY 1 DESC LIMIT %d)";
+    try (PreparedStatement statement = connection.prepareStatement(sql.formatted(last));
+        ResultSet line = statement.executeQuery()) {
+      line.next();
+      return line.getLong(1);
     }
   }
 

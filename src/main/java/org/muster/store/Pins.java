@@ -30,6 +30,11 @@ final class Pins {
     return newest;
   }
 
+  synchronized Head pin(Head earlier) {
+    pinned.add(earlier);
+    return earlier;
+  }
+
   synchronized void release(Head head) {
     pinned.remove(head);
   }

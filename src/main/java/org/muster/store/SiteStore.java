@@ -10,9 +10,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 import org.muster.plan.Table;
+import org.muster.query.CoveredSite;
 import org.muster.schema.Row;
 import org.muster.schema.Schema;
 import org.slf4j.Logger;
@@ -23,6 +25,9 @@ import org.slf4j.LoggerFactory;
  * other methods take turns, and wait for the disk.
  */
 public final class SiteStore implements Closeable {
+  /** Replaced blocklists stay for a while, so that the site can replay its contributions. */
+  private static final int KEPT_BLOCKLISTS = 24;
+
   private static final Logger LOG = LoggerFactory.getLogger(SiteStore.class);
 
   private record Open(Database database, Ledger ledger) {}
@@ -101,6 +106,35 @@ public final class SiteStore implements Closeable {
 
   /** Opens the newest snapshot, without running a statement. The caller must close it. */
   public Snapshot pin() throws StoreException {
+    return snapshot(pins::pin);
+  }
+
+  /**
+   * Opens a snapshot that a manifest lists, less whatever retention has dropped since. Empty if
+   * this store never had it, or has forgotten it or its blocklist.
+   */
+  public Optional<Snapshot> pin(CoveredSite listed) throws StoreException {
+    long mark = listed.hasRetainedFromMillis() ? listed.getRetainedFromMillis() : Head.NEVER;
+    Optional<Head> pinned =
+        exclusively(
+            open -> {
+              long oldestBlocklist = open.ledger.oldestBlocklist(KEPT_BLOCKLISTS);
+              Optional<Head> found =
+                  listed.getSequence() == 0
+                      ? Optional.of(Head.empty(site))
+                      : open.ledger.headAt(listed.getSequence());
+              return found
+                  .filter(head -> head.retainingFrom(mark).snapshot().equals(listed.getSnapshot()))
+                  .filter(
+                      head ->
+                          head.blocklistSequence() == 0
+                              || head.blocklistSequence() >= oldestBlocklist)
+                  .map(head -> pins.pin(head.retainingFrom(head().retainedFromMillis())));
+            });
+    return pinned.isPresent() ? Optional.of(snapshot(pinned::get)) : Optional.empty();
+  }
+
+  private Snapshot snapshot(Supplier<Head> pin) throws StoreException {
     Open current = open;
     Database database = (current != null ? current : ensureOpen()).database;
     DuckDBConnection connection;
@@ -109,7 +143,7 @@ public final class SiteStore implements Closeable {
     } catch (SQLException e) {
       throw failure(e);
     }
-    Head head = pins.pin();
+    Head head = pin.get();
     return new Snapshot(
         site,
         head,
@@ -131,7 +165,7 @@ public final class SiteStore implements Closeable {
 
   /** {@link Head#chain} as it was after an earlier batch; empty once retention has forgotten it. */
   public Optional<ByteString> chainAt(long sequence) throws StoreException {
-    return exclusively(open -> open.ledger.chainAt(sequence));
+    return exclusively(open -> open.ledger.headAt(sequence).map(Head::chain));
   }
 
   /** The position in the last {@link Bookmark} that was committed for the source. */
@@ -254,7 +288,8 @@ public final class SiteStore implements Closeable {
   private void deleteReplacedBlocklists(Open current) throws SQLException {
     long oldestInUse = pins.oldest().blocklistSequence();
     if (oldestInUse > blocklistsDeletedBefore) {
-      current.database.execute("DELETE FROM blocklist WHERE batch < " + oldestInUse);
+      long oldestKept = Math.min(oldestInUse, current.ledger.oldestBlocklist(KEPT_BLOCKLISTS));
+      current.database.execute("DELETE FROM blocklist WHERE batch < " + oldestKept);
       blocklistsDeletedBefore = oldestInUse;
     }
   }

@@ -116,6 +116,7 @@ public final class Founding {
         new Links(at.peer(), limit == 0 ? null : limit, null),
         new Api(at.api(), Tokens.sha256(token(number)), null, null, true),
         new Sql(at.sql()),
+        SiteConfiguration.Rules.UNLIMITED,
         synthetic(design.logs()),
         emulation(design.network(), limit));
   }
