@@ -18,7 +18,8 @@ import org.muster.engine.duckdb.Functions;
 import org.muster.engine.duckdb.Interruption;
 import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.rows.QueryException;
-import org.muster.engine.sql.Home;
+import org.muster.engine.run.Computation;
+import org.muster.engine.run.Site;
 import org.muster.query.Bundle;
 import org.muster.query.Contribution;
 import org.muster.query.CoveredSite;
@@ -141,8 +142,15 @@ public final class DuckDbEngine implements Engine {
 
   private Contribution.Rows rows(Snapshot snapshot, Computation computation) throws SQLException {
     equip(snapshot.connection());
-    Home home = new Home(profile.site(), profile.kind(), profile.region(), snapshot::relation);
-    Bundle bundle = computation.contribute(snapshot.connection(), home);
+    Bundle bundle =
+        computation.contribute(
+            new Site(
+                profile.site(),
+                profile.kind(),
+                profile.region(),
+                store,
+                snapshot,
+                workers.memory()));
     return Contribution.Rows.newBuilder().setSnapshot(snapshot.covered()).setBundle(bundle).build();
   }
 

@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.muster.engine.duckdb.Interruption;
 import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.memory.Memory;
 import org.muster.query.Query;
 import org.muster.runtime.Cancellable;
 
@@ -28,6 +29,7 @@ import org.muster.runtime.Cancellable;
  */
 public final class Workers implements AutoCloseable {
   private static final int MAX_WAITING = 50_000;
+  private static final long TIDY_MILLIS = 30_000;
 
   /** Exactly one of the methods is called, unless the work is cancelled first. Neither throws. */
   interface Work {
@@ -39,6 +41,7 @@ public final class Workers implements AutoCloseable {
 
   private record Job(long issuedAt, long key, long number, Work work, Interruption interruption) {}
 
+  private final Memory memory;
   private final int maxThreads;
   private final Path spillDirectory;
   private final List<Thread> threads = new ArrayList<>();
@@ -50,10 +53,16 @@ public final class Workers implements AutoCloseable {
   private final Set<Job> running = new LinkedHashSet<>();
   private long submitted;
   private double typicalNanos;
-  private boolean closed;
+  private volatile boolean closed;
 
   /** Empties the directory: what a killed process spilled there is other sites' data. */
   public Workers(int threads, Path spillDirectory) throws IOException {
+    this(threads, spillDirectory, Runtime.getRuntime().maxMemory() * 2 / 5);
+  }
+
+  /** With no memory to keep rows in, every query reads the store. */
+  Workers(int threads, Path spillDirectory, long memoryBytes) throws IOException {
+    this.memory = new Memory(memoryBytes);
     this.maxThreads = threads;
     this.spillDirectory = spillDirectory;
     Files.createDirectories(spillDirectory);
@@ -78,6 +87,10 @@ public final class Workers implements AutoCloseable {
     }
     notify();
     return () -> cancel(job);
+  }
+
+  Memory memory() {
+    return memory;
   }
 
   synchronized long backlogMillis() {
@@ -119,19 +132,27 @@ public final class Workers implements AutoCloseable {
   private void serve(Path ownSpillDirectory) {
     ThreadPriority.lower();
     try (Workspace workspace = new Workspace(ownSpillDirectory)) {
-      for (Job job = take(); job != null; job = take()) {
-        long start = System.nanoTime();
-        job.work.run(workspace, job.interruption);
-        finished(job, System.nanoTime() - start);
+      while (!closed) {
+        Job job = take();
+        if (job == null) {
+          memory.tidy();
+        } else {
+          long start = System.nanoTime();
+          job.work.run(workspace, job.interruption);
+          finished(job, System.nanoTime() - start);
+        }
+        workspace.tidy();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
   }
 
+  /** Null if there was nothing to do for a while. */
+  @SuppressWarnings("WaitNotInLoop")
   private synchronized @Nullable Job take() throws InterruptedException {
-    while (waiting.isEmpty() && !closed) {
-      wait();
+    if (waiting.isEmpty() && !closed) {
+      wait(TIDY_MILLIS);
     }
     Job job = waiting.pollFirst();
     if (job != null) {

@@ -30,6 +30,10 @@ public final class Snapshot implements AutoCloseable {
     return head.describe(site);
   }
 
+  public Head head() {
+    return head;
+  }
+
   /** Lent from a pool: do not close it, and leave no transaction or temporary table behind. */
   public DuckDBConnection connection() {
     return connection;

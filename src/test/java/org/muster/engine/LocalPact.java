@@ -27,7 +27,11 @@ public final class LocalPact implements AutoCloseable {
   private final List<Engine> engines = new ArrayList<>();
 
   public LocalPact(Path directory, int sites) throws IOException {
-    workers = new Workers(2, directory.resolve("spill"));
+    this(directory, sites, 256 << 20);
+  }
+
+  LocalPact(Path directory, int sites, long memoryBytes) throws IOException {
+    workers = new Workers(2, directory.resolve("spill"), memoryBytes);
     for (int number = 0; number < sites; number++) {
       String site = "site-%04d".formatted(number);
       stores.add(SiteStore.open(directory.resolve(site), site));
@@ -39,6 +43,10 @@ public final class LocalPact implements AutoCloseable {
 
   public SiteStore store(int site) {
     return stores.get(site);
+  }
+
+  Workers workers() {
+    return workers;
   }
 
   public Engine engine(int site) {

@@ -1,14 +1,15 @@
 package org.muster.engine.duckdb;
 
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.duckdb.DuckDBReadableVector;
 import org.jspecify.annotations.Nullable;
 import org.muster.engine.rows.Field;
+import org.muster.engine.rows.NetworkSet;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.RowSource;
@@ -25,6 +26,9 @@ import org.muster.engine.rows.Rows;
 public final class Execution {
   private static final ScopedValue<Execution> CURRENT = ScopedValue.newInstance();
 
+  /** A kept statement holds on to its hash tables, and for large inputs planning matters little. */
+  private static final long MOST_ROWS_WHEN_KEPT = 200_000;
+
   /** Errors that would be the same on any peer. The others come from memory or the disk. */
   private static final List<String> QUERY_ERRORS =
       List.of(
@@ -39,13 +43,22 @@ public final class Execution {
           "Invalid type",
           "Not implemented");
 
+  private final String site;
   private final List<RowSource> inputs;
+  private final List<NetworkSet> networkSets;
   private final Interruption interruption;
   private final List<Output> outputs = new ArrayList<>();
   private final List<Output> outputByPosition = new ArrayList<>();
   private @Nullable RuntimeException thrownInFunction;
 
-  public Execution(List<RowSource> inputs, Interruption interruption) {
+  /** The site's name is empty after the first stage. */
+  public Execution(
+      String site,
+      List<RowSource> inputs,
+      List<NetworkSet> networkSets,
+      Interruption interruption) {
+    this.site = site;
+    this.networkSets = networkSets;
     this.inputs = inputs;
     this.interruption = interruption;
   }
@@ -58,14 +71,40 @@ public final class Execution {
     return this;
   }
 
-  /**
-   * @throws QueryException if the query is at fault
-   * @throws SQLException if this peer is
-   */
+  /** Throws {@link QueryException} if the query is at fault, and SQLException if this peer is. */
   public void run(Connection connection, String sql) throws SQLException {
-    try (Statement statement = connection.createStatement();
-        Interruption.Watch _ = interruption.watch(statement)) {
-      ScopedValue.where(CURRENT, this).call(() -> statement.execute(sql));
+    run(
+        () -> {
+          try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            return execute(statement);
+          }
+        });
+  }
+
+  /** The same, for a statement that reads no table, and so can be kept for its next use. */
+  public void run(Workspace workspace, String sql) throws SQLException {
+    if (inputs.stream().mapToLong(RowSource::count).sum() > MOST_ROWS_WHEN_KEPT) {
+      run(workspace.connection(), sql);
+      return;
+    }
+    // The sides of a join are chosen once, so inputs of very different sizes get another statement.
+    StringBuilder sizes = new StringBuilder();
+    if (sql.contains(" JOIN ") || sql.contains("EXISTS")) {
+      inputs.forEach(
+          input -> sizes.append(' ').append(Long.numberOfLeadingZeros(input.count() | 255) / 4));
+    }
+    run(() -> execute(workspace.prepared(sizes.isEmpty() ? sql : sql + " --" + sizes)));
+  }
+
+  private boolean execute(PreparedStatement statement) throws SQLException {
+    try (Interruption.Watch _ = interruption.watch(statement)) {
+      return statement.execute();
+    }
+  }
+
+  private void run(ScopedValue.CallableOp<Boolean, SQLException> work) throws SQLException {
+    try {
+      ScopedValue.where(CURRENT, this).call(work);
     } catch (SQLException e) {
       interruption.check();
       if (thrownInFunction != null) {
@@ -95,6 +134,14 @@ public final class Execution {
       thrownInFunction = e;
       throw e;
     }
+  }
+
+  String site() {
+    return site;
+  }
+
+  NetworkSet networkSet(int number) {
+    return networkSets.get(number);
   }
 
   RowSource input(int number) {

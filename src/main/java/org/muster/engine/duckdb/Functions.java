@@ -11,6 +11,7 @@ import static org.duckdb.DuckDBColumnType.VARCHAR;
 import java.math.BigInteger;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.function.Function;
 import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBDataChunkReader;
@@ -20,6 +21,8 @@ import org.duckdb.DuckDBWritableVector;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.JsonRows;
 import org.muster.engine.rows.QueryException;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.Vector;
 import org.muster.schema.IpAddress;
 import org.muster.schema.IpNetwork;
 
@@ -47,6 +50,12 @@ public final class Functions {
         emit.withVolatile().withVectorizedFunction(Functions::emit).register(connection);
       }
     }
+    // These are volatile so that a kept statement cannot remember what they gave another site.
+    try (var siteName = scalar("site_name", VARCHAR);
+        var listed = scalar("listed", BOOLEAN, INTEGER, UTINYINT, UBIGINT, UBIGINT)) {
+      siteName.withVolatile().withVectorizedFunction(Functions::siteName).register(connection);
+      listed.withVolatile().withVectorizedFunction(Functions::listed).register(connection);
+    }
     rowWise(connection, scalar("finite", DOUBLE, DOUBLE), Functions::finite);
     rowWise(
         connection,
@@ -73,6 +82,24 @@ public final class Functions {
           }
           return true;
         });
+  }
+
+  private static void siteName(DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
+    Vector names = new Vector(Field.VARCHAR);
+    names.intern(Execution.current().site());
+    names.grow((int) arguments.rowCount());
+    VectorMemory.write(names, 0, names.size(), result, 0);
+  }
+
+  private static void listed(DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
+    if (arguments.rowCount() > 0) {
+      Rows addresses = Rows.empty(List.of(Field.UTINYINT, Field.UBIGINT, Field.UBIGINT));
+      for (int part = 0; part < addresses.vectors().size(); part++) {
+        VectorMemory.read(arguments.vector(1 + part), addresses.vector(part));
+      }
+      Vector held = Execution.current().networkSet(arguments.vector(0).getInt(0)).holds(addresses);
+      VectorMemory.write(held, 0, held.size(), result, 0);
+    }
   }
 
   private static void finite(

@@ -2,9 +2,13 @@ package org.muster.engine.duckdb;
 
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.Properties;
+import java.util.SequencedMap;
 import org.duckdb.DuckDBDriver;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,6 +23,12 @@ public final class Workspace implements AutoCloseable {
   private static final String MEMORY_LIMIT = "512MiB";
   private static final String SPILL_LIMIT = "8GiB";
 
+  private static final int MOST_STATEMENTS = 40;
+  private static final Duration IDLE = Duration.ofSeconds(60);
+
+  private record Prepared(PreparedStatement statement, long usedAtNanos) {}
+
+  private final SequencedMap<String, Prepared> statements = new LinkedHashMap<>();
   private final Path spillDirectory;
   private @Nullable Connection connection;
 
@@ -26,8 +36,34 @@ public final class Workspace implements AutoCloseable {
     this.spillDirectory = spillDirectory;
   }
 
+  /** Planning takes longer than running does on a few thousand rows, so plans are kept. */
+  PreparedStatement prepared(String sql) throws SQLException {
+    Prepared known = statements.remove(sql);
+    // The driver closes a statement that fails.
+    PreparedStatement statement =
+        known != null && !known.statement.isClosed()
+            ? known.statement
+            : connection().prepareStatement(sql);
+    statements.put(sql, new Prepared(statement, System.nanoTime()));
+    return statement;
+  }
+
+  /** Closes statements that are not in use. Each still holds some rows of its last run. */
+  public void tidy() {
+    while (statements.size() > MOST_STATEMENTS
+        || (!statements.isEmpty()
+            && System.nanoTime() - statements.firstEntry().getValue().usedAtNanos
+                > IDLE.toNanos())) {
+      try {
+        statements.pollFirstEntry().getValue().statement.close();
+      } catch (SQLException e) {
+        LOG.warn("Could not close a statement: {}", e.getMessage());
+      }
+    }
+  }
+
   /** Opens the database if it is not open. */
-  public Connection connection() throws SQLException {
+  Connection connection() throws SQLException {
     if (connection == null) {
       Properties settings = new Properties();
       settings.setProperty("threads", "1");
@@ -59,5 +95,6 @@ public final class Workspace implements AutoCloseable {
       LOG.warn("Could not close a worker's database: {}", e.getMessage());
     }
     connection = null;
+    statements.clear();
   }
 }

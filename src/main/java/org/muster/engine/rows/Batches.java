@@ -1,7 +1,6 @@
 package org.muster.engine.rows;
 
 import com.google.common.collect.Iterators;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import org.muster.query.Batch;
@@ -38,8 +37,7 @@ public record Batches(List<Field> fields, List<Batch> batches) implements RowSou
 
   /** Hands over the rows in runs that are long enough to pack well. */
   public void copyTo(RowSink sink) {
-    int[] all = new int[BatchWriter.PAGE_ROWS];
-    Arrays.setAll(all, row -> row);
+    int[] all = Rows.numbers(0, BatchWriter.PAGE_ROWS);
     Rows run = Rows.empty(fields);
     for (Iterator<Rows> pages = read(); pages.hasNext(); ) {
       Rows page = pages.next();

@@ -23,8 +23,7 @@ final class RowOrder {
         lanes.add(vector.values());
       }
     }
-    order = new int[rows.size()];
-    Arrays.setAll(order, row -> row);
+    order = Rows.numbers(0, rows.size());
     packed = new long[order.length];
     rowBits = Integer.SIZE - Integer.numberOfLeadingZeros(order.length);
   }

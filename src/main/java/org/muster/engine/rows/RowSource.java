@@ -4,7 +4,7 @@ import java.util.Iterator;
 
 /** Rows that a statement reads, any number of times. */
 public interface RowSource {
-  /** About how many there are, which decides the build side of a join. */
+  /** How many there are at most, which decides the build side of a join. */
   long count();
 
   Iterator<Rows> read();

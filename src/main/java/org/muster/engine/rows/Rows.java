@@ -11,6 +11,15 @@ public record Rows(List<Vector> vectors) {
     return new Rows(vectors);
   }
 
+  /** The numbers from {@code first} to just before {@code end}. */
+  public static int[] numbers(int first, int end) {
+    int[] numbers = new int[end - first];
+    for (int i = 0; i < numbers.length; i++) {
+      numbers[i] = first + i;
+    }
+    return numbers;
+  }
+
   public Vector vector(int position) {
     return vectors.get(position);
   }

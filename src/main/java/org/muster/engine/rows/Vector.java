@@ -73,7 +73,7 @@ public final class Vector {
 
   /** About how much of the heap the values take. */
   public long bytes() {
-    return (long) size * Long.BYTES + textBytes;
+    return (long) values.length * Long.BYTES + textBytes;
   }
 
   /** Adds rows that hold zero, and gives the first of them. */
@@ -81,12 +81,15 @@ public final class Vector {
     int first = size;
     size += rows;
     if (size > values.length) {
-      int capacity = Math.max(size, 2 * values.length);
-      values = Arrays.copyOf(values, capacity);
-      carries = carries == null ? null : Arrays.copyOf(carries, capacity);
-      nulls = nulls == null ? null : Arrays.copyOf(nulls, capacity);
+      reserve(Math.max(size, 2 * values.length));
     }
     return first;
+  }
+
+  public void reserve(int capacity) {
+    values = Arrays.copyOf(values, capacity);
+    carries = carries == null ? null : Arrays.copyOf(carries, capacity);
+    nulls = nulls == null ? null : Arrays.copyOf(nulls, capacity);
   }
 
   public void setNull(int row) {

@@ -5,32 +5,33 @@ import static org.muster.engine.rows.QueryException.invalidPlan;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.muster.engine.rows.Field;
 import org.muster.plan.Column;
-import org.muster.plan.Plan;
+import org.muster.plan.Relation;
 import org.muster.plan.Scan;
 import org.muster.plan.Table;
 import org.muster.plan.Type;
 import org.muster.schema.Schema;
 
-/** Where a statement's rows come from: the site's tables in stage 0, and exchanges after it. */
+/** Where a statement's rows come from: its inputs, and in stage 0 the site's tables. */
 final class Leaves {
   private final Names names;
-  private final Plan plan;
-  private final List<Integer> readable;
+  private final List<Input> inputs;
   private final @Nullable Home home;
 
-  Leaves(Names names, Plan plan, List<Integer> readable, @Nullable Home home) {
+  Leaves(Names names, List<Input> inputs, @Nullable Home home) {
     this.names = names;
-    this.plan = plan;
-    this.readable = readable;
+    this.inputs = inputs;
     this.home = home;
   }
 
+  /** A function and not a literal, so that the sites of a process have the same statement. */
   Value siteName() {
-    return text(home().site());
+    checkPlan(home != null, "only the first stage runs at a site");
+    return new Value(Value.typeOf(Type.Kind.TEXT), "site_name()");
   }
 
   Select scan(Scan scan) {
@@ -47,12 +48,18 @@ final class Leaves {
     return all.with(all.columns(scan.getColumnsList()));
   }
 
-  Select receive(int exchange) {
-    checkPlan(readable.contains(exchange), "a stage reads an exchange that it does not receive");
-    List<Type> types = plan.getExchanges(exchange).getTypesList();
+  OptionalInt networkSet(Relation relation) {
+    return relation.hasReceive()
+            && inputs.get(relation.getReceive()) instanceof Input.OfNetworks(int number)
+        ? OptionalInt.of(number)
+        : OptionalInt.empty();
+  }
+
+  Select receive(int position) {
+    Input.OfRows input = (Input.OfRows) inputs.get(position);
+    List<Type> types = input.types();
     String fields = Field.of(types).stream().map(Field::name).collect(Collectors.joining(" "));
-    Select rows =
-        names.alias("input(%d, '%s')".formatted(readable.indexOf(exchange), fields), types);
+    Select rows = names.alias("input(%d, '%s')".formatted(input.number(), fields), types);
     List<Value> columns = new ArrayList<>();
     for (Value column : rows.columns()) {
       columns.add(

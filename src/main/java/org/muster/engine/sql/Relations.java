@@ -5,6 +5,7 @@ import static org.muster.engine.rows.QueryException.invalidPlan;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
 import org.muster.plan.Aggregate;
 import org.muster.plan.Join;
@@ -89,9 +90,23 @@ final class Relations {
 
   private Select join(Join join) {
     Select left = render(join.getLeft());
+    OptionalInt networks = leaves.networkSet(join.getRight());
+    if (networks.isPresent()) {
+      return search(join, names.plain(left), networks.getAsInt());
+    }
     Select right = render(join.getRight());
     JoinConditions conditions = JoinConditions.of(join.getConditionsList(), left.columns().size());
     return new Joins(names, leaves, conditions).render(join.getKind(), left, right);
+  }
+
+  private static Select search(Join join, Select left, int networks) {
+    Value address = left.column(join.getConditions(0).getCall().getArguments(0).getColumn());
+    String listed = "listed(" + networks + ", " + String.join(", ", address.parts()) + ")";
+    if (join.getKind() == Join.Kind.MARK) {
+      Value mark = new Value(Value.typeOf(Type.Kind.BOOLEAN), listed);
+      return left.with(Joins.concat(left.columns(), List.of(mark)));
+    }
+    return left.where(join.getKind() == Join.Kind.SEMI ? listed : "NOT " + listed);
   }
 
   private Select sort(Sort sort) {

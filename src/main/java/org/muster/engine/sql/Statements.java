@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.engine.rows.Field;
-import org.muster.plan.Plan;
 import org.muster.plan.Relation;
 import org.muster.plan.Type;
 
@@ -20,15 +19,17 @@ public final class Statements {
 
   private Statements() {}
 
-  /** The statement's input i is the exchange {@code reads[i]}. */
-  public static String render(
-      Plan plan,
-      List<Integer> reads,
-      List<Relation> shared,
-      List<Output> outputs,
-      @Nullable Home home) {
+  /** The types of a relation's columns. */
+  public static List<Type> typesOf(Relation relation, List<Relation> shared, List<Input> inputs) {
     Names names = new Names();
-    Relations relations = new Relations(names, new Leaves(names, plan, reads, home), shared);
+    Leaves leaves = new Leaves(names, inputs, new Home("", "", _ -> "unread"));
+    return Names.typesOf(new Relations(names, leaves, shared).render(relation).columns());
+  }
+
+  public static String render(
+      List<Input> inputs, List<Relation> shared, List<Output> outputs, @Nullable Home home) {
+    Names names = new Names();
+    Relations relations = new Relations(names, new Leaves(names, inputs, home), shared);
     List<String> blocks = new ArrayList<>();
     int position = 0;
     for (Output output : outputs) {

@@ -1,17 +1,19 @@
-package org.muster.engine;
+package org.muster.engine.run;
 
 import static org.muster.engine.rows.QueryException.checkPlan;
 
 import com.google.protobuf.ByteString;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import org.muster.engine.duckdb.Execution;
 import org.muster.engine.duckdb.Interruption;
 import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.rows.Batches;
@@ -20,13 +22,9 @@ import org.muster.engine.rows.Field;
 import org.muster.engine.rows.JsonRows;
 import org.muster.engine.rows.Packer;
 import org.muster.engine.rows.RowSink;
-import org.muster.engine.rows.RowSource;
-import org.muster.engine.sql.Home;
-import org.muster.engine.sql.Statements;
 import org.muster.plan.Column;
 import org.muster.plan.Exchange;
 import org.muster.plan.Plan;
-import org.muster.plan.Relation;
 import org.muster.plan.Stage;
 import org.muster.plan.Type;
 import org.muster.query.Batch;
@@ -34,10 +32,8 @@ import org.muster.query.Bundle;
 import org.muster.query.Layout;
 
 /** The engine's five steps, each run to its end on a worker's thread. */
-final class Computation {
+public final class Computation {
   private static final int MAX_PARTITIONS = 4096;
-
-  private record Target(Relation relation, List<Type> types, RowSink sink) {}
 
   /** Takes an exchange's rows, and then gives the batches of partitions 0, 1 and so on. */
   private record Sender(RowSink sink, Supplier<List<Batch>> batches) {}
@@ -46,26 +42,42 @@ final class Computation {
   private final Workspace workspace;
   private final Interruption interruption;
 
-  Computation(Plan plan, Workspace workspace, Interruption interruption) {
+  public Computation(Plan plan, Workspace workspace, Interruption interruption) {
     checkPlan(plan.getStagesCount() >= 2, "too few stages");
     this.plan = plan;
     this.workspace = workspace;
     this.interruption = interruption;
   }
 
-  Bundle contribute(Connection site, Home home) throws SQLException {
-    List<Packer> packers = new ArrayList<>();
+  public Bundle contribute(Site site) throws SQLException {
+    Place place = new AtSite(site, workspace, interruption);
+    SortedMap<Integer, Batch> batches = new TreeMap<>();
+    Map<Integer, Packer> packers = new HashMap<>();
     List<Target> targets = new ArrayList<>();
     for (int number : producedBy(0)) {
       Exchange exchange = plan.getExchanges(number);
-      packers.add(new Packer(number, exchange, false));
-      targets.add(new Target(exchange.getSource(), exchange.getTypesList(), packers.getLast()));
+      Optional<Batch> kept = place.kept(exchange.getSource(), exchange.getTypesList(), Batch.class);
+      if (kept.isPresent()) {
+        batches.put(number, kept.get().toBuilder().setExchange(number).build());
+      } else {
+        Packer packer = new Packer(number, exchange, false);
+        packers.put(number, packer);
+        targets.add(new Target(exchange.getSource(), exchange.getTypesList(), packer));
+      }
     }
-    run(site, plan.getStages(0), List.of(), targets, home);
-    return Batches.bundle(packers.stream().map(Packer::finish).toList());
+    Evaluation.run(place, plan.getStages(0).getSharedList(), targets);
+    packers.forEach(
+        (number, packer) -> {
+          Exchange exchange = plan.getExchanges(number);
+          Batch batch = packer.finish();
+          place.keep(
+              exchange.getSource(), exchange.getTypesList(), batch, batch.getSerializedSize());
+          batches.put(number, batch);
+        });
+    return Batches.bundle(List.copyOf(batches.values()));
   }
 
-  Bundle merge(List<Bundle> bundles) throws SQLException {
+  public Bundle merge(List<Bundle> bundles) throws SQLException {
     List<Batch> merged = new ArrayList<>();
     for (int number : producedBy(0)) {
       Exchange exchange = plan.getExchanges(number);
@@ -74,7 +86,7 @@ final class Computation {
       if (exchange.hasMerge() && received.count() > 0) {
         Stage stage = Stage.newBuilder().addReads(number).build();
         Target target = new Target(exchange.getMerge(), exchange.getTypesList(), packer);
-        run(workspace.connection(), stage, bundles, List.of(target), null);
+        run(stage, bundles, List.of(target));
       } else {
         received.copyTo(packer);
       }
@@ -83,7 +95,7 @@ final class Computation {
     return Batches.bundle(merged);
   }
 
-  List<Bundle> split(Bundle merged, Layout layout) {
+  public List<Bundle> split(Bundle merged, Layout layout) {
     if (layout.getPartitions() == 1) {
       return List.of(merged);
     }
@@ -95,7 +107,7 @@ final class Computation {
     return slices(senders, layout);
   }
 
-  List<Bundle> reduce(int stage, List<Bundle> slices, Layout layout) throws SQLException {
+  public List<Bundle> reduce(int stage, List<Bundle> slices, Layout layout) throws SQLException {
     checkPlan(stage > 0 && stage < plan.getStagesCount(), "no such stage");
     List<Sender> senders = new ArrayList<>();
     List<Target> targets = new ArrayList<>();
@@ -105,39 +117,23 @@ final class Computation {
       targets.add(
           new Target(exchange.getSource(), exchange.getTypesList(), senders.getLast().sink));
     }
-    run(workspace.connection(), plan.getStages(stage), slices, targets, null);
+    run(plan.getStages(stage), slices, targets);
     return slices(senders, layout);
   }
 
-  ByteString finish(List<Bundle> slices) throws SQLException {
+  public ByteString finish(List<Bundle> slices) throws SQLException {
     List<Type> types = plan.getColumnsList().stream().map(Column::getType).toList();
     JsonRows rows = new JsonRows(types);
     Target target = new Target(plan.getResult(), types, rows);
-    run(workspace.connection(), plan.getStagesList().getLast(), slices, List.of(target), null);
+    run(plan.getStagesList().getLast(), slices, List.of(target));
     return rows.finish();
   }
 
-  private void run(
-      Connection connection,
-      Stage stage,
-      List<Bundle> bundles,
-      List<Target> targets,
-      @Nullable Home home)
-      throws SQLException {
-    if (targets.isEmpty()) {
-      return;
-    }
-    List<RowSource> inputs = new ArrayList<>();
-    stage.getReadsList().forEach(number -> inputs.add(received(number, bundles)));
-    Execution execution = new Execution(inputs, interruption);
-    List<Statements.Output> outputs = new ArrayList<>();
-    for (Target target : targets) {
-      execution.into(Field.of(target.types), target.sink);
-      outputs.add(new Statements.Output(target.relation, target.types));
-    }
-    execution.run(
-        connection,
-        Statements.render(plan, stage.getReadsList(), stage.getSharedList(), outputs, home));
+  private void run(Stage stage, List<Bundle> bundles, List<Target> targets) throws SQLException {
+    Map<Integer, Batches> received = new HashMap<>();
+    stage.getReadsList().forEach(number -> received.put(number, received(number, bundles)));
+    Evaluation.run(
+        new AfterExchange(plan, received, workspace, interruption), stage.getSharedList(), targets);
   }
 
   private Batches received(int number, List<Bundle> bundles) {

@@ -1,0 +1,69 @@
+package org.muster.engine.memory;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.primitives.Ints;
+import java.time.Duration;
+import java.util.Optional;
+import org.muster.plan.Table;
+import org.muster.store.SiteStore;
+
+/** What all the sites of a process keep, within one limit. Thread-safe. */
+public final class Memory {
+  /** A copy only grows. Starting it again now and then is how rows and columns leave. */
+  private static final Duration LIFETIME = Duration.ofMinutes(10);
+
+  private record TableKey(SiteStore store, Table table) {}
+
+  private record Derived(Object value, long bytes) {}
+
+  private final long bytesForTables;
+  private final Cache<TableKey, TableCopy> tables =
+      CacheBuilder.newBuilder().expireAfterWrite(LIFETIME).build();
+  private final Cache<Record, Derived> derived;
+
+  public Memory(long maxBytes) {
+    bytesForTables = maxBytes * 3 / 4;
+    derived =
+        CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .expireAfterAccess(LIFETIME)
+            .maximumWeight(maxBytes - bytesForTables)
+            .<Record, Derived>weigher((_, entry) -> Ints.saturatedCast(4096 + entry.bytes))
+            .build();
+  }
+
+  /**
+   * A copy is never evicted to make room for another. Reading a window into memory costs more than
+   * a query on disk does, so sites that took turns would all be slower.
+   */
+  public TableCopy table(SiteStore store, Table table) {
+    return tables
+        .asMap()
+        .computeIfAbsent(new TableKey(store, table), _ -> new TableCopy(table, this::room));
+  }
+
+  /** The key must name all that the value depends on. */
+  public void keep(Record key, Object value, long bytes) {
+    derived.put(key, new Derived(value, bytes));
+  }
+
+  public <T> Optional<T> find(Record key, Class<T> type) {
+    return Optional.ofNullable(derived.getIfPresent(key)).map(entry -> type.cast(entry.value));
+  }
+
+  /** The bytes of rows that are copied from the stores. */
+  public long copiedBytes() {
+    return tables.asMap().values().stream().mapToLong(TableCopy::bytes).sum();
+  }
+
+  /** Frees what has expired, which otherwise happens only with use. */
+  public void tidy() {
+    tables.cleanUp();
+    derived.cleanUp();
+  }
+
+  private long room() {
+    return bytesForTables - copiedBytes();
+  }
+}

@@ -1,0 +1,100 @@
+package org.muster.engine.run;
+
+import static org.muster.engine.rows.QueryException.checkPlan;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.muster.engine.rows.NetworkSet;
+import org.muster.engine.sql.Statements;
+import org.muster.plan.Call;
+import org.muster.plan.Expression;
+import org.muster.plan.Join;
+import org.muster.plan.Relation;
+import org.muster.plan.Type;
+
+/** Computes some relations of one stage, in one statement and whatever must come before it. */
+final class Evaluation {
+  private static final List<Type> NETWORKS =
+      List.of(Type.newBuilder().setKind(Type.Kind.CIDR).setNullable(true).build());
+
+  private static final Set<Join.Kind> ASKS_IF_ANY =
+      EnumSet.of(Join.Kind.SEMI, Join.Kind.ANTI, Join.Kind.MARK);
+
+  private final Place place;
+  private final Inputs inputs = new Inputs();
+  private final List<Relation> shared = new ArrayList<>();
+
+  private Evaluation(Place place) {
+    this.place = place;
+  }
+
+  static void run(Place place, List<Relation> shared, List<Target> targets) throws SQLException {
+    if (targets.isEmpty()) {
+      return;
+    }
+    Evaluation evaluation = new Evaluation(place);
+    for (Relation relation : shared) {
+      evaluation.shared.add(evaluation.rewrite(relation));
+    }
+    List<Target> rewritten = new ArrayList<>();
+    for (Target target : targets) {
+      rewritten.add(
+          new Target(evaluation.rewrite(target.relation()), target.types(), target.sink()));
+    }
+    place.execute(evaluation.inputs, evaluation.shared, rewritten);
+  }
+
+  private Relation rewrite(Relation relation) throws SQLException {
+    Optional<Relation> supplied = place.supply(relation, inputs);
+    if (supplied.isPresent()) {
+      return supplied.get();
+    }
+    checkPlan(!relation.hasReceive(), "a stage reads an exchange that it does not receive");
+    List<Relation> rewritten = new ArrayList<>();
+    for (Relation input : Trees.inputsOf(relation)) {
+      Optional<NetworkSet> networks =
+          relation.hasJoin() && !rewritten.isEmpty()
+              ? networksToSearch(relation.getJoin(), rewritten.getFirst())
+              : Optional.empty();
+      rewritten.add(networks.isPresent() ? inputs.add(networks.get()) : rewrite(input));
+    }
+    return Trees.withInputs(relation, rewritten);
+  }
+
+  /** A join that only asks whether each address is listed needs no pairs, just a search. */
+  private Optional<NetworkSet> networksToSearch(Join join, Relation left) throws SQLException {
+    Call call =
+        join.getConditionsCount() == 1
+            ? join.getConditions(0).getCall()
+            : Call.getDefaultInstance();
+    if (!ASKS_IF_ANY.contains(join.getKind())
+        || call.getOperator() != Call.Operator.IP_IN
+        || call.getArgumentsCount() != 2
+        || !call.getArgumentsList().stream().allMatch(Expression::hasColumn)
+        || !Trees.allLeaves(join.getRight(), leaf -> !leaf.hasShared())) {
+      return Optional.empty();
+    }
+    List<Type> leftTypes = Statements.typesOf(left, shared, inputs.described());
+    int address = call.getArguments(0).getColumn();
+    int network = call.getArguments(1).getColumn() - leftTypes.size();
+    if (network < 0
+        || address < 0
+        || address >= leftTypes.size()
+        || leftTypes.get(address).getKind() != Type.Kind.INET) {
+      return Optional.empty();
+    }
+    Relation listed = Trees.project(join.getRight(), List.of(Trees.column(network)));
+    Optional<NetworkSet> kept = place.kept(listed, NETWORKS, NetworkSet.class);
+    if (kept.isPresent()) {
+      return kept;
+    }
+    NetworkSet networks = new NetworkSet();
+    run(place, List.of(), List.of(new Target(listed, NETWORKS, networks)));
+    place.keep(listed, NETWORKS, networks, networks.bytes());
+    return Optional.of(networks);
+  }
+}

@@ -1,0 +1,55 @@
+package org.muster.engine.run;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.muster.engine.duckdb.Execution;
+import org.muster.engine.duckdb.Interruption;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.NetworkSet;
+import org.muster.engine.rows.RowSource;
+import org.muster.engine.sql.Home;
+import org.muster.engine.sql.Input;
+import org.muster.engine.sql.Statements;
+import org.muster.plan.Relation;
+import org.muster.plan.Type;
+
+/** What one statement reads besides tables. In a rewritten relation, Receive(i) is input i. */
+final class Inputs {
+  private final List<Input> inputs = new ArrayList<>();
+  private final List<RowSource> sources = new ArrayList<>();
+  private final List<NetworkSet> networkSets = new ArrayList<>();
+
+  Relation add(List<Type> types, RowSource source) {
+    sources.add(source);
+    return add(new Input.OfRows(sources.size() - 1, types));
+  }
+
+  Relation add(NetworkSet networks) {
+    networkSets.add(networks);
+    return add(new Input.OfNetworks(networkSets.size() - 1));
+  }
+
+  List<Input> described() {
+    return inputs;
+  }
+
+  String statement(List<Relation> shared, List<Target> targets, @Nullable Home home) {
+    List<Statements.Output> outputs =
+        targets.stream()
+            .map(target -> new Statements.Output(target.relation(), target.types()))
+            .toList();
+    return Statements.render(inputs, shared, outputs, home);
+  }
+
+  Execution execution(String site, List<Target> targets, Interruption interruption) {
+    Execution execution = new Execution(site, sources, networkSets, interruption);
+    targets.forEach(target -> execution.into(Field.of(target.types()), target.sink()));
+    return execution;
+  }
+
+  private Relation add(Input input) {
+    inputs.add(input);
+    return Relation.newBuilder().setReceive(inputs.size() - 1).build();
+  }
+}

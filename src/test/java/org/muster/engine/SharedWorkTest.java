@@ -1,0 +1,186 @@
+package org.muster.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.muster.engine.Plans.aggregate;
+import static org.muster.engine.Plans.call;
+import static org.muster.engine.Plans.column;
+import static org.muster.engine.Plans.exchange;
+import static org.muster.engine.Plans.filter;
+import static org.muster.engine.Plans.join;
+import static org.muster.engine.Plans.literal;
+import static org.muster.engine.Plans.measure;
+import static org.muster.engine.Plans.plan;
+import static org.muster.engine.Plans.receive;
+import static org.muster.engine.Plans.scan;
+import static org.muster.engine.Plans.sort;
+import static org.muster.engine.Plans.types;
+import static org.muster.plan.Type.Kind.BIGINT;
+import static org.muster.plan.Type.Kind.BOOLEAN;
+import static org.muster.plan.Type.Kind.CIDR;
+import static org.muster.plan.Type.Kind.HUGEINT;
+import static org.muster.plan.Type.Kind.INET;
+import static org.muster.plan.Type.Kind.INTEGER;
+import static org.muster.plan.Type.Kind.TEXT;
+import static org.muster.plan.Type.Kind.TIMESTAMP;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.plan.Call.Operator;
+import org.muster.plan.Expression;
+import org.muster.plan.Join;
+import org.muster.plan.Measure.Function;
+import org.muster.plan.Plan;
+import org.muster.plan.Relation;
+import org.muster.plan.Table;
+import org.muster.plan.Type;
+import org.muster.schema.BlockedNetwork;
+import org.muster.schema.Flow;
+import org.muster.schema.IpAddress;
+import org.muster.schema.IpNetwork;
+import org.muster.store.LogBatch;
+
+/** What a site keeps in memory must never show in an answer. */
+class SharedWorkTest {
+  private static final long MINUTE = 60_000;
+  private static final long START = 1_800_000_000_000L;
+
+  private final Random random = new Random(7);
+
+  /** The smaller memory holds the first windows, and runs out as they grow. */
+  @ParameterizedTest
+  @ValueSource(longs = {256 << 20, 6 << 20})
+  void answersEqualThoseFromTheStoreWhileLogsGrow(long memoryBytes, @TempDir Path directory)
+      throws IOException {
+    try (LocalPact sharing = new LocalPact(directory.resolve("sharing"), 1, memoryBytes);
+        LocalPact plain = new LocalPact(directory.resolve("plain"), 1, 0)) {
+      List<LocalPact> both = List.of(sharing, plain);
+      long now = START;
+      append(both, flows(now, 20 * MINUTE, 60_000));
+      for (int round = 0; round < 40; round++) {
+        now += random.nextLong(20_000);
+        // Some batches are late, and fall inside what has been summarised.
+        append(both, flows(now, round % 3 == 0 ? 25 * MINUTE : 10_000, random.nextInt(3000)));
+        if (round % 10 == 1) {
+          append(both, blocklist());
+        }
+        long from = (now - 8 * MINUTE - random.nextLong(round * MINUTE / 4 + 1)) * 1000;
+        for (Plan plan : List.of(listedSources(from), totals(from, round), comparison(from))) {
+          assertThat(sharing.run(plan, 1)).isEqualTo(plain.run(plan, 1));
+        }
+        if (round == 0) {
+          assertThat(sharing.workers().memory().copiedBytes()).isPositive();
+        }
+        assertThat(sharing.workers().memory().copiedBytes()).isLessThan(memoryBytes);
+      }
+      assertThat(plain.workers().memory().copiedBytes()).isZero();
+    }
+  }
+
+  private static Expression since(long micros) {
+    return call(BOOLEAN, Operator.GREATER_OR_EQUAL, column(0), literal(TIMESTAMP, micros));
+  }
+
+  private static Plan listedSources(long from) {
+    Relation sources =
+        aggregate(
+            filter(scan(Table.FLOWS, 1, 3, 9), since(from)),
+            List.of(1),
+            measure(HUGEINT, Function.SUM, 2),
+            measure(BIGINT, Function.COUNT));
+    Relation marked =
+        join(
+            Join.Kind.MARK,
+            sources,
+            scan(Table.BLOCKLIST, 1),
+            call(BOOLEAN, Operator.IP_IN, column(0), column(3)));
+    List<Type> types = types(INET, HUGEINT, BIGINT, BOOLEAN);
+    return plan(sort(receive(0), 0), types, exchange(0, marked, types));
+  }
+
+  /** In turn: a summary with no groups, one of no rows, and the blocklist itself. */
+  private static Plan totals(long from, int round) {
+    if (round % 3 == 2) {
+      return plan(
+          sort(receive(0), 0), types(CIDR), exchange(0, scan(Table.BLOCKLIST, 1), types(CIDR)));
+    }
+    Expression doubled = call(INTEGER, Operator.ADD, column(1), column(1));
+    Expression port = call(BOOLEAN, Operator.EQUAL, doubled, literal(INTEGER, round % 3));
+    Relation totals =
+        aggregate(
+            filter(scan(Table.FLOWS, 1, 6, 3), call(BOOLEAN, Operator.AND, port, since(from))),
+            List.of(),
+            measure(BIGINT, Function.COUNT, 1),
+            measure(TIMESTAMP, Function.MIN, 0),
+            measure(INET, Function.MAX, 2));
+    List<Type> types = types(BIGINT, TIMESTAMP, INET);
+    return plan(receive(0), types, exchange(0, totals, types));
+  }
+
+  private Plan comparison(long from) {
+    Operator[] operators = {
+      Operator.EQUAL,
+      Operator.NOT_EQUAL,
+      Operator.LESS,
+      Operator.LESS_OR_EQUAL,
+      Operator.GREATER,
+      Operator.GREATER_OR_EQUAL
+    };
+    Operator operator = operators[random.nextInt(operators.length)];
+    Expression port = literal(INTEGER, random.nextInt(3));
+    Expression compared =
+        random.nextBoolean()
+            ? call(BOOLEAN, operator, column(1), port)
+            : call(BOOLEAN, operator, port, column(1));
+    Expression source =
+        call(BOOLEAN, Operator.EQUAL, literal(INET, address(random.nextInt(20))), column(2));
+    Relation rows =
+        filter(
+            filter(scan(Table.FLOWS, 1, 6, 3, 0), source),
+            call(BOOLEAN, Operator.AND, since(from), compared));
+    List<Type> types = types(TIMESTAMP, INTEGER, INET, TEXT);
+    return plan(sort(receive(0), 0, 1), types, exchange(0, rows, types));
+  }
+
+  /** Times are whole seconds, so that many rows lie exactly on the edge of a summary. */
+  private LogBatch flows(long until, long spanMillis, int count) {
+    List<Flow> flows = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      long time = (until - spanMillis + spanMillis * i / count) / 1000 * 1000;
+      Integer port = random.nextInt(5) == 0 ? null : random.nextInt(3);
+      IpAddress source = address(random.nextInt(300));
+      flows.add(
+          new Flow(
+              time, null, source, source, null, port, 6, 1, random.nextLong(Long.MAX_VALUE), null));
+    }
+    return LogBatch.of(Table.FLOWS, flows);
+  }
+
+  private LogBatch blocklist() {
+    List<BlockedNetwork> networks = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      IpAddress address = address(random.nextInt(300));
+      networks.add(
+          new BlockedNetwork(
+              IpNetwork.holding(address, address.width() - random.nextInt(5)), null, null));
+    }
+    return LogBatch.of(Table.BLOCKLIST, networks);
+  }
+
+  private static IpAddress address(int number) {
+    return number % 2 == 0
+        ? IpAddress.ipv4(number / 2)
+        : IpAddress.ipv6(-(number / 2 % 2), number / 4);
+  }
+
+  private static void append(List<LocalPact> pacts, LogBatch batch) throws IOException {
+    for (LocalPact pact : pacts) {
+      pact.store(0).append(batch);
+    }
+  }
+}
