@@ -1,0 +1,284 @@
+openapi: 3.1.0
+info:
+  title: Muster
+  version: "1"
+  description: Every peer serves these calls to the people and programs of its own site.
+security:
+  - token: []
+
+paths:
+  /v1/status:
+    get:
+      summary: Whether this peer is ready.
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/members:
+    get:
+      summary: The members of the pact, whether they are up or not.
+      responses:
+        "200":
+          description: Sorted by name.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [members]
+                properties:
+                  members:
+                    type: array
+                    items:
+                      type: object
+                      required: [site, kind, region]
+                      properties:
+                        site: {type: string}
+                        kind: {type: string}
+                        region: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/counters:
+    get:
+      summary: What this peer has done since it started, and what it holds now.
+      responses:
+        "200":
+          description: Names may change between versions.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: {type: integer}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/recovery/accept:
+    post:
+      summary: Accept the loss of this site's own logs. Harmless when nothing was lost.
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/tables:
+    get:
+      summary: The tables and their columns.
+      responses:
+        "200":
+          description: The same at every site.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tables]
+                properties:
+                  tables:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, columns]
+                      properties:
+                        name: {type: string}
+                        columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/flows:
+    post:
+      summary: Append one batch of flows.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      requestBody: {$ref: "#/components/requestBodies/Batch"}
+      responses:
+        "200": {$ref: "#/components/responses/Receipt"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/firewall:
+    post:
+      summary: Append one batch of firewall events.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      requestBody: {$ref: "#/components/requestBodies/Batch"}
+      responses:
+        "200": {$ref: "#/components/responses/Receipt"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/blocklist:
+    put:
+      summary: Replace this site's blocklist.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      requestBody: {$ref: "#/components/requestBodies/Batch"}
+      responses:
+        "200": {$ref: "#/components/responses/Receipt"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/queries:
+    post:
+      summary: Ask the pact. The reply comes by the deadline, plus one second at most.
+      description: Hanging up cancels the query across the pact.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Question"}
+      responses:
+        "200":
+          description: The answer, or a stream of events if `Accept` asks for one.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Answer"}
+            text/event-stream:
+              schema:
+                description: The data of one event. `answer` or `error` is the last.
+                oneOf:
+                  - {title: started, type: object, required: [handle], properties: {handle: {type: string}}}
+                  - {$ref: "#/components/schemas/Progress"}
+                  - {$ref: "#/components/schemas/Answer"}
+                  - {$ref: "#/components/schemas/Error"}
+        "503":
+          description: Refused. There are no rows, and no ID.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Error"
+                properties:
+                  error: {required: [members, reached, missing]}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/queries/{handle}:
+    delete:
+      summary: Cancel a streamed query across the pact.
+      parameters:
+        - {name: handle, in: path, required: true, schema: {type: string}, description: From the `started` event.}
+      responses:
+        "200":
+          description: False if the query had ended already.
+          content:
+            application/json:
+              schema: {type: object, required: [cancelled], properties: {cancelled: {type: boolean}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/answers/{id}:
+    get:
+      summary: Fetch an answer again, from any peer. Answers do not expire.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The very bytes that the query returned.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Answer"}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: A token of this peer's site.}
+
+  parameters:
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      schema: {type: string, maxLength: 256}
+      description: A key that was seen before stores nothing, and gives the first reply again.
+
+  requestBodies:
+    Batch:
+      required: true
+      description: RFC 4180 with a header line, up to 64 MB. An empty field is NULL; times are ISO 8601.
+      content:
+        text/csv:
+          schema: {type: string}
+
+  responses:
+    Error:
+      description: docs/api.md lists the codes.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+    Status:
+      description: The peer's state.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [site, ready, recovering, members]
+            properties:
+              site: {type: string}
+              ready: {type: boolean, description: Joined and caught up on the roster and on answers.}
+              recovering: {type: boolean, description: Its logs went back in time and the loss is not yet accepted.}
+              members: {type: integer}
+    Receipt:
+      description: The batch is on disk.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [rows, snapshot, sequence]
+            properties:
+              rows: {type: integer}
+              snapshot: {type: string}
+              sequence: {type: integer, minimum: 1}
+
+  schemas:
+    Question:
+      type: object
+      required: [sql]
+      properties:
+        sql: {type: string}
+        min_coverage: {type: number, minimum: 0, maximum: 1, default: 0.9}
+        deadline_ms: {type: integer, minimum: 1, maximum: 600000, default: 20000}
+        as_of: {type: string, format: date-time, description: What now() means.}
+        require_sites: {type: array, items: {type: string}, description: Refuse unless these are covered.}
+        max_lag_ms: {type: integer, minimum: 0, description: A site whose newest record is older is missing as stale.}
+    Answer:
+      type: object
+      required: [id, sql, as_of, columns, rows, manifest]
+      properties:
+        id: {type: string}
+        sql: {type: string}
+        as_of: {type: string, format: date-time}
+        columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
+        rows: {type: array, maxItems: 100000, items: {type: array}}
+        manifest:
+          type: object
+          description: Every member is in exactly one of the lists.
+          required: [members, covered, missing]
+          properties:
+            members: {type: integer}
+            covered:
+              type: array
+              items:
+                type: object
+                required: [site, snapshot, sequence, newest_record, retained_from]
+                properties:
+                  site: {type: string}
+                  snapshot: {type: string}
+                  sequence: {type: integer}
+                  newest_record: {type: [string, "null"], format: date-time}
+                  retained_from: {type: [string, "null"], format: date-time}
+            missing: {$ref: "#/components/schemas/Missing"}
+    Progress:
+      title: progress
+      type: object
+      required: [members, reached, newly_reached, missing]
+      properties:
+        members: {type: integer}
+        reached: {type: integer}
+        newly_reached: {type: array, items: {type: string}, description: Since the last event.}
+        missing: {$ref: "#/components/schemas/Missing"}
+    Column:
+      type: object
+      required: [name, type]
+      properties:
+        name: {type: string}
+        type: {type: string, description: As PostgreSQL names it.}
+    Missing:
+      type: array
+      items:
+        type: object
+        required: [site, reason]
+        properties:
+          site: {type: string}
+          reason: {enum: [unreachable, late, declined, stale, recovering, overloaded, failed]}
+    Error:
+      type: object
+      required: [error]
+      additionalProperties: false
+      properties:
+        error:
+          type: object
+          required: [code, message]
+          properties:
+            code: {type: string}
+            message: {type: string}
+            line: {type: integer, description: Where the SQL is wrong.}
+            column: {type: integer}
+            members: {type: integer}
+            reached: {type: integer}
+            missing: {$ref: "#/components/schemas/Missing"}
+            calls: {type: array, items: {type: string}, description: What there is instead of a path that was not found.}
