@@ -77,10 +77,6 @@ public final class Routes implements Router {
     open.put(path, handler);
   }
 
-  /** The names of the calls that need a token. */
-  public List<String> names() {
-    return List.copyOf(guarded.keySet());
-  }
 
   @Override
   public Action route(HttpRequest head) throws HttpException {
@@ -134,8 +130,10 @@ public final class Routes implements Router {
                     "Use " + atPath.getFirst().method() + " for " + path + "."));
   }
 
-  private static HttpException notFound(String path) {
-    return new HttpException(
-        404, "not_found", "There is nothing at " + path + ". /openapi.json lists the calls.");
+  private HttpException notFound(String path) {
+    HttpException reply = new HttpException(
+        404, "not_found", "There is nothing at " + path + ". /openapi.yaml describes the calls.");
+    guarded.keySet().forEach(reply.error().putArray("calls")::add);
+    return reply;
   }
 }

@@ -1,5 +1,6 @@
 package org.muster.peer;
 
+import org.muster.api.Pages;
 import com.google.common.io.Closer;
 import java.io.Closeable;
 import java.io.IOException;
@@ -128,6 +129,7 @@ final class Peer implements Closeable {
   private void serveClients(PeerSite site, PeerIntake intake) throws IOException {
     Routes routes =
         new Routes(new Callers(configuration.api().tokenSha256(), TokenFile.of(configuration)));
+    Pages.addTo(routes);
     SiteCalls.addTo(routes, site);
     TableCalls.addTo(routes, intake);
     QueryCalls.addTo(routes, questions);

@@ -1,0 +1,74 @@
+// Calls to the peer that served this page.
+
+/** The peer said no. `details` is the error object of its reply. */
+export class PeerError extends Error {
+  constructor(details) {
+    super(details.message);
+    this.details = details;
+  }
+}
+
+/** A number in an answer's rows. It keeps its digits, since a sum can be too long for JavaScript. */
+export class Numeral {
+  constructor(text) {
+    this.text = text;
+  }
+  toString() {
+    return this.text;
+  }
+  valueOf() {
+    return Number(this.text);
+  }
+}
+
+export const token = {
+  get: () => sessionStorage.getItem("token") ?? localStorage.getItem("token"),
+  set: (value, remember) => (remember ? localStorage : sessionStorage).setItem("token", value),
+  forget: () => [sessionStorage, localStorage].forEach((storage) => storage.removeItem("token")),
+};
+
+async function call(path, options = {}) {
+  const headers = { Authorization: `Bearer ${token.get()}`, ...options.headers };
+  const response = await fetch(path, { ...options, headers });
+  if (!response.ok) throw new PeerError((await response.json()).error);
+  return response;
+}
+
+export const get = async (path) => (await call(path)).json();
+
+export async function fetchAnswer(idOrLink) {
+  const id = idOrLink.trim().split("=").at(-1);
+  return parseAnswer(await (await call(`/v1/answers/${encodeURIComponent(id)}`)).text());
+}
+
+/** Aborting through the signal hangs up, which cancels the query across the pact. */
+export async function ask(question, signal, onProgress = () => {}) {
+  const headers = { Accept: "text/event-stream", "Content-Type": "application/json" };
+  const response = await call("/v1/queries", { method: "POST", body: JSON.stringify(question), headers, signal });
+  for await (const [name, data] of events(response)) {
+    if (name === "progress") onProgress(JSON.parse(data));
+    if (name === "answer") return parseAnswer(data);
+    if (name === "error") throw new PeerError(JSON.parse(data).error);
+  }
+  throw new Error("The peer hung up without an answer.");
+}
+
+// EventSource can send neither a body nor a token.
+async function* events(response) {
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  let pending = "";
+  for (let part = await reader.read(); !part.done; part = await reader.read()) {
+    const blocks = (pending + part.value).split("\n\n");
+    pending = blocks.pop();
+    for (const block of blocks) yield block.match(/^event: (.*?)\ndata: (.*)$/s).slice(1);
+  }
+}
+
+function parseAnswer(json) {
+  const answer = JSON.parse(json, function (_, value, context) {
+    if (typeof value !== "number" || !Array.isArray(this)) return value;
+    // An older browser gives no source text, and may have rounded.
+    return new Numeral(context?.source ?? (Math.abs(value) > Number.MAX_SAFE_INTEGER ? "≈" : "") + value);
+  });
+  return { ...answer, json };
+}

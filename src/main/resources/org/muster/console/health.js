@@ -1,0 +1,41 @@
+// This site's own state: a word in the header, and the details on request.
+
+import { get } from "./api.js";
+import { byId, count, element, showDialog } from "./dom.js";
+import { table } from "./table.js";
+
+const EVERY_MILLIS = 15_000;
+
+export function watchHealth() {
+  byId("health-button").onclick = showDetails;
+  setInterval(refresh, EVERY_MILLIS);
+  refresh();
+}
+
+async function examine() {
+  try {
+    const [status, health] = await Promise.all([get("/v1/status"), get("/v1/health")]);
+    const state = status.recovering ? "recovering" : status.ready ? "ready" : "not ready";
+    const problems = health.problems.map((problem) => problem.message ?? problem);
+    return { summary: `${status.site} is ${state}, one of ${count(status.members)} members`, problems };
+  } catch (error) {
+    return { summary: "This peer cannot be reached", problems: [error.message] };
+  }
+}
+
+async function refresh() {
+  const { summary, problems } = await examine();
+  const button = byId("health-button");
+  button.textContent = summary + (problems.length ? `; ${problems.length} to look at` : "");
+  button.classList.toggle("troubled", problems.length > 0);
+}
+
+async function showDetails() {
+  const [{ summary, problems }, counters] = await Promise.all([examine(), get("/v1/counters").catch(() => ({}))]);
+  const findings = problems.length ? problems : ["Nothing is wrong that the peer can see."];
+  showDialog(
+    summary,
+    element("ul", {}, ...findings.map((finding) => element("li", {}, finding))),
+    table(["counter", "value"], Object.entries(counters)),
+  );
+}
