@@ -203,6 +203,17 @@
   <build>
     <finalName>muster</finalName>
     <directory>${build.folder}</directory>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <!-- The console offers the cookbook's questions. -->
+        <directory>docs</directory>
+        <includes><include>cookbook.md</include></includes>
+        <targetPath>org/muster/console</targetPath>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <groupId>io.github.ascopes</groupId>

@@ -7,7 +7,7 @@ builds=$root/target/builds
 hash_sources() (
   cd "$root"
   hash=$(command -v sha256sum || command -v shasum)
-  find pom.xml src/main -type f -print0 | LC_ALL=C sort -z | xargs -0 "$hash" | "$hash" | cut -c1-12
+  find pom.xml src/main docs -type f \( ! -path 'docs/*' -o -name cookbook.md \) -print0 | LC_ALL=C sort -z | xargs -0 "$hash" | "$hash" | cut -c1-12
 )
 
 # Keeps the three newest builds, and any that a process is running.

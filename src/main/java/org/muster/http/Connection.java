@@ -28,15 +28,21 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final long SLOWEST_BYTES_PER_SECOND = 64 << 10;
 
-  private record Arriving(Exchange exchange, Body body, Action action) {}
+  /**
+   * A request whose body has not ended. A rejected one's is read and dropped before the reply, since
+   * many clients do not listen until they have sent it all.
+   */
+  private record Arriving(Exchange exchange, Body body, Action action, @Nullable HttpException rejection) {
+    Arriving rejected(HttpException error) {
+      return new Arriving(exchange, body, action, error);
+    }
+  }
 
   private final Router router;
   private final Path spoolFolder;
   private final Duration patience;
 
-  /** Null also while the body of a request that was turned away is read and dropped. */
   private @Nullable Arriving arriving;
-
   private @Nullable Exchange unanswered;
   private @Nullable Future<?> timeout;
 
@@ -76,7 +82,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       }
       Action action = router.route(head);
       checkLength(HttpUtil.getContentLength(head, 0L), action);
-      arriving = new Arriving(exchange, body, action);
+      arriving = new Arriving(exchange, body, action, null);
       closeAfter(context, patience.plusSeconds(action.maxBodyBytes() / SLOWEST_BYTES_PER_SECOND));
       if (HttpUtil.is100ContinueExpected(head)) {
         var _ =
@@ -84,31 +90,50 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
                 new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
       }
     } catch (HttpException error) {
-      exchange.reply(error);
       if (head.decoderResult().isFailure() || HttpUtil.is100ContinueExpected(head)) {
-        // There is no telling where the next request would begin.
+        // No body will come, and there is no telling where the next request would begin.
+        exchange.reply(error);
         closeAfter(context, Duration.ofMillis(100));
+      } else {
+        arriving = new Arriving(exchange, body, new Action(0, _ -> {}), error);
       }
     }
   }
 
   private void receive(Arriving request, HttpContent content) {
+    Arriving taken = request.rejection() == null ? take(request, content) : request;
+    arriving = taken;
+    if (content instanceof LastHttpContent) {
+      arriving = null;
+      stopClock();
+      handle(taken);
+    }
+  }
+
+  private static Arriving take(Arriving request, HttpContent content) {
     try {
       if (content.decoderResult().isFailure()) {
         throw HttpException.badRequest("The body is cut short or wrongly chunked.");
       }
       checkLength(request.body().length() + content.content().readableBytes(), request.action());
       request.body().append(content.content());
-      if (content instanceof LastHttpContent) {
-        arriving = null;
-        stopClock();
-        request.action().handler().handle(request.exchange());
+      return request;
+    } catch (HttpException error) {
+      return request.rejected(error);
+    } catch (IOException trouble) {
+      return request.rejected(new HttpException(507, "storage", trouble.toString()));
+    }
+  }
+
+  private static void handle(Arriving request) {
+    try {
+      if (request.rejection() != null) {
+        throw request.rejection();
       }
+      request.action().handler().handle(request.exchange());
     } catch (HttpException error) {
       request.exchange().reply(error);
-    } catch (IOException trouble) {
-      request.exchange().reply(new HttpException(507, "storage", trouble.toString()));
-    } catch (RuntimeException bug) {
+    } catch (IOException | RuntimeException bug) {
       request.exchange().fail(bug);
     }
   }
