@@ -1,13 +1,14 @@
 package org.muster.api;
 
-import java.util.List;
 import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
+import java.util.List;
 
 /** Files from the jar that every peer serves without a token. They hold nothing of the site. */
 public final class Pages {
   private static final List<String> SCRIPTS =
-      List.of("api", "chart", "compare", "dom", "editor", "health", "main", "map", "outcome", "table");
+      List.of(
+          "api", "chart", "compare", "dom", "editor", "health", "main", "map", "outcome", "table");
 
   private Pages() {}
 

@@ -77,7 +77,6 @@ public final class Routes implements Router {
     open.put(path, handler);
   }
 
-
   @Override
   public Action route(HttpRequest head) throws HttpException {
     String path = new QueryStringDecoder(head.uri()).rawPath();
@@ -131,8 +130,11 @@ public final class Routes implements Router {
   }
 
   private HttpException notFound(String path) {
-    HttpException reply = new HttpException(
-        404, "not_found", "There is nothing at " + path + ". /openapi.yaml describes the calls.");
+    HttpException reply =
+        new HttpException(
+            404,
+            "not_found",
+            "There is nothing at " + path + ". /openapi.yaml describes the calls.");
     guarded.keySet().forEach(reply.error().putArray("calls")::add);
     return reply;
   }

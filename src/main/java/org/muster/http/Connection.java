@@ -29,10 +29,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private static final long SLOWEST_BYTES_PER_SECOND = 64 << 10;
 
   /**
-   * A request whose body has not ended. A rejected one's is read and dropped before the reply, since
-   * many clients do not listen until they have sent it all.
+   * A request whose body has not ended. A rejected one's is read and dropped before the reply,
+   * since many clients do not listen until they have sent it all.
    */
-  private record Arriving(Exchange exchange, Body body, Action action, @Nullable HttpException rejection) {
+  private record Arriving(
+      Exchange exchange, Body body, Action action, @Nullable HttpException rejection) {
     Arriving rejected(HttpException error) {
       return new Arriving(exchange, body, action, error);
     }

@@ -1,6 +1,5 @@
 package org.muster.peer;
 
-import org.muster.api.Pages;
 import com.google.common.io.Closer;
 import java.io.Closeable;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.muster.access.Callers;
 import org.muster.access.ClientTls;
 import org.muster.access.TokenFile;
+import org.muster.api.Pages;
 import org.muster.api.QueryCalls;
 import org.muster.api.Routes;
 import org.muster.api.SiteCalls;

@@ -59,7 +59,8 @@ final class DescribedApi {
    * @param headers names and values in turn
    */
   Reply call(String call, String body, String... headers) throws IOException, InterruptedException {
-    HttpResponse<String> response = HTTP.send(request(call, body, headers), BodyHandlers.ofString());
+    HttpResponse<String> response =
+        HTTP.send(request(call, body, headers), BodyHandlers.ofString());
     JsonNode json = JSON.readTree(response.body());
     check(call, response.statusCode(), "application/json", json);
     return new Reply(response.statusCode(), response.body(), json);

@@ -92,7 +92,8 @@ class HttpApiIT {
   @Test
   void oneBadRowIsNamedAndNothingIsStored() throws Exception {
     Reply reply =
-        api(0).call("POST /v1/tables/flows", FLOWS + flow(3, 1) + flow(3, 1).replace(".1,", ".256,"));
+        api(0)
+            .call("POST /v1/tables/flows", FLOWS + flow(3, 1) + flow(3, 1).replace(".1,", ".256,"));
     assertThat(reply.status()).isEqualTo(400);
     assertThat(reply.text()).contains("line 3");
     assertThat(ask(0, question(totalOf(3))).json().path("rows").toString()).isEqualTo("[[0,null]]");
@@ -169,7 +170,8 @@ class HttpApiIT {
         .atMost(Duration.ofMinutes(1))
         .until(
             () ->
-                RunningPact.total(living(), "roots_held") + RunningPact.total(living(), "calls_held")
+                RunningPact.total(living(), "roots_held")
+                        + RunningPact.total(living(), "calls_held")
                     == 0);
   }
 

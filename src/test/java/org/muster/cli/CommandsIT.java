@@ -70,7 +70,8 @@ class CommandsIT {
   void aProfileOrTheEnvironmentReplacesTheOptions() throws Exception {
     PactSite site = pact.site(0);
     String url = site.url().toString();
-    assertThat(muster(Map.of("MUSTER_URL", url, "MUSTER_TOKEN", site.token()), "query", SITES).exit())
+    assertThat(
+            muster(Map.of("MUSTER_URL", url, "MUSTER_TOKEN", site.token()), "query", SITES).exit())
         .isZero();
 
     Map<String, String> home = Map.of("XDG_CONFIG_HOME", folder.toString());
@@ -93,7 +94,8 @@ class CommandsIT {
   void aPortInUseIsNamed() throws Exception {
     PactSite site = pact.site(2);
     site.process().stop();
-    try (ServerSocket taken = new ServerSocket(site.url().getPort(), 1, InetAddress.getLoopbackAddress())) {
+    try (ServerSocket taken =
+        new ServerSocket(site.url().getPort(), 1, InetAddress.getLoopbackAddress())) {
       assertOneSentence(Launcher.run(Map.of(), site.command()), ":" + taken.getLocalPort());
     }
   }
@@ -101,10 +103,13 @@ class CommandsIT {
   @Test
   void aPactGrowsWhileASiteIsDownAndThenStopsWhole() throws Exception {
     try {
-      assertThat(cluster("up", "--sites=5", "--per-process=2", "--address-per-site", "--empty").exit())
+      assertThat(
+              cluster("up", "--sites=5", "--per-process=2", "--address-per-site", "--empty").exit())
           .isZero();
       TestPact founded = TestPact.open(folder);
-      assertThat(founded.sites()).map(site -> site.peerAddress().split(":", -1)[0]).doesNotHaveDuplicates();
+      assertThat(founded.sites())
+          .map(site -> site.peerAddress().split(":", -1)[0])
+          .doesNotHaveDuplicates();
       assertOneSentence(cluster("up", "--sites=1"), "already");
 
       founded.site(4).process().kill();
@@ -126,7 +131,8 @@ class CommandsIT {
 
   private static Result query(String... options) throws IOException, InterruptedException {
     PactSite site = pact.site(0);
-    return muster(withOptions(List.of("query", "--url=" + site.url(), "--token=" + site.token()), options));
+    return muster(
+        withOptions(List.of("query", "--url=" + site.url(), "--token=" + site.token()), options));
   }
 
   private static Object[] withOptions(List<String> words, String... options) {

@@ -17,12 +17,15 @@ class FormatTest {
   @Test
   void csvKeepsEveryDigitAndTellsNullFromEmpty() throws IOException {
     assertThat(Format.CSV.render(Answer.parse(ANSWER)))
-        .startsWith("rule,n\n\"a,\"\"b\"\"\",170141183460469231731687303715884105727\n\"\",0.10\n,\n");
+        .startsWith(
+            "rule,n\n\"a,\"\"b\"\"\",170141183460469231731687303715884105727\n\"\",0.10\n,\n");
   }
 
   @Test
   void textFromLogsCannotDriveTheTerminal() throws IOException {
-    assertThat(Format.TABLE.render(Answer.parse(ANSWER))).contains("\\u001b[2J").doesNotContain("\033");
+    assertThat(Format.TABLE.render(Answer.parse(ANSWER)))
+        .contains("\\u001b[2J")
+        .doesNotContain("\033");
     assertThat(Format.VERTICAL.render(Answer.parse(ANSWER))).doesNotContain("\033");
   }
 

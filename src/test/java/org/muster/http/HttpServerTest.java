@@ -55,7 +55,9 @@ class HttpServerTest {
               LIMIT,
               exchange ->
                   exchange.reply(
-                      200, "text/plain", ByteString.copyFromUtf8(hash(exchange.body().readAllBytes()))));
+                      200,
+                      "text/plain",
+                      ByteString.copyFromUtf8(hash(exchange.body().readAllBytes()))));
       case "/never" -> new Action(0, exchange -> exchange.whenAbandoned(abandoned::countDown));
       default -> throw new HttpException(401, "unauthorized", "No.");
     };
