@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SiteStore implements Closeable {
   /** Replaced blocklists stay for a while, so that the site can replay its contributions. */
-  private static final int KEPT_BLOCKLISTS = 24;
+  static final int KEPT_BLOCKLISTS = 24;
 
   private static final Logger LOG = LoggerFactory.getLogger(SiteStore.class);
 

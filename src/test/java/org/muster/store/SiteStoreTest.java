@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.plan.Table;
+import org.muster.query.CoveredSite;
 
 class SiteStoreTest {
   private static final String HEADER = "ts,src_ip,dst_ip,proto,action,rule\n";
@@ -122,11 +123,34 @@ class SiteStoreTest {
       assertThat(count(store, Table.BLOCKLIST)).isZero();
     }
     store.reclaim(0);
+    for (int newer = 1; newer < SiteStore.KEPT_BLOCKLISTS; newer++) {
+      store.append(blocklist());
+    }
     store.append(flows(21, 1));
     try (Snapshot now = store.pin()) {
       assertThat(Database.number(now.connection(), "SELECT count(*) FROM flows")).hasValue(7);
       assertThat(Database.number(now.connection(), "SELECT count(*) FROM blocklist")).hasValue(0);
     }
+  }
+
+  @Test
+  void aListedSnapshotOpensAgainUntilItsBlocklistIsGone() throws Exception {
+    store.append(flows(0, 10));
+    store.append(blocklist("10.0.0.0/8"));
+    CoveredSite listed = store.head().describe("site");
+    store.append(blocklist());
+    store.append(flows(10, 10));
+
+    try (Snapshot again = store.pin(listed).orElseThrow()) {
+      assertThat(again.covered()).isEqualTo(listed);
+      assertThat(count(again, Table.FLOWS)).isEqualTo(10);
+      assertThat(count(again, Table.BLOCKLIST)).isEqualTo(1);
+    }
+    assertThat(store.pin(listed.toBuilder().setSequence(1).build())).isEmpty();
+    for (int newer = 1; newer < SiteStore.KEPT_BLOCKLISTS; newer++) {
+      store.append(blocklist());
+    }
+    assertThat(store.pin(listed)).isEmpty();
   }
 
   @Test
