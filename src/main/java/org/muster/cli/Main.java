@@ -46,6 +46,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
       PeerCommand.class,
       ClusterCommand.class,
       SimulateCommand.class,
+      BenchCommand.class,
+      ChaosCommand.class,
+      ShareCommand.class,
       AutoComplete.GenerateCompletion.class,
     })
 public final class Main {

@@ -45,6 +45,7 @@ public final class Reference {
     return switch (question) {
       case Question.Flagship flagship -> FlagshipReference.rows(flagship, windows);
       case Question.HotJoin join -> HotJoinReference.rows(join, windows);
+      case Question.SkewedJoin join -> SkewedJoinReference.rows(join, windows);
       case Question.TopTalkers talkers -> topTalkers(talkers, windows);
       case Question.Histogram histogram -> histogram(histogram, windows);
       case Question.Lookup lookup ->

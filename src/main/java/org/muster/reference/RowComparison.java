@@ -14,10 +14,10 @@ public final class RowComparison {
   private RowComparison() {}
 
   /** The first difference, in words, if there is one. */
-  public static Optional<String> difference(List<List<?>> expected, JsonNode actual) {
+  public static Optional<String> difference(List<List<?>> expected, List<List<JsonNode>> actual) {
     for (int index = 0; index < Math.min(expected.size(), actual.size()); index++) {
       List<?> wanted = expected.get(index);
-      JsonNode row = actual.get(index);
+      List<JsonNode> row = actual.get(index);
       if (row.size() != wanted.size()
           || !IntStream.range(0, row.size()).allMatch(at -> same(wanted.get(at), row.get(at)))) {
         return Optional.of("row %d is %s, not %s".formatted(index + 1, row, wanted));

@@ -1,9 +1,6 @@
 package org.muster.synthetic;
 
-import com.google.common.net.InetAddresses;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
-import java.nio.ByteBuffer;
+import org.muster.schema.IpAddress;
 
 /**
  * Synthetic addresses, each held in one {@code long} so that a billion of them can be grouped
@@ -25,7 +22,7 @@ public final class Addresses {
   }
 
   static long version4(long network, long host) {
-    long firstOctet = 11 + Dice.below(network, 212);
+    long firstOctet = 11L + Dice.below(network, 212);
     return firstOctet << 24 | (network & 0xFFFF) << 8 | (host & 0xFF);
   }
 
@@ -37,27 +34,15 @@ public final class Addresses {
     return address >= VERSION_6;
   }
 
-  /** The upper 64 bits of the real address; 0 for IPv4. */
-  public static long high(long address) {
-    return isVersion6(address)
-        ? 0x2a00L << 48 | (address & 0xFFFFFFFF0000L) | (address >>> 8 & 0xFF)
-        : 0;
-  }
-
-  /** The lower 64 bits of the real address. */
-  public static long low(long address) {
-    return isVersion6(address) ? (address & 0xFF) * 0x0100000000000001L : address;
+  public static IpAddress real(long address) {
+    if (!isVersion6(address)) {
+      return IpAddress.ipv4((int) address);
+    }
+    long high = 0x2a00L << 48 | (address & 0xFFFFFFFF0000L) | (address >>> 8 & 0xFF);
+    return new IpAddress(6, high, (address & 0xFF) * 0x0100000000000001L);
   }
 
   public static String text(long address) {
-    if (!isVersion6(address)) {
-      return InetAddresses.toAddrString(InetAddresses.fromInteger((int) address));
-    }
-    byte[] bytes = ByteBuffer.allocate(16).putLong(high(address)).putLong(low(address)).array();
-    try {
-      return InetAddresses.toAddrString(InetAddress.getByAddress(bytes));
-    } catch (UnknownHostException impossible) {
-      throw new AssertionError(impossible);
-    }
+    return real(address).toString();
   }
 }

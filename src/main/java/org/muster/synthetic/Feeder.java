@@ -13,7 +13,6 @@ import org.muster.plan.Table;
 import org.muster.schema.BlockedNetwork;
 import org.muster.schema.FirewallEvent;
 import org.muster.schema.Flow;
-import org.muster.schema.IpAddress;
 import org.muster.schema.IpNetwork;
 import org.muster.schema.Row;
 import org.muster.store.Bookmark;
@@ -110,8 +109,8 @@ public final class Feeder implements AutoCloseable {
     return new Flow(
         row.millis(),
         nullable(row.durationMillis()),
-        address(row.source()),
-        address(row.destination()),
+        Addresses.real(row.source()),
+        Addresses.real(row.destination()),
         nullable(row.sourcePort()),
         nullable(row.destinationPort()),
         row.protocol(),
@@ -123,8 +122,8 @@ public final class Feeder implements AutoCloseable {
   private static FirewallEvent firewallEvent(Event row) {
     return new FirewallEvent(
         row.millis(),
-        address(row.source()),
-        address(row.destination()),
+        Addresses.real(row.source()),
+        Addresses.real(row.destination()),
         nullable(row.sourcePort()),
         nullable(row.destinationPort()),
         row.protocol(),
@@ -135,14 +134,9 @@ public final class Feeder implements AutoCloseable {
   private static BlockedNetwork blocked(Listing listing) {
     Network network = listing.network();
     return new BlockedNetwork(
-        new IpNetwork(address(network.first()), network.bits()),
+        new IpNetwork(Addresses.real(network.first()), network.bits()),
         listing.reason(),
         listing.addedMillis());
-  }
-
-  private static IpAddress address(long address) {
-    int family = Addresses.isVersion6(address) ? 6 : 4;
-    return new IpAddress(family, Addresses.high(address), Addresses.low(address));
   }
 
   private static @Nullable Integer nullable(int value) {

@@ -47,6 +47,6 @@ public final class Population {
 
   /** A source that hardly any other site will see. */
   static long stranger(long roll) {
-    return Addresses.inNetwork(roll, roll * 0x9E3779B97F4A7C15L >>> 48);
+    return Addresses.inNetwork(roll, (roll * 0x9E3779B97F4A7C15L) >>> 48);
   }
 }

@@ -113,4 +113,25 @@ public sealed interface Question {
           .formatted(windowStart(), Addresses.text(address), port);
     }
   }
+
+  /**
+   * Flows that came after some firewall had rejected their source. Comparing times keeps the flows
+   * from being merged before the join, and the attackers make 30% of them share ten keys.
+   */
+  record SkewedJoin(int windowSeconds, int port) implements Question {
+    @Override
+    public Shape shape() {
+      return Shape.SKEWED_JOIN;
+    }
+
+    @Override
+    public String sql() {
+      return """
+          SELECT f.proto, count(*) AS pairs, sum(f.bytes) AS total_bytes
+          FROM flows f JOIN firewall w ON w.src_ip = f.src_ip AND w.ts < f.ts
+          WHERE f.ts >= %1$s AND w.ts >= %1$s AND w.action = 'reject' AND w.dst_port = %2$s
+          GROUP BY f.proto ORDER BY f.proto"""
+          .formatted(windowStart(), port);
+    }
+  }
 }

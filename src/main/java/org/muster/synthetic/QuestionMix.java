@@ -32,7 +32,7 @@ public final class QuestionMix implements Supplier<Question> {
     threshold = Scenario.threshold(sites);
     random = new SplittableRandom(seed);
     for (Shape shape : shapes) {
-      deck.addAll(Collections.nCopies(shape.percent() / 5, shape));
+      deck.addAll(Collections.nCopies(Math.max(1, shape.percent() / 5), shape));
     }
   }
 
@@ -69,6 +69,7 @@ public final class QuestionMix implements Supplier<Question> {
           new Question.Lookup(
               window, random.nextInt(4) == 0 ? attacker() : population.scanner(random.nextLong()));
       case HOT_JOIN -> new Question.HotJoin(window, attacker(), pick(Event.PORTS));
+      case SKEWED_JOIN -> new Question.SkewedJoin(window, pick(Event.PORTS));
     };
   }
 

@@ -1,6 +1,8 @@
 package org.muster.synthetic;
 
+import java.util.EnumSet;
 import java.util.Locale;
+import java.util.Set;
 
 /** The kinds of question that analysts ask, and how many in a hundred are of each kind. */
 public enum Shape {
@@ -9,12 +11,18 @@ public enum Shape {
   TOP_TALKERS(15),
   HISTOGRAM(15),
   LOOKUP(20),
-  HOT_JOIN(10);
+  HOT_JOIN(10),
+  /** Not in the attack's mix: it rehashes nearly every flow. */
+  SKEWED_JOIN(0);
 
   private final int percent;
 
   Shape(int percent) {
     this.percent = percent;
+  }
+
+  public static Set<Shape> ofAttack() {
+    return EnumSet.complementOf(EnumSet.of(SKEWED_JOIN));
   }
 
   public int percent() {

@@ -45,7 +45,11 @@ public final class Founding {
   }
 
   public String token(int number) {
-    return Tokens.sha256(design.seed() + " token " + number).substring(0, 32);
+    return token(design.seed(), number);
+  }
+
+  public static String token(String seed, int number) {
+    return Tokens.sha256(seed + " token " + number).substring(0, 32);
   }
 
   /** Writes one process's files, under {@code pactFolder}. Nothing is started. */
@@ -113,12 +117,19 @@ public final class Founding {
         state,
         pidFile,
         identity,
-        new Links(at.peer(), limit == 0 ? null : limit, null),
-        new Api(at.api(), Tokens.sha256(token(number)), null, null, true),
-        new Sql(at.sql()),
+        new Links(listening(at.peer()), limit == 0 ? null : limit, null),
+        new Api(listening(at.api()), Tokens.sha256(token(number)), null, null, true),
+        new Sql(listening(at.sql())),
         SiteConfiguration.Rules.UNLIMITED,
         synthetic(design.logs()),
         emulation(design.network(), limit));
+  }
+
+  /** A machine's name need not lead to an address that it can bind. */
+  private static HostAndPort listening(HostAndPort address) {
+    return address.getHost().startsWith("127.")
+        ? address
+        : HostAndPort.fromParts("0.0.0.0", address.getPort());
   }
 
   private static @Nullable Synthetic synthetic(@Nullable Scenario logs) {

@@ -74,13 +74,13 @@ public record SiteProcess(List<String> command, Path pidFile, Path logFile) {
   }
 
   /** The end of the log, which says why a process gave up. */
-  String lastWords() throws IOException {
+  public String lastWords() throws IOException {
     List<String> lines = Files.readAllLines(logFile);
     return String.join("\n", lines.subList(Math.max(0, lines.size() - 5), lines.size()));
   }
 
   /** Wakes the paused, and kills any that will not leave. */
-  static void stopAll(Collection<ProcessHandle> processes) throws IOException {
+  public static void stopAll(Collection<ProcessHandle> processes) throws IOException {
     processes.forEach(ProcessHandle::destroy);
     signal("CONT", processes);
     awaitEnd(processes);

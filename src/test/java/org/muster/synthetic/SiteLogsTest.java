@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.DoubleSummaryStatistics;
-import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -94,9 +93,7 @@ class SiteLogsTest {
   @Test
   void noQuestionComesTwiceAndTheFlagshipIsFortyPercent() {
     List<Question> questions =
-        Stream.generate(new QuestionMix(FULL, 3000, EnumSet.allOf(Shape.class), 1))
-            .limit(10_000)
-            .toList();
+        Stream.generate(new QuestionMix(FULL, 3000, Shape.ofAttack(), 1)).limit(10_000).toList();
     assertThat(questions.stream().map(Question::sql).distinct().count()).isEqualTo(10_000);
     assertThat(questions.stream().filter(Question.Flagship.class::isInstance).count())
         .isEqualTo(4000);
