@@ -61,7 +61,7 @@ final class MusterPact implements Contender {
             .toList();
       }
 
-      /** The window moves a little each time, so that remembering results would gain nothing. */
+      // The window moves a little each time, so that remembering results would gain nothing.
       @Override
       public void ask() throws IOException {
         answer(site, Contest.WINDOW_SECONDS - 60 + asked.getAndIncrement() * 37 % 121);
