@@ -39,6 +39,8 @@ import org.muster.plan.Plan;
 import org.muster.plan.Relation;
 import org.muster.plan.Table;
 import org.muster.plan.Type;
+import org.muster.query.Contribution;
+import org.muster.query.Query;
 import org.muster.schema.BlockedNetwork;
 import org.muster.schema.Flow;
 import org.muster.schema.IpAddress;
@@ -55,7 +57,7 @@ class SharedWorkTest {
   /** The smaller memory holds the first windows, and runs out as they grow. */
   @ParameterizedTest
   @ValueSource(longs = {256 << 20, 6 << 20})
-  void answersEqualThoseFromTheStoreWhileLogsGrow(long memoryBytes, @TempDir Path directory)
+  void contributionsEqualThoseFromTheStoreWhileLogsGrow(long memoryBytes, @TempDir Path directory)
       throws IOException {
     try (LocalPact sharing = new LocalPact(directory.resolve("sharing"), 1, memoryBytes);
         LocalPact plain = new LocalPact(directory.resolve("plain"), 1, 0)) {
@@ -71,7 +73,11 @@ class SharedWorkTest {
         }
         long from = (now - 8 * MINUTE - random.nextLong(round * MINUTE / 4 + 1)) * 1000;
         for (Plan plan : List.of(listedSources(from), totals(from, round), comparison(from))) {
-          assertThat(sharing.run(plan, 1)).isEqualTo(plain.run(plan, 1));
+          // Not just equal rows but equal bytes, since a replay is checked by its digest.
+          Query query = Query.newBuilder().setPlan(plan).build();
+          Contribution expected = plain.contribute(0, query);
+          assertThat(expected.hasRows()).isTrue();
+          assertThat(sharing.contribute(0, query)).isEqualTo(expected);
         }
         if (round == 0) {
           assertThat(sharing.workers().memory().copiedBytes()).isPositive();

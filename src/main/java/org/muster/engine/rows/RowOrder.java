@@ -2,11 +2,14 @@ package org.muster.engine.rows;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Orders rows so that neighbours are alike, which is what makes a batch small. It is not SQL's
- * order, and no reader relies on it.
+ * order, and no reader relies on it. It does not depend on the order in which the rows came, so a
+ * site that replays a contribution gets the same bytes.
  */
 final class RowOrder {
   private final List<long[]> lanes = new ArrayList<>();
@@ -15,14 +18,9 @@ final class RowOrder {
   private final int rowBits;
 
   private RowOrder(Rows rows, int[] keys) {
-    for (int key : keys) {
-      lanes.add(rows.vector(key).values());
-    }
-    for (Vector vector : rows.vectors()) {
-      if (!lanes.contains(vector.values())) {
-        lanes.add(vector.values());
-      }
-    }
+    IntStream.concat(Arrays.stream(keys), IntStream.range(0, rows.vectors().size()))
+        .distinct()
+        .forEach(field -> addLanes(rows.vector(field)));
     order = Rows.numbers(0, rows.size());
     packed = new long[order.length];
     rowBits = Integer.SIZE - Integer.numberOfLeadingZeros(order.length);
@@ -33,6 +31,29 @@ final class RowOrder {
     RowOrder sorter = new RowOrder(rows, keys);
     sorter.sort(0, rows.size(), 0);
     return sorter.order;
+  }
+
+  private void addLanes(Vector vector) {
+    if (vector.nulls() != null) {
+      long[] nulls = new long[vector.size()];
+      Arrays.setAll(nulls, row -> vector.isNull(row) ? 1 : 0);
+      lanes.add(nulls);
+    }
+    lanes.add(vector.dictionary().size() > 1 ? ranksOfTexts(vector) : vector.values());
+    if (vector.carries() != null) {
+      lanes.add(vector.carries());
+    }
+  }
+
+  private static long[] ranksOfTexts(Vector vector) {
+    List<String> sorted = vector.dictionary().stream().sorted().toList();
+    int[] ranks =
+        vector.dictionary().stream()
+            .mapToInt(text -> Collections.binarySearch(sorted, text))
+            .toArray();
+    long[] lane = new long[vector.size()];
+    Arrays.setAll(lane, row -> ranks[(int) vector.values()[row]]);
+    return lane;
   }
 
   /**

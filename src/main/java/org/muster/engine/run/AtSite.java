@@ -11,10 +11,10 @@ import org.muster.engine.memory.RecentRows;
 import org.muster.engine.memory.Selection;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.sql.Home;
+import org.muster.plan.Exchange;
 import org.muster.plan.Relation;
 import org.muster.plan.Scan;
 import org.muster.plan.Table;
-import org.muster.plan.Type;
 import org.muster.schema.Schema;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
@@ -24,8 +24,7 @@ import org.muster.store.Snapshot;
  * where its plan is kept. Any other runs in the site's.
  */
 record AtSite(Site site, Workspace workspace, Interruption interruption) implements Place {
-  private record OfBlocklist(
-      SiteStore store, long version, Relation relation, List<Type> types, Class<?> form) {}
+  private record OfBlocklist(SiteStore store, long version, Exchange exchange, Class<?> form) {}
 
   @Override
   public Optional<Relation> supply(Relation relation, Inputs inputs) throws SQLException {
@@ -61,22 +60,23 @@ record AtSite(Site site, Workspace workspace, Interruption interruption) impleme
   }
 
   @Override
-  public <T> Optional<T> kept(Relation relation, List<Type> types, Class<T> form) {
-    return keyOf(relation, types, form).flatMap(key -> site.memory().find(key, form));
+  public <T> Optional<T> kept(Exchange exchange, Class<T> form) {
+    return keyOf(exchange, form).flatMap(key -> site.memory().find(key, form));
   }
 
   @Override
-  public void keep(Relation relation, List<Type> types, Object value, long bytes) {
-    keyOf(relation, types, value.getClass())
+  public void keep(Exchange exchange, Object value, long bytes) {
+    keyOf(exchange, value.getClass())
         .ifPresent(
-            key -> site.memory().keep(key, value, bytes + 10L * relation.getSerializedSize()));
+            key -> site.memory().keep(key, value, bytes + 10L * exchange.getSerializedSize()));
   }
 
   /** Logs change every few seconds, but a blocklist stays for hours. */
-  private Optional<OfBlocklist> keyOf(Relation relation, List<Type> types, Class<?> form) {
+  private Optional<OfBlocklist> keyOf(Exchange exchange, Class<?> form) {
     long version = site.snapshot().head().blocklistSequence();
-    return Trees.allLeaves(relation, leaf -> leaf.getScan().getTable() == Table.BLOCKLIST)
-        ? Optional.of(new OfBlocklist(site.store(), version, relation, types, form))
+    return Trees.allLeaves(
+            exchange.getSource(), leaf -> leaf.getScan().getTable() == Table.BLOCKLIST)
+        ? Optional.of(new OfBlocklist(site.store(), version, exchange, form))
         : Optional.empty();
   }
 

@@ -56,7 +56,7 @@ public final class Computation {
     List<Target> targets = new ArrayList<>();
     for (int number : producedBy(0)) {
       Exchange exchange = plan.getExchanges(number);
-      Optional<Batch> kept = place.kept(exchange.getSource(), exchange.getTypesList(), Batch.class);
+      Optional<Batch> kept = place.kept(exchange, Batch.class);
       if (kept.isPresent()) {
         batches.put(number, kept.get().toBuilder().setExchange(number).build());
       } else {
@@ -70,8 +70,7 @@ public final class Computation {
         (number, packer) -> {
           Exchange exchange = plan.getExchanges(number);
           Batch batch = packer.finish();
-          place.keep(
-              exchange.getSource(), exchange.getTypesList(), batch, batch.getSerializedSize());
+          place.keep(exchange, batch, batch.getSerializedSize());
           batches.put(number, batch);
         });
     return Batches.bundle(List.copyOf(batches.values()));

@@ -11,6 +11,7 @@ import java.util.Set;
 import org.muster.engine.rows.NetworkSet;
 import org.muster.engine.sql.Statements;
 import org.muster.plan.Call;
+import org.muster.plan.Exchange;
 import org.muster.plan.Expression;
 import org.muster.plan.Join;
 import org.muster.plan.Relation;
@@ -88,13 +89,14 @@ final class Evaluation {
       return Optional.empty();
     }
     Relation listed = Trees.project(join.getRight(), List.of(Trees.column(network)));
-    Optional<NetworkSet> kept = place.kept(listed, NETWORKS, NetworkSet.class);
+    Exchange name = Exchange.newBuilder().setSource(listed).build();
+    Optional<NetworkSet> kept = place.kept(name, NetworkSet.class);
     if (kept.isPresent()) {
       return kept;
     }
     NetworkSet networks = new NetworkSet();
     run(place, List.of(), List.of(new Target(listed, NETWORKS, networks)));
-    place.keep(listed, NETWORKS, networks, networks.bytes());
+    place.keep(name, networks, networks.bytes());
     return Optional.of(networks);
   }
 }

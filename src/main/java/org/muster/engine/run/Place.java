@@ -3,8 +3,8 @@ package org.muster.engine.run;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import org.muster.plan.Exchange;
 import org.muster.plan.Relation;
-import org.muster.plan.Type;
 
 /** Where a stage runs, which decides what rows are at hand and what may be kept. */
 sealed interface Place permits AtSite, AfterExchange {
@@ -14,11 +14,11 @@ sealed interface Place permits AtSite, AfterExchange {
   /** Runs one statement of relations that need no more rewriting. */
   void execute(Inputs inputs, List<Relation> shared, List<Target> targets) throws SQLException;
 
-  /** What an earlier query made of the relation's rows, if they cannot have changed. */
-  default <T> Optional<T> kept(Relation relation, List<Type> types, Class<T> form) {
+  /** What an earlier query made of an exchange's rows, if they cannot have changed. */
+  default <T> Optional<T> kept(Exchange exchange, Class<T> form) {
     return Optional.empty();
   }
 
-  /** Offers what was made of the relation's rows to later queries. */
-  default void keep(Relation relation, List<Type> types, Object value, long bytes) {}
+  /** Offers what was made of an exchange's rows to later queries. */
+  default void keep(Exchange exchange, Object value, long bytes) {}
 }
