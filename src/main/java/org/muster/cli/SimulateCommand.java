@@ -70,8 +70,7 @@ final class SimulateCommand implements Callable<Integer> {
 
   private int runOne(Setup setup, PrintWriter out) {
     try {
-      Report report = narrate ? scenario.narrate(setup, out::println) : scenario.run(setup);
-      report.findings().forEach(out::println);
+      Report report = narrate ? scenario.narrate(setup, out::println) : scenario.run(setup, out::println);
       out.printf(
           "Every promise held: %,d sites, %,d queries, %,d answers, %,d frames; trace %016x%n",
           report.sites(), report.queries(), report.answers(), report.frames(), report.trace());

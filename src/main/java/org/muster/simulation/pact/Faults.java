@@ -1,6 +1,10 @@
 package org.muster.simulation.pact;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +30,8 @@ public final class Faults {
   private final Pact pact;
   private final Network network;
   private final Set<Cancellable> unrepaired = new LinkedHashSet<>();
+ private final Multiset<Site> pairCuts = HashMultiset.create();
+  private final Map<Site, Cancellable> mostlyCut = new HashMap<>();
 
   public Faults(Pact pact) {
     this.pact = pact;
@@ -56,10 +62,18 @@ public final class Faults {
     return troubling("cut (outward " + outward + ", inward " + inward + ")", side, cut);
   }
 
-  /** Both stay healthy: each can still reach the other through a third. */
+  /** Each stays healthy while it reaches three quarters of the rest, since others can relay. */
   public Cancellable cutPair(Site one, Site other) {
+    Cancellable cut = network.cutPair(one.name(), other.name());
+    countCuts(one, 1);
+    countCuts(other, 1);
     return repairedBy(
-        "cut between " + one + " and " + other, network.cutPair(one.name(), other.name())::cancel);
+        "cut between " + one + " and " + other,
+        () -> {
+          cut.cancel();
+          countCuts(one, -1);
+          countCuts(other, -1);
+        });
   }
 
   public Cancellable makeFlaky(Flakiness flakiness) {
@@ -128,6 +142,15 @@ public final class Faults {
 
   public void repairAll() {
     List.copyOf(unrepaired).forEach(Cancellable::cancel);
+  }
+
+  private void countCuts(Site site, int change) {
+    pairCuts.setCount(site, pairCuts.count(site) + change);
+    if (4 * pairCuts.count(site) >= pact.sites().size()) {
+      mostlyCut.computeIfAbsent(site, _ -> site.health().beginTrouble());
+    } else if (mostlyCut.containsKey(site)) {
+      mostlyCut.remove(site).cancel();
+    }
   }
 
   private Cancellable troubling(String fault, List<Site> sites, Cancellable repair) {

@@ -8,4 +8,4 @@ import java.util.List;
  * @param trace a digest of every frame's arrival; equal for two runs of one setup
  */
 public record Report(
-    int sites, int queries, int answers, long frames, long trace, List<String> findings) {}
+    int sites, int queries, int answers, long frames, long trace) {}

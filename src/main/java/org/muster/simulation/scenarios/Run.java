@@ -4,10 +4,11 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.muster.simulation.pact.Narrator;
 import org.muster.simulation.pact.Profile;
 
-/** What a scenario is given: the setup, and where to narrate if anyone listens. */
-record Run(Setup setup, @Nullable Consumer<String> log) {
+/** What a scenario is given: the setup, where its findings go, and whether every event goes there too. */
+record Run(Setup setup, Consumer<String> log, boolean narrated) {
   /** The most that the attack load allows a site. */
   private static final double CORES = 1 / 3.0;
 
@@ -28,6 +29,7 @@ record Run(Setup setup, @Nullable Consumer<String> log) {
   Trial found(int sites, double scale) {
     Trial trial =
         new Trial(setup.seed(), new Profile(sites, scale, setup.cores().orElse(CORES)), log);
+ if (narrated) { Narrator.attach(trial.pact, trial.clients, log); }
     trial.awaitReady();
     return trial;
   }

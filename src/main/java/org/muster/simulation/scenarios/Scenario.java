@@ -31,13 +31,12 @@ public enum Scenario {
     this.script = script;
   }
 
-  public Report run(Setup setup) {
-    return run(setup, new Run(setup, null));
-  }
+  /** Gives what it measures to {@code findings}, a line at a time, as it goes. */
+  public Report run(Setup setup, Consumer<String> findings) { return run(setup, new Run(setup, findings, false)); }
 
   /** Also tells of every frame, fault and reply, one line each. */
   public Report narrate(Setup setup, Consumer<String> log) {
-    return run(setup, new Run(setup, log));
+    return run(setup, new Run(setup, log, true));
   }
 
   private Report run(Setup setup, Run run) {

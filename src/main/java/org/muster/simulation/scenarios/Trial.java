@@ -32,18 +32,17 @@ final class Trial {
   final Clients clients;
   final RandomGenerator random;
   private final Progress progress;
-  private final List<String> findings = new ArrayList<>();
+  private final Consumer<String> findings;
 
-  Trial(long seed, Profile profile, @Nullable Consumer<String> log) {
+  Trial(long seed, Profile profile, Consumer<String> findings) {
+this.findings = findings;
     world = new World(seed);
     pact = new Pact(world, profile);
     faults = new Faults(pact);
     clients = new Clients(world);
     random = world.newRandom();
     progress = new Progress(pact, clients);
-    if (log != null) {
-      Narrator.attach(pact, clients, log);
-    }
+    
     Promises.all(pact).forEach(clients::reportTo);
   }
 
@@ -71,7 +70,7 @@ final class Trial {
 
   @FormatMethod
   void find(String format, Object... arguments) {
-    findings.add(String.format(Locale.ROOT, format, arguments));
+    findings.accept(String.format(Locale.ROOT, format, arguments));
   }
 
   /** The last phase: repairs every fault, and demands that the pact works and forgets. */
@@ -84,7 +83,6 @@ final class Trial {
         clients.asked(),
         clients.answerIds().size(),
         world.network().framesDelivered(),
-        world.network().trace(),
-        List.copyOf(findings));
+        world.network().trace());
   }
 }
