@@ -40,7 +40,9 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--seconds", description = "Simulated length of the scenario's main phase.")
   @Nullable Integer seconds;
 
-  @Option(names = "--cores", description = "Of each site. Default: a third.")
+  @Option(
+      names = "--cores",
+      description = "The most that a site can use. Default: the scenario's own.")
   @Nullable Double cores;
 
   @Option(names = "--threads", description = "Seeds that run at once. Default: one a core.")
@@ -70,7 +72,8 @@ final class SimulateCommand implements Callable<Integer> {
 
   private int runOne(Setup setup, PrintWriter out) {
     try {
-      Report report = narrate ? scenario.narrate(setup, out::println) : scenario.run(setup, out::println);
+      Report report =
+          narrate ? scenario.narrate(setup, out::println) : scenario.run(setup, out::println);
       out.printf(
           "Every promise held: %,d sites, %,d queries, %,d answers, %,d frames; trace %016x%n",
           report.sites(), report.queries(), report.answers(), report.frames(), report.trace());

@@ -19,10 +19,11 @@ public final class Ballast implements Weigher {
     if (bytes < Parcel.LENGTH) {
       return new Load(bytes, order);
     }
-    ByteBuffer body = bodyOf(frame).asReadOnlyByteBuffer();
+    byte[] text = bodyOf(frame).toByteArray();
+    ByteBuffer body = ByteBuffer.wrap(text);
     long orderOfRows = order;
-    for (int at = body.position(); at <= body.limit() - Parcel.LENGTH; at++) {
-      if (body.get(at) == FIRST_BYTE_OF_MARK && body.getLong(at) == Parcel.MARK) {
+    for (int at = 0; at <= text.length - Parcel.LENGTH; at++) {
+      if (text[at] == FIRST_BYTE_OF_MARK && body.getLong(at) == Parcel.MARK) {
         bytes += body.getLong(at + Parcel.ABSENT_BYTES_AT);
         orderOfRows = body.getLong(at + Parcel.ORDER_AT);
       }

@@ -7,6 +7,7 @@ import org.muster.plan.Exchange.Distribution;
  * One exchange of a {@link Shape}, with the sizes that the real engine would see.
  *
  * @param perSite for stage 0: what the median site sends
+ * @param grows whether a larger site sends more, as it does of its logs but not of its blocklist
  * @param commonKeys for stage 0: how many common rows a merge leaves at most
  * @param survival for later stages: the share of its input that a partition sends on
  */
@@ -15,14 +16,20 @@ record Flow(
     Distribution distribution,
     int bytesPerRow,
     Volume perSite,
+    boolean grows,
     long commonKeys,
     double survival) {
   static Flow fromSites(Distribution distribution, int bytesPerRow, Volume perSite, long keys) {
-    return new Flow(0, distribution, bytesPerRow, perSite, keys, 1);
+    return new Flow(0, distribution, bytesPerRow, perSite, true, keys, 1);
   }
 
   static Flow fromStage(int stage, Distribution distribution, int bytesPerRow, double survival) {
-    return new Flow(stage, distribution, bytesPerRow, Volume.NOTHING, Long.MAX_VALUE, survival);
+    return new Flow(
+        stage, distribution, bytesPerRow, Volume.NOTHING, true, Long.MAX_VALUE, survival);
+  }
+
+  Flow sameAtEverySite() {
+    return new Flow(stage, distribution, bytesPerRow, perSite, false, commonKeys, survival);
   }
 
   /** A stage after the first. */

@@ -138,7 +138,8 @@ public final class ModelEngine implements Engine {
       Flow flow = shape.flows().get(exchange);
       if (flow.stage() == 0) {
         Provenance provenance = Provenance.of(query.getSql(), snapshot, exchange);
-        Volume volume = flow.perSite().times(site.size()).mergedTo(flow.commonKeys());
+        double size = flow.grows() ? site.size() : site.scale();
+        Volume volume = flow.perSite().times(size).mergedTo(flow.commonKeys());
         bundle.addBatches(
             Dealer.parcel(query, flow, provenance, volume, Parcel.UNDEALT).toBatch(exchange, 0));
       }

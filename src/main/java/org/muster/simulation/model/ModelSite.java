@@ -20,6 +20,7 @@ public final class ModelSite implements History {
 
   private final String site;
   private final double size;
+  private final double scale;
   private final double cores;
   private final LongSupplier clock;
   private final int phaseMillis;
@@ -29,12 +30,14 @@ public final class ModelSite implements History {
   private long rowsRehashed;
 
   /**
-   * @param size 1 is the attack load's median site
+   * @param size against the pact's median site
+   * @param scale of the whole pact's data; 1 is the attack load's
    * @param clock the world's time
    */
-  public ModelSite(String site, double size, double cores, LongSupplier clock) {
+  public ModelSite(String site, double size, double scale, double cores, LongSupplier clock) {
     this.site = site;
-    this.size = size;
+    this.size = size * scale;
+    this.scale = scale;
     this.cores = cores;
     this.clock = clock;
     phaseMillis = Math.floorMod(site.hashCode() * 7919, BATCH_GAP_MILLIS);
@@ -76,8 +79,12 @@ public final class ModelSite implements History {
     this.failing = failing;
   }
 
-  public double size() {
+  double size() {
     return size;
+  }
+
+  double scale() {
+    return scale;
   }
 
   /** Of one whole core, for all the work that was asked of it. */

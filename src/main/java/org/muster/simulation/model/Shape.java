@@ -36,7 +36,7 @@ public enum Shape {
       20,
       List.of(
           fromSites(HASH, 8, new Volume(4_500, 15_500, 0), 80_000),
-          fromSites(HASH, 5, new Volume(18_000, 2_000, 0), 36_000),
+          fromSites(HASH, 5, new Volume(18_000, 2_000, 0), 36_000).sameAtEverySite(),
           fromStage(1, HASH, 16, 0.001),
           fromStage(2, GATHER, 16, 0.2)),
       List.of(everywhere(0, 1), everywhere(2), once(3))),

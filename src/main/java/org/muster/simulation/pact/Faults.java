@@ -4,9 +4,9 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Map;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.muster.query.MissingSite;
@@ -30,7 +30,7 @@ public final class Faults {
   private final Pact pact;
   private final Network network;
   private final Set<Cancellable> unrepaired = new LinkedHashSet<>();
- private final Multiset<Site> pairCuts = HashMultiset.create();
+  private final Multiset<Site> pairCuts = HashMultiset.create();
   private final Map<Site, Cancellable> mostlyCut = new HashMap<>();
 
   public Faults(Pact pact) {

@@ -127,12 +127,13 @@ public final class Pact {
   private Site add(List<SiteRecords> admission) {
     int number = sites.size();
     String name = SeededPact.siteName(number);
-    double size = SiteLogs.size(number) * profile.scale();
+
     Site site =
         new Site(
             this,
             world.addHost(name, Profile.megabits(number)),
-            new ModelSite(name, size, profile.cores(), world::now),
+            new ModelSite(
+                name, SiteLogs.size(number), profile.scale(), profile.cores(), world::now),
             admission);
     sites.add(site);
     sitesByName.put(name, site);

@@ -25,7 +25,7 @@ final class MixedFaults {
   static Report run(Run run) {
     RandomGenerator random = run.random();
     int drawnSize = drawSize(random);
-    Trial trial = run.found(run.sites(drawnSize), SCALES[random.nextInt(SCALES.length)]);
+    Trial trial = run.found(run.sites(drawnSize), SCALES[random.nextInt(SCALES.length)], 1 / 3.0);
     trial.clients.reportTo(new AnswersWhenItCan(trial.pact));
     List<Cancellable> activities =
         List.of(

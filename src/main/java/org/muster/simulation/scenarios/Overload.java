@@ -33,7 +33,7 @@ final class Overload {
   }
 
   static Report run(Run run) {
-    Overload overload = new Overload(run.found(run.sites(300), 1));
+    Overload overload = new Overload(run.found(run.sites(300), 1, 1 / 3.0));
     overload.flood(overload.bestRate(), run.millis(120));
     return overload.trial.healAndFinish();
   }

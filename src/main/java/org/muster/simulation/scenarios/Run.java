@@ -3,14 +3,14 @@ package org.muster.simulation.scenarios;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import org.muster.simulation.pact.Narrator;
 import org.muster.simulation.pact.Profile;
 
-/** What a scenario is given: the setup, where its findings go, and whether every event goes there too. */
+/**
+ * What a scenario is given: the setup, where its findings go, and whether every event goes there
+ * too.
+ */
 record Run(Setup setup, Consumer<String> log, boolean narrated) {
-  /** The most that the attack load allows a site. */
-  private static final double CORES = 1 / 3.0;
 
   /** For choices that come before there is a world. */
   RandomGenerator random() {
@@ -27,9 +27,16 @@ record Run(Setup setup, Consumer<String> log, boolean narrated) {
 
   /** A pact whose founders are all ready. */
   Trial found(int sites, double scale) {
+    return found(sites, scale, 1);
+  }
+
+  Trial found(int sites, double scale, double coresUnlessSet) {
     Trial trial =
-        new Trial(setup.seed(), new Profile(sites, scale, setup.cores().orElse(CORES)), log);
- if (narrated) { Narrator.attach(trial.pact, trial.clients, log); }
+        new Trial(
+            setup.seed(), new Profile(sites, scale, setup.cores().orElse(coresUnlessSet)), log);
+    if (narrated) {
+      Narrator.attach(trial.pact, trial.clients, log);
+    }
     trial.awaitReady();
     return trial;
   }

@@ -32,7 +32,9 @@ public enum Scenario {
   }
 
   /** Gives what it measures to {@code findings}, a line at a time, as it goes. */
-  public Report run(Setup setup, Consumer<String> findings) { return run(setup, new Run(setup, findings, false)); }
+  public Report run(Setup setup, Consumer<String> findings) {
+    return run(setup, new Run(setup, findings, false));
+  }
 
   /** Also tells of every frame, fault and reply, one line each. */
   public Report narrate(Setup setup, Consumer<String> log) {

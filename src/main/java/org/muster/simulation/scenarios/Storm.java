@@ -148,7 +148,7 @@ final class Storm {
   }
 
   private long aWhile() {
-    return (long) logUniform(100, 20_000);
+    return (long) logUniform(100, 40_000);
   }
 
   private double chance() {

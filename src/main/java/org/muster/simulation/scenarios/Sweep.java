@@ -23,7 +23,8 @@ public record Sweep(List<Report> reports, List<Scenario.Failure> failures) {
       List<Future<Report>> runs =
           IntStream.range(0, seeds)
               .mapToObj(
-                  step -> pool.submit(() -> scenario.run(first.withSeed(first.seed() + step), _ -> {})))
+                  step ->
+                      pool.submit(() -> scenario.run(first.withSeed(first.seed() + step), _ -> {})))
               .toList();
       for (Future<Report> run : runs) {
         try {

@@ -1,17 +1,13 @@
 package org.muster.simulation.scenarios;
 
 import com.google.errorprone.annotations.FormatMethod;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import org.muster.query.Terms;
 import org.muster.simulation.model.Shape;
 import org.muster.simulation.pact.Clients;
 import org.muster.simulation.pact.Faults;
-import org.muster.simulation.pact.Narrator;
 import org.muster.simulation.pact.Pact;
 import org.muster.simulation.pact.Profile;
 import org.muster.simulation.pact.Reply;
@@ -35,14 +31,14 @@ final class Trial {
   private final Consumer<String> findings;
 
   Trial(long seed, Profile profile, Consumer<String> findings) {
-this.findings = findings;
+    this.findings = findings;
     world = new World(seed);
     pact = new Pact(world, profile);
     faults = new Faults(pact);
     clients = new Clients(world);
     random = world.newRandom();
     progress = new Progress(pact, clients);
-    
+
     Promises.all(pact).forEach(clients::reportTo);
   }
 
