@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import org.muster.display.Durations;
+import org.muster.roster.InvalidRecordException;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -44,6 +46,11 @@ import picocli.CommandLine.UnmatchedArgumentException;
       TokenCommand.class,
       ProfileCommand.class,
       PeerCommand.class,
+      StatusCommand.class,
+      MembersCommand.class,
+      SiteCommand.class,
+      StewardCommand.class,
+      PactCommand.class,
       ClusterCommand.class,
       SimulateCommand.class,
       BenchCommand.class,
@@ -89,6 +96,8 @@ public final class Main {
     String sentence =
         switch (cause) {
           case NoSuchFileException missing -> "There is no file " + missing.getFile() + ".";
+          case FileAlreadyExistsException present -> present.getFile() + " exists already: move it away first.";
+          case InvalidRecordException invalid -> "That will not do: " + invalid.getMessage() + ".";
           case AccessDeniedException denied -> "You have no access to " + denied.getFile() + ".";
           case IOException other -> other.getMessage();
           case null, default -> throw trouble;

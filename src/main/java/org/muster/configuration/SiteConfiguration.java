@@ -29,7 +29,7 @@ public record SiteConfiguration(
   public record Identity(
       @Comment("The site's private key. It never leaves this machine.") Path key,
       @Comment("The pact's charter, the same at every site.") Path charter,
-      @Comment("The admission that stewards signed. A founder has none.")
+      @Comment("The site's signed records, which `muster site` keeps. A founder needs none.")
           @Nullable Path admission) {}
 
   /** The peer's end of its links. */

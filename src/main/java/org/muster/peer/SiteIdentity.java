@@ -20,7 +20,7 @@ record SiteIdentity(Notary notary, Directory directory, String kind, String regi
     String site = configuration.site();
     SigningKey key = SigningKey.read(files.key());
     Directory directory = new Directory(site, commons.foundingRoster(files.charter()));
-    if (files.admission() != null) {
+    if (files.admission() != null && Files.exists(files.admission())) {
       admit(directory, files.admission());
     }
     Member member =
@@ -30,7 +30,7 @@ record SiteIdentity(Notary notary, Directory directory, String kind, String regi
             .orElseThrow(
                 () ->
                     new IOException(
-                        site + " is not among the charter's founders: set identity.admission."));
+                        site + " is no member yet: make a request with `muster site request`, have stewards sign it, and run `muster site join`."));
     if (!member.publicKey().equals(key.publicKey())) {
       throw new IOException(files.key() + " is not the key with which " + site + " was admitted.");
     }

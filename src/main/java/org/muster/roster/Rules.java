@@ -15,11 +15,19 @@ public final class Rules {
       ImmutableList.of("university", "hospital", "isp");
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
   private static final Pattern ADDRESS = Pattern.compile("[A-Za-z0-9._:\\[\\]-]{3,260}");
-  static final int MAX_STEWARDS = 64;
+  private static final int MAX_STEWARDS = 64;
+
+  /** Of the charter, and so of every record that names it. */
+  public static final int VERSION = 1;
 
   private Rules() {}
 
   static void check(Charter charter) {
+    require(
+        charter.getVersion() == VERSION,
+        "the charter has format %d, and this Muster reads format %d",
+        charter.getVersion(),
+        VERSION);
     int stewards = charter.getStewardsCount();
     require(stewards <= MAX_STEWARDS, "a charter has at most %d stewards", MAX_STEWARDS);
     require(
@@ -54,7 +62,7 @@ public final class Rules {
     require(megabits > 0, "a link's capacity must be at least 1 Mbit/s");
   }
 
-  static void checkName(String what, String name) {
+  public static void checkName(String what, String name) {
     require(
         NAME.matcher(name).matches(),
         "a %s must be 1 to 63 letters, digits, dots, dashes or underscores",

@@ -35,6 +35,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final Listener listener;
   private @Nullable Receiver receiver;
   private boolean closed;
+  private long dialsAccepted;
 
   private NettyTransport(NettyLoop loop, Tls tls, Credentials credentials, LinkSettings settings)
       throws IOException {
@@ -44,7 +45,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     greeter = new Greeter(loop, tls, credentials, settings.greetingMillis());
     uplink = new Uplink(loop, settings.uplinkMegabits());
     downlink = new EmulatedDownlink(loop, settings.emulation().downlinkMegabits());
-    listener = new Listener(loop, greeter, settings, this::adopt);
+    listener = new Listener(loop, greeter, settings, this::accept);
   }
 
   /**
@@ -105,6 +106,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
     return links.values().stream().flatMap(link -> link.report().stream()).toList();
   }
 
+  /** How often another member has dialled this peer, which shows that its port is open. */
+  public long dialsAccepted() {
+    return dialsAccepted;
+  }
+
   /** Since the peer started. */
   public Traffic totals() {
     Traffic totals = new Traffic().add(ofClosedLinks);
@@ -155,6 +161,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
     Dial dial = new Dial(loop, greeter, settings, link.site(), done);
     link.dialling(dial);
     dial.start(member.get().address());
+  }
+
+  private void accept(Greeted greeted) {
+    dialsAccepted++;
+    adopt(greeted);
   }
 
   private void adopt(Greeted greeted) {

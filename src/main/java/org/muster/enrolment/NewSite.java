@@ -1,0 +1,75 @@
+package org.muster.enrolment;
+
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import org.muster.configuration.ConfigurationFile;
+import org.muster.configuration.SiteConfiguration;
+import org.muster.configuration.SiteConfiguration.Api;
+import org.muster.configuration.SiteConfiguration.Identity;
+import org.muster.configuration.SiteConfiguration.Links;
+import org.muster.configuration.SiteConfiguration.Sql;
+import org.muster.configuration.Tokens;
+import org.muster.identity.SigningKey;
+import org.muster.roster.Rules;
+import org.muster.roster.SiteDetails;
+
+/**
+ * The first files of a site: its key, its operator's token, its configuration, and its public
+ * details.
+ *
+ * @param details without a key
+ */
+public record NewSite(
+    SiteDetails details,
+    Path stateFolder,
+    HostAndPort listen,
+    HostAndPort api,
+    HostAndPort sql,
+    List<String> contacts) {
+  private static final int TOKEN_BYTES = 20;
+
+  /** Gives the details, with the new key. */
+  public SiteDetails writeInto(Path folder) throws IOException {
+    SigningKey key = SigningKey.generate();
+    SiteDetails complete = details.toBuilder().setPublicKey(key.publicKey()).build();
+    Rules.check(complete);
+    Path configurationFile = Files.createDirectories(folder).resolve("muster.toml");
+    if (Files.exists(configurationFile)) {
+      throw new FileAlreadyExistsException(configurationFile.toString());
+    }
+    key.write(folder.resolve("site.key"));
+    ConfigurationFile.write(configurationFile, configuration(writeToken(folder.resolve("token"))));
+    Papers.write(SiteFolder.detailsBeside(configurationFile, details.getSite()), complete);
+    return complete;
+  }
+
+  private SiteConfiguration configuration(String token) {
+    return new SiteConfiguration(
+        details.getSite(),
+        stateFolder,
+        null,
+        new Identity(Path.of("site.key"), Path.of("charter"), Path.of("admission")),
+        new Links(listen, null, contacts),
+        new Api(api, Tokens.sha256(token), null, null, null),
+        new Sql(sql),
+        null,
+        null);
+  }
+
+  private static String writeToken(Path file) throws IOException {
+    byte[] secret = new byte[TOKEN_BYTES];
+    new SecureRandom().nextBytes(secret);
+    String token = HexFormat.of().formatHex(secret);
+    Files.createFile(
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.writeString(file, token + "\n");
+    return token;
+  }
+}
