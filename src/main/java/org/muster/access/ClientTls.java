@@ -1,12 +1,15 @@
 package org.muster.access;
 
 import com.google.common.net.HostAndPort;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.Optional;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.muster.configuration.SiteConfiguration;
 
@@ -23,7 +26,10 @@ public final class ClientTls {
       throws IOException {
     if (api.tlsCertificate() instanceof Path certificate && api.tlsKey() instanceof Path key) {
       try {
-        return Optional.of(SslContextBuilder.forServer(certificate.toFile(), key.toFile()).build());
+        return Optional.of(
+            SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+                .sslProvider(SslProvider.JDK)
+                .build());
       } catch (IllegalArgumentException | SSLException e) {
         throw new IOException(
             "%s and %s must be a certificate chain and its PKCS #8 key, in PEM (%s)."
@@ -38,5 +44,11 @@ public final class ClientTls {
               .formatted(listen));
     }
     return Optional.empty();
+  }
+
+  /** The same, for a server that is not built on Netty. */
+  public static Optional<SSLContext> forPlainSockets(HostAndPort listen, SiteConfiguration.Api api)
+      throws IOException {
+    return forServer(listen, api).map(context -> ((JdkSslContext) context).context());
   }
 }

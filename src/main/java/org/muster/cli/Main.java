@@ -96,7 +96,8 @@ public final class Main {
     String sentence =
         switch (cause) {
           case NoSuchFileException missing -> "There is no file " + missing.getFile() + ".";
-          case FileAlreadyExistsException present -> present.getFile() + " exists already: move it away first.";
+          case FileAlreadyExistsException present ->
+              present.getFile() + " exists already: move it away first.";
           case InvalidRecordException invalid -> "That will not do: " + invalid.getMessage() + ".";
           case AccessDeniedException denied -> "You have no access to " + denied.getFile() + ".";
           case IOException other -> other.getMessage();

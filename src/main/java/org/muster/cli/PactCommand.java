@@ -29,15 +29,30 @@ final class PactCommand {
   @Command(description = "Write a new pact's charter, as ./charter.")
   void found(
       @Parameters(paramLabel = "NAME") String name,
-      @Option(names = "--steward", required = true, paramLabel = "FILE", description = "From `muster steward init`; one for each steward.")
+      @Option(
+              names = "--steward",
+              required = true,
+              paramLabel = "FILE",
+              description = "From `muster steward init`; one for each steward.")
           List<Path> stewards,
-      @Option(names = "--signatures", required = true, paramLabel = "M", description = "How many stewards must sign an admission or an expulsion.")
+      @Option(
+              names = "--signatures",
+              required = true,
+              paramLabel = "M",
+              description = "How many stewards must sign an admission or an expulsion.")
           int signatures,
-      @Option(names = "--founder", required = true, paramLabel = "FILE", description = "From `muster site init`; one for each founding site.")
+      @Option(
+              names = "--founder",
+              required = true,
+              paramLabel = "FILE",
+              description = "From `muster site init`; one for each founding site.")
           List<Path> founders)
       throws IOException {
     Charter.Builder draft =
-        Charter.newBuilder().setVersion(Rules.VERSION).setName(name).setSignaturesNeeded(signatures);
+        Charter.newBuilder()
+            .setVersion(Rules.VERSION)
+            .setName(name)
+            .setSignaturesNeeded(signatures);
     for (Path steward : stewards) {
       draft.addStewards(Papers.steward(steward));
     }

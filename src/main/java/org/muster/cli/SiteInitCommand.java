@@ -39,25 +39,45 @@ final class SiteInitCommand implements Callable<Integer> {
   @Option(names = "--region", required = true, description = "A short word, such as eu.")
   private String region;
 
-  @Option(names = "--address", required = true, paramLabel = ADDRESS, description = "Where other sites dial this one.")
+  @Option(
+      names = "--address",
+      required = true,
+      paramLabel = ADDRESS,
+      description = "Where other sites dial this one.")
   private String address;
 
-  @Option(names = "--listen", paramLabel = ADDRESS, description = "Where the peer listens for them. Default: the address.")
+  @Option(
+      names = "--listen",
+      paramLabel = ADDRESS,
+      description = "Where the peer listens for them. Default: the address.")
   private @Nullable String listen;
 
-  @Option(names = "--api", paramLabel = ADDRESS, description = "For HTTP. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--api",
+      paramLabel = ADDRESS,
+      description = "For HTTP. Default: ${DEFAULT-VALUE}.")
   private String api = "127.0.0.1:8400";
 
-  @Option(names = "--sql", paramLabel = ADDRESS, description = "For PostgreSQL clients. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--sql",
+      paramLabel = ADDRESS,
+      description = "For PostgreSQL clients. Default: ${DEFAULT-VALUE}.")
   private String sql = "127.0.0.1:5400";
 
-  @Option(names = "--contact", paramLabel = ADDRESS, description = "Any member, should the founders be gone.")
+  @Option(
+      names = "--contact",
+      paramLabel = ADDRESS,
+      description = "Any member, should the founders be gone.")
   private List<String> contacts = new ArrayList<>();
 
-  @Option(names = "--link-megabits", description = "From 100 up, the site also merges for others. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--link-megabits",
+      description = "From 100 up, the site also merges for others. Default: ${DEFAULT-VALUE}.")
   private int megabits = 100;
 
-  @Option(names = "--state-dir", description = "For all that the peer stores. Default: FOLDER/state.")
+  @Option(
+      names = "--state-dir",
+      description = "For all that the peer stores. Default: FOLDER/state.")
   private @Nullable Path stateFolder;
 
   @Override
@@ -73,7 +93,12 @@ final class SiteInitCommand implements Callable<Integer> {
     Path state = stateFolder == null ? Path.of("state") : stateFolder.toAbsolutePath();
     NewSite site =
         new NewSite(
-            details, state, parse(listen == null ? address : listen), parse(api), parse(sql), contacts);
+            details,
+            state,
+            parse(listen == null ? address : listen),
+            parse(api),
+            parse(sql),
+            contacts);
     spec.commandLine()
         .getOut()
         .printf(

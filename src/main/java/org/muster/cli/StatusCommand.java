@@ -15,7 +15,9 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-@Command(name = "status", description = "Say how a site is, and what is wrong. Exit 0 if it is ready.")
+@Command(
+    name = "status",
+    description = "Say how a site is, and what is wrong. Exit 0 if it is ready.")
 final class StatusCommand implements Callable<Integer> {
   private static final Duration GAP = Duration.ofMillis(200);
 

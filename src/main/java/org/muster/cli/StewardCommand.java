@@ -30,7 +30,8 @@ final class StewardCommand {
         Path.of(name + ".steward"),
         Steward.newBuilder().setName(name).setPublicKey(key.publicKey()).build());
     out().println(name + ", key " + Signatures.fingerprint(key.publicKey()));
-    out().printf("Keep %s.key secret. Send %s.steward to whoever writes the charter.%n", name, name);
+    out()
+        .printf("Keep %s.key secret. Send %s.steward to whoever writes the charter.%n", name, name);
   }
 
   @Command(description = "Add your signature to a request or an expulsion, in its file.")

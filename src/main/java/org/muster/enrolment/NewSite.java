@@ -60,6 +60,7 @@ public record NewSite(
         new Api(api, Tokens.sha256(token), null, null, null),
         new Sql(sql),
         null,
+        null,
         null);
   }
 

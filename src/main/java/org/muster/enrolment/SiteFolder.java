@@ -40,7 +40,8 @@ public final class SiteFolder {
     SiteConfiguration configuration = ConfigurationFile.read(configurationFile);
     SiteConfiguration.Identity identity = configuration.identity();
     if (identity.admission() == null) {
-      throw new IOException("Set identity.admission in " + configurationFile + " to a file's name.");
+      throw new IOException(
+          "Set identity.admission in " + configurationFile + " to a file's name.");
     }
     if (!Files.exists(identity.charter())) {
       throw new IOException("Copy the pact's charter to " + identity.charter() + " first.");
@@ -51,7 +52,8 @@ public final class SiteFolder {
     recordsFile = identity.admission();
     detailsFile = detailsBeside(configurationFile, site);
     Roster founding = Papers.charter(identity.charter());
-    roster = Files.exists(recordsFile) ? founding.with(List.of(Papers.records(recordsFile))) : founding;
+    roster =
+        Files.exists(recordsFile) ? founding.with(List.of(Papers.records(recordsFile))) : founding;
     records = new Records(roster.charter());
   }
 
@@ -69,7 +71,8 @@ public final class SiteFolder {
       SigningKey.generate().write(nextKeyFile);
     }
     SigningKey key = SigningKey.read(newKey ? nextKeyFile : keyFile);
-    SiteDetails.Builder details = Papers.site(detailsFile).toBuilder().setPublicKey(key.publicKey());
+    SiteDetails.Builder details =
+        Papers.site(detailsFile).toBuilder().setPublicKey(key.publicKey());
     roster
         .find(site)
         .ifPresent(now -> details.setAddress(now.address()).setLinkMegabits(now.linkMegabits()));

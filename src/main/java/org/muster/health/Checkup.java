@@ -87,7 +87,10 @@ public final class Checkup {
 
   private Vitals.Storage storage() {
     return new Vitals.Storage(
-        store.head().newestRecord().map(time -> Duration.ofMillis(overlay.loop().wallClock() - time)),
+        store
+            .head()
+            .newestRecord()
+            .map(time -> Duration.ofMillis(overlay.loop().wallClock() - time)),
         stateFolder.getUsableSpace(),
         stateFolder.getTotalSpace());
   }

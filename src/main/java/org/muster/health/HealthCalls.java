@@ -25,9 +25,12 @@ public final class HealthCalls {
         "GET /v1/health",
         call ->
             whenDone(
-                call.exchange(), checkup.vitals().thenApply(HealthCalls::json), call.exchange()::reply));
+                call.exchange(),
+                checkup.vitals().thenApply(HealthCalls::json),
+                call.exchange()::reply));
     routes.addOpen(
-        "/healthz", exchange -> whenDone(exchange, site.status(), status -> probe(exchange, status)));
+        "/healthz",
+        exchange -> whenDone(exchange, site.status(), status -> probe(exchange, status)));
     routes.addOpen(
         "/metrics",
         exchange ->
@@ -53,7 +56,10 @@ public final class HealthCalls {
             .put("links", vitals.network().clocksAheadMillis().size())
             .put("clock_ahead_ms", vitals.clockAhead().toMillis())
             .put("disk_free_bytes", vitals.storage().freeBytes());
-    vitals.storage().newestRecordAge().ifPresent(age -> reply.put("newest_record_age_ms", age.toMillis()));
+    vitals
+        .storage()
+        .newestRecordAge()
+        .ifPresent(age -> reply.put("newest_record_age_ms", age.toMillis()));
     ArrayNode problems = reply.putArray("problems");
     for (Problem problem : vitals.problems()) {
       problems.addObject().put("code", problem.kind().code()).put("message", problem.message());
@@ -63,18 +69,28 @@ public final class HealthCalls {
 
   private static String metrics(Vitals vitals, Map<String, Long> counters) {
     StringBuilder text = new StringBuilder();
-    gauge(text, "ready", "1 once the peer has joined and caught up.", vitals.standing().ready() ? 1 : 0);
+    gauge(
+        text,
+        "ready",
+        "1 once the peer has joined and caught up.",
+        vitals.standing().ready() ? 1 : 0);
     gauge(text, "members", "Sites in the roster.", vitals.standing().members());
     gauge(text, "clock_ahead_seconds", "Against linked sites.", vitals.clockAhead().toSeconds());
     gauge(text, "disk_free_bytes", "Beside the state folder.", vitals.storage().freeBytes());
     vitals
         .storage()
         .newestRecordAge()
-        .ifPresent(age -> gauge(text, "newest_record_age_seconds", "Of the logs.", age.toSeconds()));
+        .ifPresent(
+            age -> gauge(text, "newest_record_age_seconds", "Of the logs.", age.toSeconds()));
     describe(text, "problem", "1 while `muster status` reports it.");
     List<Problem.Kind> present = vitals.problems().stream().map(Problem::kind).toList();
     for (Problem.Kind kind : Problem.Kind.values()) {
-      text.append("muster_problem{code=\"" + kind.code() + "\"} " + (present.contains(kind) ? 1 : 0) + "\n");
+      text.append(
+          "muster_problem{code=\""
+              + kind.code()
+              + "\"} "
+              + (present.contains(kind) ? 1 : 0)
+              + "\n");
     }
     // Some are totals and some are levels, and they do not say which, so they go untyped.
     counters.forEach((name, value) -> sample(text, name.replaceAll("\\W", "_"), value));

@@ -49,7 +49,8 @@ final class PortCheck {
     if (wasDialled()) {
       return;
     }
-    List<String> linked = new ArrayList<>(transport.links().stream().map(LinkReport::site).toList());
+    List<String> linked =
+        new ArrayList<>(transport.links().stream().map(LinkReport::site).toList());
     Collections.shuffle(linked, overlay.loop().random());
     linked.stream()
         .limit(WITNESSES)

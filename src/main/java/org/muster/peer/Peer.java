@@ -1,6 +1,7 @@
 package org.muster.peer;
 
 import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;
@@ -8,7 +9,9 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
 import org.muster.access.Callers;
 import org.muster.access.ClientTls;
 import org.muster.access.TokenFile;
@@ -21,9 +24,12 @@ import org.muster.configuration.SiteConfiguration;
 import org.muster.dataflow.Engine;
 import org.muster.engine.DuckDbEngine;
 import org.muster.engine.SiteProfile;
+import org.muster.health.Checkup;
+import org.muster.health.HealthCalls;
 import org.muster.http.HttpServer;
 import org.muster.policy.Bookkeeper;
 import org.muster.policy.GuardedEngine;
+import org.muster.postgres.PostgresServer;
 import org.muster.protocol.ProtocolStack;
 import org.muster.runtime.Disk;
 import org.muster.runtime.files.FileDisk;
@@ -72,10 +78,12 @@ final class Peer implements Closeable {
       questions = new PeerQuestions(loop, stack, commons);
       List<String> contacts =
           Objects.requireNonNullElse(configuration.links().contacts(), List.of());
+      Checkup checkup = new Checkup(stack, transport, store, configuration.stateDir());
       loop.execute(() -> stack.start(contacts));
-      serveClients(
-          new PeerSite(loop, stack, transport, questions),
-          new PeerIntake(store, loop, stack.recovery(), commons));
+      loop.execute(checkup::start);
+      Callers callers = new Callers(configuration.api().tokenSha256(), TokenFile.of(configuration));
+      serveHttp(new Routes(callers), stack, transport, checkup);
+      serveSql(callers);
     } catch (IOException failure) {
       closer.close();
       throw failure;
@@ -126,12 +134,15 @@ final class Peer implements Closeable {
     return new FileDisk(configuration.stateDir().resolve(name));
   }
 
-  private void serveClients(PeerSite site, PeerIntake intake) throws IOException {
-    Routes routes =
-        new Routes(new Callers(configuration.api().tokenSha256(), TokenFile.of(configuration)));
+  private void serveHttp(
+      Routes routes, ProtocolStack stack, NettyTransport transport, Checkup checkup)
+      throws IOException {
+    PeerSite site = new PeerSite(loop, stack, transport, questions);
     Pages.addTo(routes);
     SiteCalls.addTo(routes, site);
-    TableCalls.addTo(routes, intake);
+    HealthCalls.addTo(routes, checkup, site);
+    RosterCalls.addTo(routes, stack, transport);
+    TableCalls.addTo(routes, new PeerIntake(store, loop, stack.recovery(), commons));
     QueryCalls.addTo(routes, questions);
     new Replays(configuration.site(), questions, engine, commons).addTo(routes);
     HttpServer.Settings settings =
@@ -141,6 +152,16 @@ final class Peer implements Closeable {
             Files.createDirectories(configuration.stateDir().resolve("uploads")),
             CLIENT_PATIENCE);
     closer.register(new HttpServer(commons.httpThreads, settings, routes)::close);
+  }
+
+  private void serveSql(Callers callers) throws IOException {
+    if (configuration.sql() instanceof SiteConfiguration.Sql(HostAndPort listen)) {
+      Optional<SSLContext> tls = ClientTls.forPlainSockets(listen, configuration.api());
+      closer.register(
+          PostgresServer.listen(
+              SiteConfiguration.socket(listen),
+              new PostgresServer.Services(questions, callers, tls)));
+    }
   }
 
   private void feedSyntheticLogs() throws IOException {

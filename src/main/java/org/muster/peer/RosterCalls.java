@@ -59,7 +59,10 @@ final class RosterCalls {
   private List<Sighting> sightings() {
     Map<String, LinkReport> links = Maps.uniqueIndex(transport.links(), LinkReport::site);
     return overlay.roster().members().stream()
-        .map(member -> new Sighting(member, link(member.site()), Optional.ofNullable(links.get(member.site()))))
+        .map(
+            member ->
+                new Sighting(
+                    member, link(member.site()), Optional.ofNullable(links.get(member.site()))))
         .toList();
   }
 
@@ -99,7 +102,8 @@ final class RosterCalls {
       records = SiteRecords.parseFrom(call.exchange().body());
       overlay.roster().with(List.of(records));
     } catch (InvalidProtocolBufferException | InvalidRecordException invalid) {
-      throw new HttpException(400, "invalid_record", "It was refused: " + invalid.getMessage() + ".");
+      throw new HttpException(
+          400, "invalid_record", "It was refused: " + invalid.getMessage() + ".");
     }
     CompletableFuture<Boolean> stored = new CompletableFuture<>();
     overlay.loop().execute(() -> membership.publish(records, stored::complete));

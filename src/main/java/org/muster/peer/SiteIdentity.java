@@ -30,7 +30,8 @@ record SiteIdentity(Notary notary, Directory directory, String kind, String regi
             .orElseThrow(
                 () ->
                     new IOException(
-                        site + " is no member yet: make a request with `muster site request`, have stewards sign it, and run `muster site join`."));
+                        site
+                            + " is no member yet: make a request with `muster site request`, have stewards sign it, and run `muster site join`."));
     if (!member.publicKey().equals(key.publicKey())) {
       throw new IOException(files.key() + " is not the key with which " + site + " was admitted.");
     }

@@ -108,7 +108,8 @@ final class Connection {
       Incoming opening = Incoming.readOpening(new DataInputStream(channel.getInputStream()));
       int code = opening.int32();
       if (code == CANCEL_REQUEST) {
-        cancelOther.accept(((long) opening.int32() << 32) | Integer.toUnsignedLong(opening.int32()));
+        cancelOther.accept(
+            ((long) opening.int32() << 32) | Integer.toUnsignedLong(opening.int32()));
         return;
       } else if (code == TLS_REQUEST && !encrypted && services.tls().isPresent()) {
         encrypt(services.tls().get());
@@ -152,7 +153,9 @@ final class Connection {
     }
     output.ready(false);
     Conversation conversation = new Conversation(session, output);
-    for (Incoming message = Incoming.read(input); message.type() != 'X'; message = Incoming.read(input)) {
+    for (Incoming message = Incoming.read(input);
+        message.type() != 'X';
+        message = Incoming.read(input)) {
       // A pool keeps its connections for weeks, and a revoked token must not last that long.
       if (message.type() == 'Q' || message.type() == 'P' || message.type() == 'B') {
         authorize(token);
@@ -167,7 +170,8 @@ final class Connection {
             .callers()
             .find(token)
             .orElseThrow(
-                () -> new SqlError(State.BAD_PASSWORD, "The password must be a token of this site."));
+                () ->
+                    new SqlError(State.BAD_PASSWORD, "The password must be a token of this site."));
     if (!caller.rights().contains(Caller.Right.ASK)) {
       throw new SqlError(State.NOT_AUTHORIZED, "This token has no right to ask.");
     }

@@ -105,7 +105,9 @@ final class Conversation {
     }
     statements.remove(name);
     long held =
-        statements.values().stream().mapToLong(one -> one.sql().length() + one.types().size()).sum();
+        statements.values().stream()
+            .mapToLong(one -> one.sql().length() + one.types().size())
+            .sum();
     if (statements.size() >= MOST_STATEMENTS || held > MOST_PREPARED_CHARACTERS) {
       throw new SqlError(State.OVER_LIMIT, "This connection has too many prepared statements.");
     }
@@ -119,7 +121,8 @@ final class Conversation {
     Formats formats = message.formats();
     if (message.int16() != prepared.types().size()) {
       throw new SqlError(
-          State.PROTOCOL_VIOLATION, "The statement has " + prepared.types().size() + " parameters.");
+          State.PROTOCOL_VIOLATION,
+          "The statement has " + prepared.types().size() + " parameters.");
     }
     List<String> literals = new ArrayList<>();
     for (int type : prepared.types()) {

@@ -1,5 +1,6 @@
 package org.muster.postgres;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -17,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Listens at a peer's {@code sql_address}. */
-public final class PostgresServer implements AutoCloseable {
+public final class PostgresServer implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresServer.class);
   private static final int MOST_CONNECTIONS = 256;
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -44,7 +45,10 @@ public final class PostgresServer implements AutoCloseable {
       listener.bind(address, MOST_CONNECTIONS);
     } catch (IOException unusable) {
       listener.close();
-      throw unusable;
+      throw new IOException(
+          "Cannot listen to PostgreSQL clients on %s:%d (%s): stop what is using that port, or configure another."
+              .formatted(address.getHostString(), address.getPort(), unusable.getMessage()),
+          unusable);
     }
     PostgresServer server = new PostgresServer(listener, services);
     Thread.ofVirtual().name("postgres-listener").start(server::acceptAll);

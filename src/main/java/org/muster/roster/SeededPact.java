@@ -20,7 +20,10 @@ public final class SeededPact {
   public SeededPact(String seed, int founders, IntFunction<SiteDetails> details) {
     this.seed = seed;
     Charter.Builder charter =
-        Charter.newBuilder().setVersion(Rules.VERSION).setName("test").setSignaturesNeeded(SIGNATURES_NEEDED);
+        Charter.newBuilder()
+            .setVersion(Rules.VERSION)
+            .setName("test")
+            .setSignaturesNeeded(SIGNATURES_NEEDED);
     for (int index = 0; index < STEWARDS; index++) {
       charter.addStewards(
           Steward.newBuilder()

@@ -45,6 +45,81 @@ paths:
             application/json:
               schema: {type: object, additionalProperties: {type: integer}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/health:
+    get:
+      summary: What is wrong at this site, and how to mend it.
+      responses:
+        "200":
+          description: docs/operating.md lists the problems' codes.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [site, ready, members, links, clock_ahead_ms, disk_free_bytes, problems]
+                properties:
+                  site: {type: string}
+                  ready: {type: boolean}
+                  members: {type: integer}
+                  links: {type: integer}
+                  clock_ahead_ms: {type: integer}
+                  disk_free_bytes: {type: integer}
+                  newest_record_age_ms: {type: integer}
+                  problems:
+                    type: array
+                    items:
+                      type: object
+                      required: [code, message]
+                      properties:
+                        code: {type: string}
+                        message: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/roster:
+    get:
+      summary: The members with their addresses and keys, and this peer's link to each.
+      responses:
+        "200":
+          description: A peer has links to only some members; of the rest it says "none".
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [members]
+                properties:
+                  members:
+                    type: array
+                    items:
+                      type: object
+                      required: [site, kind, region, address, key, link]
+                      properties:
+                        site: {type: string}
+                        kind: {type: string}
+                        region: {type: string}
+                        address: {type: string}
+                        key: {type: string, description: A fingerprint.}
+                        link: {type: string, enum: [self, up, silent, none]}
+                        clock_ahead_ms: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Publish a signed record, such as an expulsion or a resignation.
+      requestBody:
+        required: true
+        description: The record's file, as `muster steward` or `muster site` wrote it.
+        content:
+          application/octet-stream:
+            schema: {type: string, format: binary}
+      responses:
+        "200":
+          description: A majority has stored it. This site's own resignation is with another member.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [site, member, members]
+                properties:
+                  site: {type: string}
+                  member: {type: boolean}
+                  members: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
   /v1/recovery/accept:
     post:
       summary: Accept the loss of this site's own logs. Harmless when nothing was lost.

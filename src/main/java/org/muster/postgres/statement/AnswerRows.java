@@ -62,7 +62,9 @@ final class AnswerRows {
   }
 
   static String named(List<Answer.Missing> missing) {
-    return missing.stream().map(site -> site.site() + " (" + site.reason() + ")").collect(joining(", "));
+    return missing.stream()
+        .map(site -> site.site() + " (" + site.reason() + ")")
+        .collect(joining(", "));
   }
 
   /** From {@code 2027-01-04T13:00:00.120Z} to {@code 2027-01-04 13:00:00.12+00}. */

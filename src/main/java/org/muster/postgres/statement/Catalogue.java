@@ -19,12 +19,25 @@ import org.muster.schema.Schema;
 final class Catalogue {
   private static final ImmutableSet<String> NAMES =
       ImmutableSet.of(
-          "information_schema", "version", "current_setting", "current_schema", "current_schemas",
-          "current_database", "current_catalog", "current_user", "session_user");
+          "information_schema",
+          "version",
+          "current_setting",
+          "current_schema",
+          "current_schemas",
+          "current_database",
+          "current_catalog",
+          "current_user",
+          "session_user");
 
-  /** psql reads these for every table, with much exotic SQL. Muster has no such things. */
+  /** Clients read these for every table, with much exotic SQL. Muster has no such things. */
   private static final ImmutableSet<String> ALWAYS_EMPTY =
-      ImmutableSet.of("pg_policy", "pg_statistic_ext", "pg_publication", "pg_inherits");
+      ImmutableSet.of(
+          "pg_policy",
+          "pg_statistic_ext",
+          "pg_publication",
+          "pg_inherits",
+          "pg_index",
+          "pg_constraint");
 
   private final Settings settings;
   private final String user;
@@ -66,10 +79,20 @@ final class Catalogue {
 
   /** With an answer, the query may also read its manifest. */
   Result query(SqlText statement, Optional<Answer> answer) throws SqlError {
-    if (names(statement).mapToObj(statement::value).anyMatch(ALWAYS_EMPTY::contains)) {
+    if (isSurelyEmpty(statement)) {
       return Result.select(List.of(new Field("none", ValueType.TEXT)), List.of());
     }
     return CatalogueDatabase.query(translate(statement).toString(), database, user, answer);
+  }
+
+  private static boolean isSurelyEmpty(SqlText statement) {
+    // The JDBC driver calls this function only to list keys, of which there are none either.
+    return statement.find("_pg_expandarray") >= 0
+        || (statement.find("left", "join") < 0
+            && names(statement)
+                .filter(index -> statement.token(index).depth() == 0)
+                .mapToObj(statement::value)
+                .anyMatch(ALWAYS_EMPTY::contains));
   }
 
   private SqlText translate(SqlText statement) throws SqlError {
@@ -101,7 +124,8 @@ final class Catalogue {
     } else if (statement.has(index, "(", "select", "case", "when", "trim", "(", "s", "[")) {
       // Grafana's way of listing the search path, with set-returning functions in FROM.
       int depth = statement.token(index).depth();
-      while (index + length < statement.size() && statement.token(index + length++).depth() > depth) {}
+      while (index + length < statement.size()
+          && statement.token(index + length++).depth() > depth) {}
       replacement = "('public')";
     }
     if (replacement != null) {

@@ -51,9 +51,28 @@ final class CatalogueDatabase {
 
   private static final ImmutableSet<String> FUNCTIONS =
       ImmutableSet.of(
-          "count", "count_star", "min", "max", "sum", "avg", "round", "row_number", "lower", "upper",
-          "length", "substring", "substr", "trim", "nullif", "string_agg", "array_agg",
-          "array_length", "array_to_string", "list_value", "contains", "regexp_full_match",
+          "count",
+          "count_star",
+          "min",
+          "max",
+          "sum",
+          "avg",
+          "round",
+          "row_number",
+          "lower",
+          "upper",
+          "length",
+          "substring",
+          "substr",
+          "trim",
+          "nullif",
+          "string_agg",
+          "array_agg",
+          "array_length",
+          "array_to_string",
+          "list_value",
+          "contains",
+          "regexp_full_match",
           "like_escape");
 
   private final Connection connection;
@@ -145,7 +164,9 @@ final class CatalogueDatabase {
         }
         for (String function : tree.findValuesAsText("function_name")) {
           boolean operator = !function.matches(".*\\w.*");
-          if (!operator && !FUNCTIONS.contains(function) && !script.contains("MACRO " + function + "(")) {
+          if (!operator
+              && !FUNCTIONS.contains(function)
+              && !script.contains("MACRO " + function + "(")) {
             throw new SQLException("It has no function " + function + ".");
           }
         }
@@ -167,7 +188,8 @@ final class CatalogueDatabase {
             default -> ValueType.TEXT;
           };
       // PostgreSQL names a column after its function, without the arguments.
-      fields.add(new Field(columns.getColumnLabel(column).replaceFirst("(?s)(_star)?\\(.*", ""), type));
+      fields.add(
+          new Field(columns.getColumnLabel(column).replaceFirst("(?s)(_star)?\\(.*", ""), type));
     }
     return fields;
   }
@@ -200,7 +222,8 @@ final class CatalogueDatabase {
       for (Column column : Schema.columns(table)) {
         int type = ValueType.ofColumn(column.getTypeName()).oid();
         boolean nullable = column.getType().getNullable();
-        rows.add(row(table.getNumber(), Schema.name(table), ++number, column.getName(), type, nullable));
+        rows.add(
+            row(table.getNumber(), Schema.name(table), ++number, column.getName(), type, nullable));
       }
     }
     return rows.toString();
@@ -210,7 +233,14 @@ final class CatalogueDatabase {
     StringJoiner rows = new StringJoiner(", ");
     for (Answer.Covered site : answer.manifest().covered()) {
       rows.add(
-          row(site.site(), true, null, site.snapshot(), site.sequence(), site.newestRecord(), site.retainedFrom()));
+          row(
+              site.site(),
+              true,
+              null,
+              site.snapshot(),
+              site.sequence(),
+              site.newestRecord(),
+              site.retainedFrom()));
     }
     for (Answer.Missing site : answer.manifest().missing()) {
       rows.add(row(site.site(), false, site.reason(), null, null, null, null));

@@ -33,7 +33,9 @@ public final class Interpreter {
     } else if (statement.find(MANIFEST, "(") >= 0) {
       Call call = Call.in(statement, MANIFEST);
       Answer answer = pact.fetch(call.id());
-      return catalogue.query(call.asTable(), Optional.of(answer)).withNotice(AnswerRows.coverage(answer));
+      return catalogue
+          .query(call.asTable(), Optional.of(answer))
+          .withNotice(AnswerRows.coverage(answer));
     }
     return Catalogue.covers(statement)
         ? catalogue.query(statement, Optional.empty())

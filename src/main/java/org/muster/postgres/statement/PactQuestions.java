@@ -47,7 +47,9 @@ final class PactQuestions {
           .plan(sql, Instant.ofEpochMilli(settings.asOfMillis()))
           .getColumnsList()
           .forEach(
-              column -> fields.add(new Field(column.getName(), ValueType.ofColumn(column.getTypeName()))));
+              column ->
+                  fields.add(
+                      new Field(column.getName(), ValueType.ofColumn(column.getTypeName()))));
       fields.addAll(coverage.fields());
       return fields;
     } catch (InvalidQueryException problem) {

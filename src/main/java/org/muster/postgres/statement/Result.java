@@ -13,7 +13,10 @@ import org.muster.postgres.wire.Field;
  * @param rows values in PostgreSQL's text
  */
 public record Result(
-    String command, List<Field> fields, List<List<@Nullable String>> rows, Optional<String> notice) {
+    String command,
+    List<Field> fields,
+    List<List<@Nullable String>> rows,
+    Optional<String> notice) {
   static Result of(String command) {
     return new Result(command, List.of(), List.of(), Optional.empty());
   }

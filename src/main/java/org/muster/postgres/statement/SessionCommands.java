@@ -20,8 +20,19 @@ import org.muster.postgres.wire.ValueType;
 final class SessionCommands {
   private static final ImmutableSet<String> WORDS =
       ImmutableSet.of(
-          "set", "reset", "show", "begin", "start", "commit", "end", "rollback", "abort",
-          "savepoint", "release", "discard", "deallocate");
+          "set",
+          "reset",
+          "show",
+          "begin",
+          "start",
+          "commit",
+          "end",
+          "rollback",
+          "abort",
+          "savepoint",
+          "release",
+          "discard",
+          "deallocate");
 
   private final Settings settings;
   private boolean inTransaction;

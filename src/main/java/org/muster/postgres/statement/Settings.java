@@ -37,22 +37,33 @@ public final class Settings {
 
   private static final ImmutableMap<String, String> DEFAULTS =
       ImmutableMap.of(
-          MIN_COVERAGE, "0.9",
-          REQUIRE_SITES, "",
-          MAX_LAG, "",
-          AS_OF, "",
-          TIMEOUT, "20s",
-          "search_path", "public",
-          "application_name", "",
-          "transaction_isolation", "read committed",
-          "transaction_read_only", "on",
-          "max_identifier_length", "63");
+          MIN_COVERAGE,
+          "0.9",
+          REQUIRE_SITES,
+          "",
+          MAX_LAG,
+          "",
+          AS_OF,
+          "",
+          TIMEOUT,
+          "20s",
+          "search_path",
+          "public",
+          "application_name",
+          "",
+          "transaction_isolation",
+          "read committed",
+          "transaction_read_only",
+          "on",
+          "max_identifier_length",
+          "63");
 
   private static final long LONGEST_DEADLINE_MILLIS = 600_000;
   private static final int MOST_SETTINGS = 100;
   private static final Pattern DURATION = Pattern.compile("(\\d{1,9}(?:\\.\\d+)?) *([a-z]*)");
   private static final ImmutableMap<String, Long> UNIT_MILLIS =
-      ImmutableMap.of("", 1L, "ms", 1L, "s", 1_000L, "min", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
+      ImmutableMap.of(
+          "", 1L, "ms", 1L, "s", 1_000L, "min", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
 
   private final Map<String, String> atStart = new TreeMap<>(DEFAULTS);
   private final Map<String, String> session = new TreeMap<>();
@@ -146,7 +157,8 @@ public final class Settings {
       }
     } catch (IllegalArgumentException malformed) {
       throw new SqlError(State.INVALID_VALUE, "%s cannot be '%s'.".formatted(key, value))
-          .withHint("A coverage is like 0.9, a duration like '5s', a time like '2027-01-04T13:00:00Z'.");
+          .withHint(
+              "A coverage is like 0.9, a duration like '5s', a time like '2027-01-04T13:00:00Z'.");
     }
     if (fixed(name).isEmpty()) {
       layer.put(key, value);

@@ -112,7 +112,8 @@ public final class SqlText {
     Edit edit = edit();
     for (int index = 0; index < tokens.size(); index++) {
       if (kind(index) == Kind.PARAMETER) {
-        edit.replace(index, index + 1, " " + literals.get(Integer.parseInt(value(index)) - 1) + " ");
+        edit.replace(
+            index, index + 1, " " + literals.get(Integer.parseInt(value(index)) - 1) + " ");
       }
     }
     return edit.result();

@@ -13,6 +13,10 @@ CREATE TYPE regtype AS TEXT;
 CREATE TYPE regproc AS TEXT;
 CREATE TYPE name AS TEXT;
 
+-- Nested calls could make a string grow past any memory limit.
+CREATE MACRO short(text) AS CASE WHEN length(text::TEXT) > 1000 THEN error('text too long') ELSE text::TEXT END;
+CREATE MACRO replace(text, old, new) AS system.main.replace(short(text), old, short(new));
+
 CREATE MACRO version() AS 'PostgreSQL 15.0 (Muster)';
 CREATE MACRO current_database() AS (SELECT database_name FROM session);
 CREATE MACRO current_catalog() AS (SELECT database_name FROM session);
@@ -24,6 +28,7 @@ CREATE MACRO quote_ident(identifier) AS identifier;
 CREATE MACRO parse_ident(identifier) AS string_split(replace(identifier, '"', ''), '.');
 CREATE MACRO format_type(wanted, modifier) AS (SELECT sql_name FROM types WHERE types.oid = wanted);
 CREATE MACRO pg_table_is_visible(relation) AS true;
+CREATE MACRO pg_type_is_visible(type) AS true;
 CREATE MACRO pg_get_userbyid(role) AS 'muster';
 CREATE MACRO pg_encoding_to_char(number) AS 'UTF8';
 CREATE MACRO pg_get_expr(expression, relation, pretty := true) AS NULL::TEXT;
