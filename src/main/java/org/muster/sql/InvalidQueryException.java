@@ -4,7 +4,22 @@ package org.muster.sql;
 public final class InvalidQueryException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
-  public InvalidQueryException(String message) {
-    super(message);
+  private final int line;
+  private final int column;
+
+  public InvalidQueryException(String reason, int line, int column) {
+    super("line " + line + ", column " + column + ": " + reason);
+    this.line = line;
+    this.column = column;
+  }
+
+  /** Counted from 1. */
+  public int line() {
+    return line;
+  }
+
+  /** Counted from 1. */
+  public int column() {
+    return column;
   }
 }

@@ -27,13 +27,21 @@ final class Measures {
           case BOOL_OR -> "bool_or";
           case BIT_AND -> "bit_and";
           case BIT_OR -> "bit_or";
+          case STRING_AGG -> "string_agg";
+          case VARIANCE -> "var_pop";
           case UNRECOGNIZED -> throw invalidPlan("an aggregate that this peer does not know");
         };
     String filter =
         measure.hasFilter() ? " FILTER (" + input.column(measure.getFilter()).sql() + ")" : "";
     String distinct = measure.getDistinct() ? "DISTINCT " : "";
+    String joining =
+        measure.getFunction() == Measure.Function.STRING_AGG
+            ? ", "
+                + Literals.quote(measure.getSeparator())
+                + orderBy(measure.getOrderByList(), input)
+            : "";
     return Value.unpack(
-        function + "(" + distinct + operand(measure, input) + ")" + filter + over,
+        function + "(" + distinct + operand(measure, input) + joining + ")" + filter + over,
         measure.getType());
   }
 

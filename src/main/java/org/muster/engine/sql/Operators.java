@@ -80,7 +80,8 @@ final class Operators {
       case MASKLEN -> Value.cast(Addresses.length(argument(0)), type);
       case HOST -> new Value(type, Addresses.host(argument(0)));
       case SITE_NAME -> leaves.siteName();
-      case UNRECOGNIZED -> throw invalidPlan("an operator that this peer does not know");
+      case CONCAT -> bracketed(joined(" || "));
+      default -> Templates.render(call.getOperator(), arguments, type);
     };
   }
 

@@ -1,0 +1,252 @@
+package org.muster.sql.bind;
+
+import com.google.common.collect.ImmutableSet;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.muster.plan.Call.Operator;
+import org.muster.sql.syntax.Rejection;
+import org.muster.sql.syntax.Syntax;
+import org.muster.sql.tree.Aggregation;
+import org.muster.sql.tree.Aggregation.Kind;
+import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.Order;
+import org.muster.sql.tree.SqlType;
+import org.muster.sql.tree.Term;
+import org.muster.sql.tree.Terms;
+
+/**
+ * Binds one call of an aggregate function, over a group or a window, as a term over simpler
+ * aggregates. Those are mostly sums and counts, which merge exactly in any order.
+ */
+final class Aggregates {
+  static final Set<String> NAMES =
+      ImmutableSet.of(
+          "count",
+          "sum",
+          "avg",
+          "min",
+          "max",
+          "bool_and",
+          "every",
+          "bool_or",
+          "bit_and",
+          "bit_or",
+          "string_agg",
+          "variance",
+          "var_samp",
+          "var_pop",
+          "stddev",
+          "stddev_samp",
+          "stddev_pop",
+          "percentile_cont",
+          "percentile_disc",
+          "mode");
+
+  private static final Constant ZERO = Constant.bigint(0);
+  private static final Constant ONE = Constant.bigint(1);
+
+  private final Function<Aggregation, Term> collector;
+  private final Arguments arguments;
+  private final boolean distinct;
+  private final Term filter;
+  private final List<Order> order;
+
+  private Aggregates(Syntax call, TermBinder binder, Function<Aggregation, Term> collector) {
+    this.collector = collector;
+    String name = Functions.nameOf(call);
+    List<Syntax> children = call.children("children");
+    distinct = call.flag("distinct");
+    boolean countsRows =
+        name.equals("count") && children.size() == 1 && TermBinder.isRow(children.getFirst());
+    List<Term> terms =
+        binder.bindAll(countsRows ? children.getFirst().children("children") : children);
+    int most =
+        countsRows ? terms.size() : name.equals("mode") ? 0 : name.equals("string_agg") ? 2 : 1;
+    if (terms.size() > most || (terms.size() < most && !name.equals("count"))) {
+      throw new Rejection(name + " takes " + most + " arguments, not " + terms.size());
+    }
+    arguments =
+        new Arguments(
+            name, countsRows && !distinct ? List.of() : terms, binder.scope().statement());
+    String filterField = call.has("filter_expr") ? "filter_expr" : "filter";
+    filter = call.has(filterField) ? binder.condition(call.child(filterField)) : Constant.TRUE;
+    order =
+        call.child("order_bys").children("orders").stream()
+            .map(key -> Modifiers.order(key, binder.bind(key.child("expression"))))
+            .toList();
+  }
+
+  static boolean isAggregate(Syntax call) {
+    return NAMES.contains(Functions.nameOf(call));
+  }
+
+  /** The collector computes an aggregation, and gives the column that holds it. */
+  static Term bind(Syntax call, TermBinder binder, Function<Aggregation, Term> collector) {
+    return new Aggregates(call, binder, collector).bind();
+  }
+
+  private Term bind() {
+    String name = arguments.function();
+    return switch (name) {
+      case "count" ->
+          measure(
+              Kind.COUNT,
+              SqlType.BIGINT,
+              arguments.terms().stream().map(Conversions::settle).toList());
+      case "sum" -> sum(summand());
+      case "avg" -> average(summand());
+      case "min" -> same(Kind.MIN, Conversions.settle(arguments.get(0)));
+      case "max" -> same(Kind.MAX, Conversions.settle(arguments.get(0)));
+      case "bool_and", "every" -> same(Kind.BOOL_AND, arguments.as(0, SqlType.BOOLEAN));
+      case "bool_or" -> same(Kind.BOOL_OR, arguments.as(0, SqlType.BOOLEAN));
+      case "bit_and", "bit_or" ->
+          same(
+              name.equals("bit_or") ? Kind.BIT_OR : Kind.BIT_AND,
+              arguments.get(0).type().isInteger()
+                  ? arguments.get(0)
+                  : arguments.as(0, SqlType.BIGINT));
+      case "string_agg" -> stringAggregate();
+      case "percentile_cont", "percentile_disc", "mode" -> orderStatistic(name);
+      default -> spread(name);
+    };
+  }
+
+  private Term summand() {
+    return arguments.get(0).type().equals(SqlType.INTERVAL)
+        ? arguments.get(0)
+        : arguments.number(0);
+  }
+
+  private Term sum(Term value) {
+    SqlType type =
+        switch (value.type().kind()) {
+          case INTEGER -> SqlType.BIGINT;
+          case BIGINT -> SqlType.WHOLE;
+          default -> value.type();
+        };
+    Term sum = measure(Kind.SUM, type, List.of(value));
+    return type.equals(SqlType.QUOTIENT) ? Arithmetic.quotient(sum) : sum;
+  }
+
+  private Term count(Term value) {
+    return measure(Kind.COUNT, SqlType.BIGINT, List.of(value));
+  }
+
+  private Term average(Term value) {
+    Term sum = sum(value);
+    return Arithmetic.divide(
+        sum.type().isInteger() ? Terms.cast(sum, SqlType.WHOLE) : sum, count(value));
+  }
+
+  /** Variance and standard deviation. */
+  private Term spread(String name) {
+    Term value = arguments.number(0);
+    Term count = count(value);
+    Term squares =
+        value.type().isExact()
+            ? squaredDeviations(value, count)
+            : Arithmetic.multiply(
+                measure(Kind.VARIANCE, SqlType.DOUBLE, List.of(Terms.cast(value, SqlType.DOUBLE))),
+                count);
+    Term degrees = name.endsWith("_pop") ? count : Arithmetic.subtract(count, ONE);
+    Term variance =
+        Terms.onlyIf(
+            Terms.test(Operator.GREATER, degrees, ZERO), Arithmetic.divide(squares, degrees));
+    Term result = name.startsWith("stddev") ? Terms.compute(Operator.SQRT, variance) : variance;
+    return value.type().equals(SqlType.DOUBLE) ? result : Arithmetic.quotient(result);
+  }
+
+  /**
+   * The sum of squared distances from the mean. The textbook formula subtracts two huge numbers, so
+   * that is done in integers, around the mean's whole part; only two positive terms become doubles.
+   */
+  private Term squaredDeviations(Term value, Term count) {
+    if (distinct) {
+      return Arithmetic.multiply(
+          measure(Kind.VARIANCE, SqlType.DOUBLE, List.of(Terms.cast(value, SqlType.DOUBLE))),
+          count);
+    }
+    int scale = value.type().scale();
+    Term whole =
+        Terms.cast(
+            scale == 0
+                ? value
+                : Arithmetic.multiply(value, Constant.numeric(BigDecimal.TEN.pow(scale))),
+            SqlType.WHOLE);
+    Term sum = sum(whole);
+    Term divisor = Terms.cast(count, SqlType.WHOLE);
+    Term remainder = Terms.compute(Operator.MODULO, sum, divisor);
+    Term aroundWholeMean =
+        Arithmetic.subtract(
+            sum(Arithmetic.multiply(whole, whole)),
+            Arithmetic.multiply(
+                Terms.compute(Operator.DIVIDE, sum, divisor), Arithmetic.add(sum, remainder)));
+    Term excess = Terms.compute(Operator.ABS, remainder);
+    Term fraction =
+        Arithmetic.divide(
+            Terms.cast(
+                Arithmetic.multiply(excess, Arithmetic.subtract(divisor, excess)), SqlType.DOUBLE),
+            count);
+    Term total = Arithmetic.add(Arithmetic.subtract(aroundWholeMean, excess), fraction);
+    return scale == 0
+        ? total
+        : Arithmetic.divide(total, Constant.floating(Math.pow(10, 2.0 * scale)));
+  }
+
+  /** Without an order, any is right. Taking the values' own makes the answer repeatable. */
+  private Term stringAggregate() {
+    Term value = arguments.text(0);
+    if (distinct && order.stream().anyMatch(key -> !key.term().equals(value))) {
+      throw new Rejection("with DISTINCT, string_agg can only be ordered by its own argument");
+    }
+    List<Order> keys = new ArrayList<>(order);
+    keys.add(Order.ascending(value));
+    return collector.apply(
+        new Aggregation(
+            Kind.STRING_AGG,
+            SqlType.TEXT,
+            List.of(value, arguments.constant(1, SqlType.TEXT)),
+            distinct,
+            filter,
+            keys));
+  }
+
+  private Term orderStatistic(String name) {
+    if (order.size() != 1 || distinct) {
+      throw new Rejection("write " + name + "(...) WITHIN GROUP (ORDER BY value)");
+    }
+    Term value = order.getFirst().term();
+    if (name.equals("mode")) {
+      return ranked(Kind.MODE, List.of(value));
+    }
+    Constant fraction = arguments.constant(0, SqlType.DOUBLE);
+    if (fraction.asDecimal().signum() < 0 || fraction.asDecimal().compareTo(BigDecimal.ONE) > 0) {
+      throw new Rejection("a percentile lies between 0 and 1");
+    }
+    if (name.equals("percentile_disc")) {
+      return ranked(Kind.PERCENTILE, List.of(value, fraction));
+    }
+    SqlType type = value.type().equals(SqlType.INTERVAL) ? SqlType.INTERVAL : SqlType.DOUBLE;
+    Term below = Conversions.coerce(ranked(Kind.PERCENTILE_BELOW, List.of(value, fraction)), type);
+    Term above = Conversions.coerce(ranked(Kind.PERCENTILE_ABOVE, List.of(value, fraction)), type);
+    Term place = Arithmetic.multiply(fraction, Arithmetic.subtract(count(value), ONE));
+    Term weight = Arithmetic.subtract(place, Terms.compute(Operator.FLOOR, place));
+    return Arithmetic.add(below, Arithmetic.multiply(Arithmetic.subtract(above, below), weight));
+  }
+
+  private Term ranked(Kind kind, List<Term> terms) {
+    return collector.apply(
+        new Aggregation(kind, terms.getFirst().type(), terms, false, filter, order));
+  }
+
+  private Term same(Kind kind, Term value) {
+    return collector.apply(Aggregation.of(kind, value.type(), value).where(filter));
+  }
+
+  private Term measure(Kind kind, SqlType type, List<Term> terms) {
+    return collector.apply(new Aggregation(kind, type, terms, distinct, filter, List.of()));
+  }
+}

@@ -1,0 +1,65 @@
+package org.muster.sql.syntax;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.ImmutableMap;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Makes up for what DuckDB's tree leaves out: whether a name was quoted, and a few spellings that
+ * mean different things in PostgreSQL but give one tree. Positions in the text are preserved.
+ */
+final class SourceText {
+  private static final Pattern QUOTED =
+      Pattern.compile(
+          "(?s)--[^\\n]*+|/\\*.*?\\*/|\\b[eE]'(?:[^'\\\\]++|\\\\.|'')*+'|'[^']*+'|\"[^\"]*+\""
+              + "|\\$(\\w*+)\\$.*?\\$\\1\\$");
+
+  private static final String CAST_TO =
+      "(?:::\\s*+|\\bas\\s++(?=[\\w ]++(?:\\([\\d, ]++\\))?\\s*+\\)))";
+
+  private static final Map<Pattern, String> AMBIGUOUS =
+      ImmutableMap.of(
+          Pattern.compile("\\bsimilar\\s++to\\b"),
+          "SIMILAR TO is not supported; use LIKE, or ~ with a regular expression",
+          Pattern.compile(CAST_TO + "(?:real\\b|float4\\b|float\\s*+\\()"),
+          "single precision is not supported; cast to double precision",
+          Pattern.compile(
+              CAST_TO
+                  + "(?:(?:varchar|character\\s++varying)\\s*+\\(|(?:char|character)\\b(?!\\s++varying))"),
+          "text types with a length are not supported; cast to text, or use left(text, n)",
+          Pattern.compile("\\b(?:numeric|decimal)\\s*+\\(\\s*+18\\s*+,\\s*+3\\s*+\\)"),
+          "numeric(18, 3) is not supported; use round(x, 3), or another precision",
+          Pattern.compile("#"),
+          "the operator # is not supported; write (a | b) - (a & b)");
+
+  private SourceText() {}
+
+  /** The text with everything outside quotes in lower case, as PostgreSQL reads it. */
+  static String fold(String sql) {
+    char[] folded = sql.toCharArray();
+    char[] unquoted = sql.toCharArray();
+    Matcher quoted = QUOTED.matcher(sql);
+    while (quoted.find()) {
+      Arrays.fill(unquoted, quoted.start(), quoted.end(), '\0');
+    }
+    for (int i = 0; i < unquoted.length; i++) {
+      if (unquoted[i] >= 'A' && unquoted[i] <= 'Z') {
+        unquoted[i] = Character.toLowerCase(unquoted[i]);
+        folded[i] = unquoted[i];
+      }
+    }
+    String code = new String(unquoted);
+    AMBIGUOUS.forEach(
+        (pattern, message) -> {
+          Matcher found = pattern.matcher(code);
+          if (found.find()) {
+            throw new Rejection(message, sql.substring(0, found.start()).getBytes(UTF_8).length);
+          }
+        });
+    return new String(folded);
+  }
+}
