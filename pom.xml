@@ -123,6 +123,12 @@
       <version>1.28.0</version>
     </dependency>
     <dependency>
+      <!-- Named here because commons-compress crashes on the older one that others bring. -->
+      <groupId>commons-io</groupId>
+      <artifactId>commons-io</artifactId>
+      <version>2.20.0</version>
+    </dependency>
+    <dependency>
       <groupId>org.tukaani</groupId>
       <artifactId>xz</artifactId>
       <version>1.12</version>

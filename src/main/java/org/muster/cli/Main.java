@@ -40,6 +40,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ShellCommand.class,
       QueryCommand.class,
       FetchCommand.class,
+      ImportCommand.class,
       VerifyCommand.class,
       ReplayCommand.class,
       AuditCommand.class,

@@ -17,11 +17,13 @@ import com.google.common.base.CaseFormat;
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
+import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +71,7 @@ public final class ConfigurationFile {
     String setting =
         misfit.getPath().stream()
             .map(JsonMappingException.Reference::getFieldName)
+            .filter(Objects::nonNull)
             .collect(joining("."));
     if (misfit instanceof UnrecognizedPropertyException unknown) {
       return "there is no setting " + setting + "; these exist: " + unknown.getKnownPropertyIds();
@@ -104,6 +107,12 @@ public final class ConfigurationFile {
       if (value instanceof Record inner) {
         text.append("\n# %s\n[%s]\n".formatted(commentOf(setting), nameOf(setting)));
         append(text, inner);
+      } else if (isRepeatedSection(setting)) {
+        String heading = "[[" + nameOf(setting) + "]]\n";
+        text.append("\n# %s\n# %s".formatted(commentOf(setting), heading));
+        for (Object element : value == null ? List.of() : (List<?>) value) {
+          append(text.append(heading), (Record) element);
+        }
       } else if (!setting.getType().isRecord()) {
         text.append("# ").append(commentOf(setting)).append('\n');
         text.append(
@@ -112,6 +121,12 @@ public final class ConfigurationFile {
                 : nameOf(setting) + " = " + literal(value) + "\n");
       }
     }
+  }
+
+  private static boolean isRepeatedSection(RecordComponent setting) {
+    return setting.getGenericType() instanceof ParameterizedType list
+        && list.getActualTypeArguments()[0] instanceof Class<?> element
+        && element.isRecord();
   }
 
   private static String literal(Object value) {

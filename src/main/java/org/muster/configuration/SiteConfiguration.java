@@ -20,6 +20,9 @@ public record SiteConfiguration(
     @Comment("PostgreSQL's protocol, with a token as the password.") @Nullable Sql sql,
     @Comment("What may leave this site. docs/security.md gives the defaults.")
         @Nullable Rules policy,
+    @Comment("How long flow and firewall records are kept.") @Nullable LogRetention retention,
+    @Comment("Where logs come from. Repeat the section for each source; see docs/ingest.md.")
+        @Nullable List<LogSource> sources,
     @Comment("Test pacts only: made-up logs, which the site keeps ingesting.")
         @Nullable Synthetic synthetic,
     @Comment("Test pacts only: a wide-area network on one machine.")

@@ -61,6 +61,8 @@ public record NewSite(
         new Sql(sql),
         null,
         null,
+        null,
+        null,
         null);
   }
 

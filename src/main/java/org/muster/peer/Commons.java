@@ -14,7 +14,9 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.muster.engine.Workers;
@@ -49,6 +51,11 @@ final class Commons implements Closeable {
   /** Waits for the stores' disks. Throws when too much is waiting. */
   final Executor ingestThreads;
 
+  /** For what is done now and then, and may wait its turn. */
+  final ScheduledExecutorService housekeeping =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("housekeeping").daemon().factory());
+
   Commons(int peers, Path spillFolder) throws IOException {
     int cores = Runtime.getRuntime().availableProcessors();
     tls = Tls.create();
@@ -59,6 +66,7 @@ final class Commons implements Closeable {
             1, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
     questionThreads = pool("question", 2);
     ingestThreads = pool("ingest", Math.min(peers, 8));
+    closer.register(housekeeping::shutdown);
     closer.register(loops::close);
     closer.register(workers::close);
     closer.register(() -> httpThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS));

@@ -19,6 +19,7 @@ import org.muster.api.Pages;
 import org.muster.api.QueryCalls;
 import org.muster.api.Routes;
 import org.muster.api.SiteCalls;
+import org.muster.api.SourceCalls;
 import org.muster.api.TableCalls;
 import org.muster.configuration.SiteConfiguration;
 import org.muster.dataflow.Engine;
@@ -55,6 +56,7 @@ final class Peer implements Closeable {
   private final SiteStore store;
   private final Commons commons;
   private final NettyLoop loop;
+  private final PeerLogs logs;
   private final DuckDbEngine engine;
   private final PeerQuestions questions;
 
@@ -72,6 +74,7 @@ final class Peer implements Closeable {
       Bookkeeper books = SiteRules.openBooks(configuration, loop);
       closer.register(books::close);
       feedSyntheticLogs();
+      logs = closer.register(new PeerLogs(configuration, store, commons));
       NettyTransport transport = listenToPeers(identity);
       ProtocolStack stack = protocol(identity, transport, books);
       stack.keepReceiptsWith(books::sealed);
@@ -143,6 +146,7 @@ final class Peer implements Closeable {
     HealthCalls.addTo(routes, checkup, site);
     RosterCalls.addTo(routes, stack, transport);
     TableCalls.addTo(routes, new PeerIntake(store, loop, stack.recovery(), commons));
+    SourceCalls.addTo(routes, logs.statuses());
     QueryCalls.addTo(routes, questions);
     new Replays(configuration.site(), questions, engine, commons).addTo(routes);
     HttpServer.Settings settings =

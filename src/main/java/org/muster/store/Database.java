@@ -32,6 +32,8 @@ final class Database implements AutoCloseable {
   private final List<DuckDBConnection> readers = new ArrayList<>();
   private final Deque<DuckDBConnection> idleReaders = new ArrayDeque<>();
 
+  private long createdAtMillis;
+
   private Database(Path file, Limits limits) throws SQLException {
     Properties settings = new Properties();
     settings.setProperty("threads", Integer.toString(limits.threads()));
@@ -77,8 +79,8 @@ final class Database implements AutoCloseable {
       }
       database.execute(Ledger.DEFINITION);
       database.execute(
-          "CREATE TABLE owner AS SELECT %d AS version, '%s' AS site"
-              .formatted(FORMAT_VERSION, site.replace("'", "''")));
+          "CREATE TABLE owner AS SELECT %d AS version, '%s' AS site, %d AS created_at"
+              .formatted(FORMAT_VERSION, site.replace("'", "''"), System.currentTimeMillis()));
       database.execute("COMMIT; CHECKPOINT");
     }
     Files.move(draft, folder.database(), StandardCopyOption.ATOMIC_MOVE);
@@ -87,7 +89,7 @@ final class Database implements AutoCloseable {
 
   private void checkOwner(Folder folder, String site) throws SQLException, StoreException {
     try (Statement statement = writer.createStatement();
-        ResultSet owner = statement.executeQuery("SELECT version, site FROM owner")) {
+        ResultSet owner = statement.executeQuery("SELECT * FROM owner")) {
       owner.next();
       if (owner.getInt(1) != FORMAT_VERSION) {
         throw new StoreException(
@@ -101,16 +103,23 @@ final class Database implements AutoCloseable {
                 .formatted(folder.database(), owner.getString(2), site),
             null);
       }
+      createdAtMillis = owner.getLong(3);
     }
+  }
+
+  long createdAtMillis() {
+    return createdAtMillis;
   }
 
   DuckDBConnection writer() {
     return writer;
   }
 
-  void execute(String sql) throws SQLException {
+  /** Returns how many rows the statement changed. */
+  int execute(String sql) throws SQLException {
     try (Statement statement = writer.createStatement()) {
       statement.execute(sql);
+      return statement.getUpdateCount();
     }
   }
 

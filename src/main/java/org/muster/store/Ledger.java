@@ -125,8 +125,8 @@ final class Ledger {
   }
 
   /** Forgets older batches and their keys, but never the head or a source's last bookmark. */
-  void trim(Head head, long beforeMillis) throws SQLException {
-    database.execute(
+  int trim(Head head, long beforeMillis) throws SQLException {
+    return database.execute(
         """
         DELETE FROM ledger WHERE committed_at < %d AND sequence < %d AND sequence NOT IN
           (SELECT max(sequence) FROM ledger WHERE source IS NOT NULL GROUP BY source)"""

@@ -6,10 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
@@ -40,13 +37,13 @@ public final class SiteStore implements Closeable {
   private final String site;
   private final Limits limits;
   private final Pins pins;
-  private final List<Consumer<Head>> listeners = new CopyOnWriteArrayList<>();
 
   /** Null once closed, and while a failed disk keeps the database from opening again. */
   private volatile @Nullable Open open;
 
   private boolean closed;
   private long blocklistsDeletedBefore;
+  private long recordsDeletedBefore = Head.NEVER;
 
   private SiteStore(Folder folder, String site, Limits limits) {
     this.folder = folder;
@@ -87,7 +84,7 @@ public final class SiteStore implements Closeable {
           checkRoom();
           deleteReplacedBlocklists(open);
           Ledger.Commit commit = open.ledger.commit(head(), batch, System.currentTimeMillis());
-          publish(commit.head());
+          pins.publish(commit.head());
           return new Receipt(commit.rows(), commit.head().sequence(), commit.head().snapshot());
         });
   }
@@ -158,11 +155,6 @@ public final class SiteStore implements Closeable {
     return pins.newest();
   }
 
-  /** The listener hears each new head in order, on the committing thread, and must not block. */
-  public void onCommit(Consumer<Head> listener) {
-    listeners.add(listener);
-  }
-
   /** {@link Head#chain} as it was after an earlier batch; empty once retention has forgotten it. */
   public Optional<ByteString> chainAt(long sequence) throws StoreException {
     return exclusively(open -> open.ledger.headAt(sequence).map(Head::chain));
@@ -184,26 +176,36 @@ public final class SiteStore implements Closeable {
           if (millis > head().retainedFromMillis()) {
             Head head = head().retainingFrom(millis);
             open.ledger.recordRetention(head, System.currentTimeMillis());
-            publish(head);
+            pins.publish(head);
           }
           return millis;
         });
   }
 
-  /** Frees the room of hidden records that no snapshot reads, and of old lines in the ledger. */
-  void reclaim(long ledgerBeforeMillis) throws StoreException {
-    exclusively(
+  /** Frees the room of records that retention has hidden. False if a snapshot still reads some. */
+  boolean deleteHiddenRecords() throws StoreException {
+    return exclusively(
         open -> {
           long mark = pins.oldest().retainedFromMillis();
-          if (mark != Head.NEVER) {
+          if (mark > recordsDeletedBefore) {
             for (Table table : Tables.LOGS) {
               open.database.execute(
                   "DELETE FROM " + Schema.name(table) + " WHERE ts < " + Tables.timestamp(mark));
             }
+            open.database.execute("CHECKPOINT");
+            recordsDeletedBefore = mark;
           }
-          open.ledger.trim(head(), ledgerBeforeMillis);
-          return mark;
+          return mark == head().retainedFromMillis();
         });
+  }
+
+  /** Their idempotency keys go with them. */
+  void forgetBatchesBefore(long millis) throws StoreException {
+    exclusively(open -> open.ledger.trim(head(), millis));
+  }
+
+  long createdAtMillis() throws StoreException {
+    return ensureOpen().database.createdAtMillis();
   }
 
   @Override
@@ -250,7 +252,7 @@ public final class SiteStore implements Closeable {
     try {
       database = Database.open(folder, site, limits);
       Ledger ledger = new Ledger(database);
-      publish(ledger.lastHead().orElse(Head.empty(site)));
+      pins.publish(ledger.lastHead().orElse(Head.empty(site)));
       Open opened = new Open(database, ledger);
       open = opened;
       return opened;
@@ -268,11 +270,6 @@ public final class SiteStore implements Closeable {
     if (current != null) {
       current.database.close();
     }
-  }
-
-  private void publish(Head head) {
-    pins.publish(head);
-    listeners.forEach(listener -> listener.accept(head));
   }
 
   private void checkRoom() throws StoreException {

@@ -121,6 +121,8 @@ public final class Founding {
         new Api(listening(at.api()), Tokens.sha256(token(number)), null, null, true),
         new Sql(listening(at.sql())),
         SiteConfiguration.Rules.UNLIMITED,
+        null,
+        null,
         synthetic(design.logs()),
         emulation(design.network(), limit));
   }

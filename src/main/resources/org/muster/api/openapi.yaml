@@ -120,6 +120,31 @@ paths:
                   member: {type: boolean}
                   members: {type: integer}
         default: {$ref: "#/components/responses/Error"}
+  /v1/sources:
+    get:
+      summary: What has become of each log source's records since the peer started.
+      responses:
+        "200":
+          description: One entry for each source in the configuration; all blocklists share one.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [sources]
+                properties:
+                  sources:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, stored, skipped, malformed, latest_problems]
+                      properties:
+                        name: {type: string}
+                        trouble: {description: "What holds the source up just now, or null."}
+                        stored: {type: integer}
+                        skipped: {type: integer}
+                        malformed: {type: object, additionalProperties: {type: integer}}
+                        latest_problems: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/recovery/accept:
     post:
       summary: Accept the loss of this site's own logs. Harmless when nothing was lost.

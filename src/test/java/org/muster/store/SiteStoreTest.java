@@ -113,7 +113,7 @@ class SiteStoreTest {
       store.append(blocklist());
       store.append(flows(10, 10));
       store.retainFrom(15);
-      store.reclaim(0);
+      store.deleteHiddenRecords();
       store.append(flows(20, 1));
 
       assertThat(old.covered().getSnapshot()).isEqualTo(receipt.snapshot());
@@ -122,7 +122,7 @@ class SiteStoreTest {
       assertThat(count(store, Table.FLOWS)).isEqualTo(6);
       assertThat(count(store, Table.BLOCKLIST)).isZero();
     }
-    store.reclaim(0);
+    store.deleteHiddenRecords();
     for (int newer = 1; newer < SiteStore.KEPT_BLOCKLISTS; newer++) {
       store.append(blocklist());
     }

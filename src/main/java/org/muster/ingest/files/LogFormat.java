@@ -36,7 +36,7 @@ public enum LogFormat {
       case "parquet" -> PARQUET;
       default ->
           throw new IllegalArgumentException(
-              "The format '" + name + "' is not one of " + List.of(values()) + ".");
+              "The format '" + name + "' is not one of " + List.of(values()));
     };
   }
 
