@@ -88,6 +88,9 @@ public final class QueryCalls {
   private static HttpException invalid(InvalidQueryException problem) {
     HttpException reply =
         new HttpException(400, "invalid_query", String.valueOf(problem.getMessage()));
+    if (problem.line() > 0) {
+      reply.error().put("line", problem.line()).put("column", problem.column());
+    }
     return reply;
   }
 

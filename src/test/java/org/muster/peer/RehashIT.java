@@ -36,13 +36,18 @@ class RehashIT {
     Flagship flagship = new Flagship(900, 3, false, 100);
     Instant asOf = Instant.ofEpochMilli(LOGS.originMillis());
     Question question =
-        Question.of(flagship.sql()).withAsOf(asOf).withMinCoverage(1).withDeadline(Duration.ofMinutes(2));
+        Question.of(flagship.sql())
+            .withAsOf(asOf)
+            .withMinCoverage(1)
+            .withDeadline(Duration.ofMinutes(2));
     Answer answer = pact.site(0).client().ask(question);
 
     SortedMap<String, Long> sequences = new TreeMap<>();
     answer.manifest().covered().forEach(site -> sequences.put(site.site(), site.sequence()));
     assertThat(answer.rows()).isNotEmpty();
-    assertThat(RowComparison.difference(new Reference(LOGS).rows(flagship, asOf, sequences), answer.rows()))
+    assertThat(
+            RowComparison.difference(
+                new Reference(LOGS).rows(flagship, asOf, sequences), answer.rows()))
         .isEmpty();
 
     List<JsonNode> counters = new ArrayList<>();
@@ -58,6 +63,9 @@ class RehashIT {
   }
 
   private static List<Long> positive(List<JsonNode> counters, String name) {
-    return counters.stream().map(peer -> peer.required(name).asLong()).filter(value -> value > 0).toList();
+    return counters.stream()
+        .map(peer -> peer.required(name).asLong())
+        .filter(value -> value > 0)
+        .toList();
   }
 }
