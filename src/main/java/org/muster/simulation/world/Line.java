@@ -9,6 +9,7 @@ package org.muster.simulation.world;
 final class Line {
   private static final int SMALL_BYTES = 3000;
   private static final int CHUNK_MICROS = 8000;
+ private static final int MICROS_PER_MILLI = 1000;
 
   private final int megabits;
   private long freeAtMicros;
@@ -20,16 +21,20 @@ final class Line {
   }
 
   /** Returns when the last of these bytes has passed. */
-  long book(long fromMicros, long size) {
+  long book(long now, long size) {
+ long fromMicros = now * MICROS_PER_MILLI;
     bytes += size;
     long micros = size * Byte.SIZE / megabits;
     freeAtMicros = Math.max(freeAtMicros, fromMicros) + micros;
     if (size > SMALL_BYTES) {
-      return freeAtMicros;
+      return freeAtMillis();
     }
     freeForSmallAtMicros = Math.max(freeForSmallAtMicros, fromMicros) + micros;
-    return freeForSmallAtMicros;
-  }
+    return freeForSmallAtMicros / MICROS_PER_MILLI; }
+
+long freeAtMillis() { return freeAtMicros / MICROS_PER_MILLI; }
+
+long millisFor(long size) { return size * Byte.SIZE / megabits / MICROS_PER_MILLI; }
 
   long chunkBytes() {
     return Math.clamp((long) megabits * CHUNK_MICROS / Byte.SIZE, 16 << 10, 256 << 10);

@@ -1,36 +1,48 @@
 package org.muster.simulation.world;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
+import org.muster.runtime.Cancellable;
 import org.muster.transport.Frame;
 
 /** What one process has queued for one site. It feeds the wire a chunk at a time, best first. */
 final class Link {
-  private static final int MICROS_PER_MILLI = 1000;
-
   /** Of TCP, IP and TLS. */
   private static final int HEADER_BYTES = 80;
 
   final SimulatedTransport transport;
   final Host remote;
   private final Network network;
+  private final Uplink uplink;
   private final PriorityQueue<Outgoing> queue = new PriorityQueue<>(2);
   private @Nullable Wire wire;
-  private long queuedCount;
-  private long freeAtMicros;
-  private boolean waiting;
+  private long lastLeftAt;
+
+  /** While the last chunk waits for its turn on the receiver's line. */
+  private boolean congested;
+
   private boolean closed;
 
   Link(SimulatedTransport transport, Host remote, Network network) {
     this.transport = transport;
     this.remote = remote;
     this.network = network;
+    uplink = transport.uplink;
   }
 
-  void send(Frame frame, long order, Runnable left) {
+  Cancellable send(Frame frame, long order, Runnable left) {
     Weigher.Load load = network.weigh(frame, order);
-    queue.add(new Outgoing(frame, load.order(), queuedCount++, left, load.bytes() + HEADER_BYTES));
+    long size = load.bytes() + HEADER_BYTES;
+    Outgoing outgoing = new Outgoing(frame, load.order(), uplink.enter(size), left, size);
+    queue.add(outgoing);
     feed();
+    return () -> {
+      if (outgoing.unsent == size && queue.remove(outgoing)) {
+        drop(outgoing);
+      }
+    };
   }
 
   boolean needsConnection() {
@@ -54,39 +66,37 @@ final class Link {
   }
 
   void feed() {
-    while (!waiting && wire != null && wire.hasRoom() && !queue.isEmpty()) {
-      long now = network.events.now();
-      long busyMillis = freeAtMicros / MICROS_PER_MILLI - now;
-      if (busyMillis > 0) {
-        waiting = true;
-        transport.loop.schedule(busyMillis, this::wake);
-        return;
-      }
-      sendChunk(wire, now);
+    while (canSend() && uplink.grants(this)) {
+      sendChunk();
     }
   }
 
-  private void wake() {
-    waiting = false;
-    feed();
+  boolean canSend() {
+    return !queue.isEmpty() && !congested && wire != null && wire.hasRoom();
   }
 
-  private void sendChunk(Wire onto, long now) {
+  Outgoing next() {
+    return queue.element();
+  }
+
+  void sendChunk() {
     Line up = transport.host.upward;
     Line down = remote.downward;
-    Outgoing next = queue.element();
+    long now = network.events.now();
+    Outgoing next = next();
     long size = Math.min(next.unsent, Math.min(up.chunkBytes(), down.chunkBytes()));
-    long start = Math.max(freeAtMicros, now * MICROS_PER_MILLI);
-    freeAtMicros = Math.max(up.book(start, size), down.book(start, size));
-    long leavesAt = freeAtMicros / MICROS_PER_MILLI;
+    long sentAt = up.book(now, size);
+    lastLeftAt = Math.max(lastLeftAt, Math.max(sentAt, down.book(now, size)));
     next.unsent -= size;
-    if (next.unsent > 0) {
-      onto.carry(leavesAt, size, null);
-      return;
+    uplink.leave(size);
+    requireNonNull(wire).carry(lastLeftAt, size, next.unsent == 0 ? next.frame : null);
+    if (next.unsent == 0) {
+      transport.loop.schedule(lastLeftAt - now, queue.remove().left);
     }
-    queue.remove();
-    onto.carry(leavesAt, size, next.frame);
-    transport.loop.schedule(leavesAt - now, next.left);
+    if (lastLeftAt > sentAt) {
+      congested = true;
+      transport.loop.schedule(lastLeftAt - now, this::resume);
+    }
   }
 
   /** A process that dies may not have handed its last frames to the kernel. */
@@ -103,18 +113,28 @@ final class Link {
     }
     wire = null;
     while (!queue.isEmpty()) {
-      transport.loop.execute(queue.remove().left);
+      drop(queue.remove());
     }
   }
 
-  private static final class Outgoing implements Comparable<Outgoing> {
-    final Frame frame;
-    final long order;
-    final long number;
-    final Runnable left;
-    long unsent;
+  private void resume() {
+    congested = false;
+    feed();
+  }
 
-    Outgoing(Frame frame, long order, long number, Runnable left, long size) {
+  private void drop(Outgoing outgoing) {
+    uplink.leave(outgoing.unsent);
+    transport.loop.execute(outgoing.left);
+  }
+
+  static final class Outgoing implements Comparable<Outgoing> {
+    private final Frame frame;
+    private final long order;
+    private final long number;
+    private final Runnable left;
+    private long unsent;
+
+    private Outgoing(Frame frame, long order, long number, Runnable left, long size) {
       this.frame = frame;
       this.order = order;
       this.number = number;

@@ -14,6 +14,7 @@ import org.muster.transport.Transport;
 public final class SimulatedTransport implements Transport {
   final Host host;
   final SimulatedLoop loop;
+ final Uplink uplink;
   private final Network network;
   private final Map<String, Link> links = new LinkedHashMap<>();
   private @Nullable Receiver receiver;
@@ -24,6 +25,7 @@ public final class SimulatedTransport implements Transport {
     this.host = host;
     this.loop = loop;
     this.network = network;
+ uplink = new Uplink(host.upward, loop, network.events);
   }
 
   /** Stands for the roster: whose address is known, and whose key. Unless set, every host's. */
@@ -32,9 +34,7 @@ public final class SimulatedTransport implements Transport {
     this.accepts = accepts;
   }
 
-  public int linkCount() {
-    return links.size();
-  }
+  
 
   @Override
   public void start(Receiver receiver) {
