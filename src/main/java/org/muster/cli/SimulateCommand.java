@@ -60,6 +60,8 @@ final class SimulateCommand implements Callable<Integer> {
         || !isPositive(cores)) {
       throw new ParameterException(spec.commandLine(), "Sizes and counts must be above zero.");
     }
+    // The peers' warnings would only tell of the faults that the simulation itself injects.
+    System.setProperty("org.slf4j.simpleLogger.log.org.muster", "error");
     Setup setup =
         new Setup(
             seed,

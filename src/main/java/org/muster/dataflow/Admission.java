@@ -1,40 +1,93 @@
 package org.muster.dataflow;
 
+import com.google.protobuf.Empty;
+import java.util.LinkedHashMap;
 import java.util.List;
-import org.muster.runtime.Loop;
+import java.util.Map;
+import org.muster.dataflow.wire.Backlog;
+import org.muster.overlay.Overlay;
+import org.muster.overlay.Responder;
+import org.muster.query.Terms;
+import org.muster.roster.Member;
 
 /**
  * Decides whether a new query could still finish in time.
  *
  * <p>Every site serves every query in one order, so a query taken on too late is not merely lost:
- * it uses up the time of those behind it. This peer's own backlog is current, but its site may be a
- * small one. So it also goes by what its cell's sites last reported.
+ * it uses up the time of those behind it. The largest sites and the thinnest links fall behind
+ * first, and a root may be neither. So a site that is behind tells its neighbours, and a root takes
+ * its own neighbours as a sample of the pact. Replies would bring that news too late, since they
+ * wait in the very queue that they would report.
  */
 final class Admission {
   private static final double SHARE_OF_DEADLINE = 0.75;
+  private static final long WORTH_REPORTING_MILLIS = 2_000;
+  private static final long REPORT_GAP_MILLIS = 1_000;
 
-  /** A query can do without the very slowest sites. */
-  private static final double SITE_QUANTILE = 0.85;
+  /** Cancelled work vanishes from a queue, so old news cannot be trusted to run its course. */
+  private static final long REPORT_LIFETIME_MILLIS = 3_000;
 
-  private final Loop loop;
+  /**
+   * Of the sites that a query could do without. The rest is for the sample's error, and for churn.
+   */
+  private static final double SHARE_OF_SLACK = 1 / 3.0;
+
+  /** A client that accepts less coverage than this still does not ask for it. */
+  private static final double LEAST_COVERAGE = 0.8;
+
+  /** Up to here a peer's neighbours are too few to stand for the pact, so everyone is told. */
+  private static final int SMALL_PACT = 64;
+
+  private record Report(long heardAt, long millis) {}
+
+  private final Overlay overlay;
   private final Engine engine;
-  private long cellBusyUntil = Long.MIN_VALUE / 2;
+  private final Map<String, Report> reports = new LinkedHashMap<>();
+  private long reportedAt = Long.MIN_VALUE / 2;
 
-  Admission(Loop loop, Engine engine) {
-    this.loop = loop;
+  Admission(Overlay overlay, Engine engine) {
+    this.overlay = overlay;
     this.engine = engine;
   }
 
-  /** Takes the moments until which the sites of one collection said that they would be busy. */
-  void heard(List<Long> busyUntil) {
-    if (!busyUntil.isEmpty()) {
-      List<Long> sorted = busyUntil.stream().sorted().toList();
-      cellBusyUntil = sorted.get((int) ((sorted.size() - 1) * SITE_QUANTILE));
+  /** Call it when work arrives. Costs nothing unless this site is behind. */
+  void reportBacklog() {
+    long now = overlay.loop().now();
+    long millis = ownBacklogMillis();
+    if (millis >= WORTH_REPORTING_MILLIS && now - reportedAt >= REPORT_GAP_MILLIS) {
+      reportedAt = now;
+      Backlog backlog = Backlog.newBuilder().setMillis(millis).build();
+      sample().forEach(site -> overlay.calls().notice(site, Procedures.BUSY, backlog));
     }
   }
 
-  boolean admits(long remainingMillis) {
-    long backlog = Math.max(engine.backlogMillis(), cellBusyUntil - loop.now());
-    return backlog <= Math.max(0, remainingMillis) * SHARE_OF_DEADLINE;
+  void heard(Backlog backlog, Responder<Empty> sender) {
+    long millis = Math.clamp(backlog.getMillis(), 0, Timetable.LONGEST_MILLIS);
+    reports.put(sender.caller(), new Report(overlay.loop().now(), millis));
+    sender.reply(Empty.getDefaultInstance());
+  }
+
+  boolean admits(Terms terms, long remainingMillis) {
+    long now = overlay.loop().now();
+    double limit = Math.max(0, remainingMillis) * SHARE_OF_DEADLINE;
+    reports.values().removeIf(report -> now - report.heardAt() > REPORT_LIFETIME_MILLIS);
+    long behind =
+        reports.values().stream()
+            .filter(report -> report.millis() - (now - report.heardAt()) > limit)
+            .count();
+    double slack = 1 - Math.max(LEAST_COVERAGE, terms.getMinCoverage());
+    long tolerated = Math.round(SHARE_OF_SLACK * slack * (sample().size() + 1));
+    return behind <= Math.max(0, tolerated) && ownBacklogMillis() <= limit;
+  }
+
+  private List<String> sample() {
+    List<Member> members = overlay.roster().members();
+    return members.size() > SMALL_PACT
+        ? overlay.neighbours()
+        : members.stream().map(Member::site).filter(site -> !site.equals(overlay.self())).toList();
+  }
+
+  private long ownBacklogMillis() {
+    return Math.max(engine.backlogMillis(), overlay.links().backlogMillis());
   }
 }

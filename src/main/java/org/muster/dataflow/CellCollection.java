@@ -38,7 +38,6 @@ final class CellCollection {
   private final Map<String, Reason> missing = new LinkedHashMap<>();
   private final List<Receipt> covered = new ArrayList<>();
   private final SortedSet<String> otherMembers = new TreeSet<>();
-  private final List<Long> busyUntil = new ArrayList<>();
 
   /** The rows of all in {@link #covered}, but for those that are being merged just now. */
   private final List<Bundle> bundles = new ArrayList<>();
@@ -87,7 +86,7 @@ final class CellCollection {
     }
     merging = true;
     news = false;
-    job.context().admission().heard(busyUntil);
+
     Seal.Builder seal =
         job.context().attestations().seal(job.query(), covered).addAllOtherMembers(otherMembers);
     missing.forEach((site, reason) -> seal.addMissingBuilder().setSite(site).setReason(reason));
@@ -148,7 +147,7 @@ final class CellCollection {
       covered.add(receipt.get());
       bundles.add(rows.getBundle());
       otherMembers.addAll(reply.getOtherMembersList());
-      busyUntil.add(job.context().loop().now() + reply.getBacklogMillis());
+
       job.rowsCameFrom(name);
     }
 

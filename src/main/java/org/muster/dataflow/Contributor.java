@@ -74,6 +74,7 @@ final class Contributor {
       Entry entry = new Entry();
       entries.put(key, entry, Timetable.LONGEST_MILLIS);
       await(key, entry, waiter);
+      context.admission().reportBacklog();
       entry.work =
           context
               .engine()
@@ -121,7 +122,6 @@ final class Contributor {
             ContributeReply.newBuilder()
                 .setContribution(contribution)
                 .addAllOtherMembers(context.overlay().roster().namesBeyond(waiter.rosterSummary()))
-                .setBacklogMillis(context.engine().backlogMillis())
                 .build());
   }
 

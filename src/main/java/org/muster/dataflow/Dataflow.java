@@ -54,7 +54,7 @@ public final class Dataflow {
             engine,
             new QuerySignatures(overlay, notary),
             new Attestations(overlay, notary),
-            new Admission(overlay.loop(), engine),
+            new Admission(overlay, engine),
             new Counters());
     this.archive = archive;
     this.contributor = new Contributor(context);
@@ -65,6 +65,7 @@ public final class Dataflow {
     calls.serve(Procedures.REDUCE, this::reduce);
     calls.serve(Procedures.SLICE, this::slice);
     calls.serve(Procedures.PROGRESS, this::progress);
+    calls.serve(Procedures.BUSY, context.admission()::heard);
   }
 
   /** The keeper is given the sites' signatures behind each seal that this peer makes. */
@@ -104,7 +105,7 @@ public final class Dataflow {
     } else if (rootsByKey.containsKey(key)) {
       responder.putOff();
     } else if (rootsByKey.size() >= MOST_ROOTS
-        || !context.admission().admits(request.getRemainingMillis())) {
+        || !context.admission().admits(query.getTerms(), request.getRemainingMillis())) {
       context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);
       responder.reply(OVERLOADED);
     } else {

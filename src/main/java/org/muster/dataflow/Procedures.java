@@ -1,5 +1,7 @@
 package org.muster.dataflow;
 
+import com.google.protobuf.Empty;
+import org.muster.dataflow.wire.Backlog;
 import org.muster.dataflow.wire.CollectReply;
 import org.muster.dataflow.wire.CollectRequest;
 import org.muster.dataflow.wire.ContributeReply;
@@ -35,6 +37,10 @@ final class Procedures {
 
   static final Procedure<ProgressRequest, Progress> PROGRESS =
       new Procedure<>("progress", ProgressRequest.parser(), Progress.parser(), Vigilance.PATIENT);
+
+  /** Only ever a notice. */
+  static final Procedure<Backlog, Empty> BUSY =
+      new Procedure<>("busy", Backlog.parser(), Empty.parser(), Vigilance.PATIENT);
 
   private Procedures() {}
 }

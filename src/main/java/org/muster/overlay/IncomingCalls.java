@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import org.muster.runtime.Cancellable;
 import org.muster.runtime.Loop;
 import org.muster.transport.Frame;
 import org.muster.transport.Transport;
@@ -93,6 +94,7 @@ final class IncomingCalls {
     private final long order;
     private Route route;
     private Runnable onAbandoned = Router.IGNORE;
+    private Cancellable queuedReply = Cancellable.NOTHING;
     private boolean ended;
 
     Call(Key key, Route route, long order) {
@@ -115,11 +117,12 @@ final class IncomingCalls {
       ByteString body = reply.toByteString();
       var frame = Frame.Reply.newBuilder().setCall(key.number()).setBody(body);
       // The call is held until its reply has left, or a probe would have a large one sent twice.
-      links.sendBack(
-          route,
-          Frame.newBuilder().setReply(frame).build(),
-          body.size() > Calls.CONTROL_BYTES ? order : Transport.URGENT,
-          () -> calls.remove(key, this));
+      queuedReply =
+          links.sendBack(
+              route,
+              Frame.newBuilder().setReply(frame).build(),
+              body.size() > Calls.CONTROL_BYTES ? order : Transport.URGENT,
+              () -> calls.remove(key, this));
     }
 
     @Override
@@ -134,6 +137,8 @@ final class IncomingCalls {
     }
 
     private void abandon() {
+      // On a line that is behind, replies that nobody wants would keep it behind for ever.
+      queuedReply.cancel();
       if (!ended) {
         ended = true;
         onAbandoned.run();

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.muster.runtime.Cancellable;
 import org.muster.runtime.Loop;
 import org.muster.transport.Frame;
 import org.muster.transport.Transport;
@@ -87,6 +88,11 @@ public final class Links {
     return contact != null && contact.linked && !contact.suspected;
   }
 
+  /** About how long rows that are sent now would wait for this site's line. */
+  public long backlogMillis() {
+    return transport.backlogMillis();
+  }
+
   /** Makes sure of a link that will soon be needed, unless the site was heard this recently. */
   public void check(String site, long freshMillis) {
     if (site.equals(self)) {
@@ -104,8 +110,8 @@ public final class Links {
   }
 
   /** Replies go back the way the request came, which is known to work in one direction at least. */
-  void sendBack(Route route, Frame frame, long order, Runnable left) {
-    router.send(route, frame, order, left);
+  Cancellable sendBack(Route route, Frame frame, long order, Runnable left) {
+    return router.send(route, frame, order, left);
   }
 
   void probe(String site, List<Long> calls) {

@@ -2,6 +2,7 @@ package org.muster.overlay;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Optional;
+import org.muster.runtime.Cancellable;
 import org.muster.runtime.Loop;
 import org.muster.transport.Frame;
 import org.muster.transport.Transport;
@@ -23,22 +24,24 @@ final class Router {
     this.loopback = loopback;
   }
 
-  void send(Route route, Frame frame, long order, Runnable left) {
+  Cancellable send(Route route, Frame frame, long order, Runnable left) {
     if (route.site().equals(self)) {
       loop.execute(
           () -> {
             loopback.received(self, frame);
             left.run();
           });
+      return Cancellable.NOTHING;
     } else if (route.relay() == null) {
-      transport.send(route.site(), frame, order, left);
+      return transport.send(route.site(), frame, order, left);
     } else {
       var relayed =
           Frame.Relayed.newBuilder()
               .setSite(route.site())
               .setFrame(frame.toByteString())
               .setOrder(order);
-      transport.send(route.relay(), Frame.newBuilder().setToRelay(relayed).build(), order, left);
+      return transport.send(
+          route.relay(), Frame.newBuilder().setToRelay(relayed).build(), order, left);
     }
   }
 

@@ -1,5 +1,7 @@
 package org.muster.transport;
 
+import org.muster.runtime.Cancellable;
+
 /**
  * Links to other members, by name. Every method and callback runs on the peer's loop, and no
  * callback runs inside the call that caused it.
@@ -20,8 +22,12 @@ public interface Transport {
    * frame that is half sent; equal ones in turn.
    *
    * @param left runs exactly once, when the last byte is on its way or the frame has been dropped
+   * @return drops the frame, unless it has begun to leave
    */
-  void send(String site, Frame frame, long order, Runnable left);
+  Cancellable send(String site, Frame frame, long order, Runnable left);
+
+  /** How long all that is queued would take to leave, at the pace that this site declares. */
+  long backlogMillis();
 
   /**
    * Links up with whichever member listens at this host and port, which is then {@link

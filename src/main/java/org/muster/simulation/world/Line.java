@@ -9,7 +9,7 @@ package org.muster.simulation.world;
 final class Line {
   private static final int SMALL_BYTES = 3000;
   private static final int CHUNK_MICROS = 8000;
- private static final int MICROS_PER_MILLI = 1000;
+  private static final int MICROS_PER_MILLI = 1000;
 
   private final int megabits;
   private long freeAtMicros;
@@ -22,7 +22,7 @@ final class Line {
 
   /** Returns when the last of these bytes has passed. */
   long book(long now, long size) {
- long fromMicros = now * MICROS_PER_MILLI;
+    long fromMicros = now * MICROS_PER_MILLI;
     bytes += size;
     long micros = size * Byte.SIZE / megabits;
     freeAtMicros = Math.max(freeAtMicros, fromMicros) + micros;
@@ -30,11 +30,16 @@ final class Line {
       return freeAtMillis();
     }
     freeForSmallAtMicros = Math.max(freeForSmallAtMicros, fromMicros) + micros;
-    return freeForSmallAtMicros / MICROS_PER_MILLI; }
+    return freeForSmallAtMicros / MICROS_PER_MILLI;
+  }
 
-long freeAtMillis() { return freeAtMicros / MICROS_PER_MILLI; }
+  long freeAtMillis() {
+    return freeAtMicros / MICROS_PER_MILLI;
+  }
 
-long millisFor(long size) { return size * Byte.SIZE / megabits / MICROS_PER_MILLI; }
+  long millisFor(long size) {
+    return size * Byte.SIZE / megabits / MICROS_PER_MILLI;
+  }
 
   long chunkBytes() {
     return Math.clamp((long) megabits * CHUNK_MICROS / Byte.SIZE, 16 << 10, 256 << 10);

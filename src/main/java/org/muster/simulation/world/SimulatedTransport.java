@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.muster.runtime.Cancellable;
 import org.muster.transport.Frame;
 import org.muster.transport.Transport;
 
@@ -14,7 +15,7 @@ import org.muster.transport.Transport;
 public final class SimulatedTransport implements Transport {
   final Host host;
   final SimulatedLoop loop;
- final Uplink uplink;
+  final Uplink uplink;
   private final Network network;
   private final Map<String, Link> links = new LinkedHashMap<>();
   private @Nullable Receiver receiver;
@@ -25,7 +26,7 @@ public final class SimulatedTransport implements Transport {
     this.host = host;
     this.loop = loop;
     this.network = network;
- uplink = new Uplink(host.upward, loop, network.events);
+    uplink = new Uplink(host.upward, loop, network.events);
   }
 
   /** Stands for the roster: whose address is known, and whose key. Unless set, every host's. */
@@ -34,18 +35,16 @@ public final class SimulatedTransport implements Transport {
     this.accepts = accepts;
   }
 
-  
-
   @Override
   public void start(Receiver receiver) {
     this.receiver = receiver;
   }
 
   @Override
-  public void send(String site, Frame frame, long order, Runnable left) {
+  public Cancellable send(String site, Frame frame, long order, Runnable left) {
     checkArgument(frame.getSerializedSize() <= MAX_FRAME_BYTES, "The frame is too large");
     if (loop.isStopped()) {
-      return;
+      return Cancellable.NOTHING;
     }
     Link link = links.get(site);
     if (link == null) {
@@ -53,12 +52,17 @@ public final class SimulatedTransport implements Transport {
       if (remote == null || !dials.test(site)) {
         loop.execute(left);
         loop.execute(() -> receiver().broken(site));
-        return;
+        return Cancellable.NOTHING;
       }
       link = linkTo(remote);
       new Dial(link, network).begin();
     }
-    link.send(frame, order, left);
+    return link.send(frame, order, left);
+  }
+
+  @Override
+  public long backlogMillis() {
+    return uplink.backlogMillis();
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.roster.Member;
 import org.muster.roster.Roster;
+import org.muster.runtime.Cancellable;
 import org.muster.runtime.netty.NettyLoop;
 import org.muster.transport.Frame;
 import org.muster.transport.Transport;
@@ -72,10 +73,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   @Override
-  public void send(String site, Frame frame, long order, Runnable left) {
+  public Cancellable send(String site, Frame frame, long order, Runnable left) {
     if (closed) {
       loop.execute(left);
-      return;
+      return Cancellable.NOTHING;
     }
     Link link = linkTo(site);
     if (!uplink.offer(link, frame, order, left)) {
@@ -86,6 +87,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
     if (link.needsDial()) {
       dial(link);
     }
+    return () -> uplink.withdraw(link, frame);
+  }
+
+  @Override
+  public long backlogMillis() {
+    return uplink.backlogMillis();
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -101,6 +102,18 @@ final class Outbox {
     rewind();
     while (!waiting.isEmpty()) {
       finish(waiting.remove(), dropped);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An equal frame may have been sent for another reason.
+  void dropIfWaiting(Frame frame, Consumer<Queued> dropped) {
+    for (Iterator<Queued> all = waiting.iterator(); all.hasNext(); ) {
+      Queued queued = all.next();
+      if (queued.frame() == frame) {
+        all.remove();
+        finish(queued, dropped);
+        return;
+      }
     }
   }
 

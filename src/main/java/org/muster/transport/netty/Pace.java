@@ -24,6 +24,10 @@ final class Pace {
     }
   }
 
+  long millisFor(long bytes) {
+    return megabits == 0 ? 0 : bytes * 8 / (megabits * 1_000L);
+  }
+
   /** Until more may go; 0 if it may go now. */
   long waitMillis() {
     return megabits == 0

@@ -69,12 +69,15 @@ final class Uplink {
   }
 
   void dropQueued(Link link) {
-    link.outbox()
-        .dropAll(
-            queued -> {
-              weight -= queued.weight();
-              loop.execute(queued.left());
-            });
+    link.outbox().dropAll(this::dropped);
+  }
+
+  void withdraw(Link link, Frame frame) {
+    link.outbox().dropIfWaiting(frame, this::dropped);
+  }
+
+  long backlogMillis() {
+    return pace.millisFor(weight);
   }
 
   /** For a link that is about to close: what its socket will take goes now, whatever the pace. */
@@ -82,6 +85,11 @@ final class Uplink {
     while (link.canWrite()) {
       writeChunk(link, loop::execute);
     }
+  }
+
+  private void dropped(Queued queued) {
+    weight -= queued.weight();
+    loop.execute(queued.left());
   }
 
   private void writeSoon() {

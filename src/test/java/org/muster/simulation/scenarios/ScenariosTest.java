@@ -35,6 +35,7 @@ class ScenariosTest {
     "JOIN_KEY_SKEW, 200, 1",
     "DISSEMINATION_HOLES, 150, 60",
     "DURABILITY, 40, 900",
+    "OVERLOAD, 12, 60",
     "ATTACK, 40, 10",
     "GROWTH, 40, 5"
   })

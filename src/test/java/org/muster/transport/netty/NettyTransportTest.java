@@ -65,6 +65,26 @@ class NettyTransportTest {
   }
 
   @Test
+  void aWithdrawnFrameNeverLeavesAndIsNoLongerBacklog() throws Exception {
+    Endpoint sender = network.start(0, settings -> settings.withUplinkMegabits(8));
+    Endpoint receiver = network.start(1);
+    List<Long> backlogs = new ArrayList<>();
+    sender.run(
+        () -> {
+          var queued =
+              sender.transport.send(name(1), frame(1, 2_000_000), 0, sender.left::incrementAndGet);
+          backlogs.add(sender.transport.backlogMillis());
+          queued.cancel();
+          backlogs.add(sender.transport.backlogMillis());
+        });
+    sender.send(name(1), frame(2, 10), 1);
+
+    assertThat(receiver.receive().number()).isEqualTo(2);
+    assertThat(backlogs).containsExactly(2_000L, 0L);
+    sender.await(() -> sender.left.get() == 2);
+  }
+
+  @Test
   void aPacedUplinkServesAllLinksInOneOrder() throws Exception {
     Endpoint sender = network.start(0, settings -> settings.withUplinkMegabits(40));
     sender.reach(network.start(1));
