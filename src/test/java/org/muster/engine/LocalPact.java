@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.muster.dataflow.Computed;
 import org.muster.dataflow.Engine;
 import org.muster.engine.rows.QueryException;
@@ -30,14 +31,25 @@ public final class LocalPact implements AutoCloseable {
     this(directory, sites, 256 << 20);
   }
 
+  public LocalPact(Path directory, List<SiteProfile> sites) throws IOException {
+    this(directory, sites, 256 << 20);
+  }
+
   LocalPact(Path directory, int sites, long memoryBytes) throws IOException {
+    this(
+        directory,
+        IntStream.range(0, sites)
+            .mapToObj(number -> new SiteProfile("site-%04d".formatted(number), "isp", "eu"))
+            .toList(),
+        memoryBytes);
+  }
+
+  private LocalPact(Path directory, List<SiteProfile> sites, long memoryBytes) throws IOException {
     workers = new Workers(2, directory.resolve("spill"), memoryBytes);
-    for (int number = 0; number < sites; number++) {
-      String site = "site-%04d".formatted(number);
+    for (SiteProfile profile : sites) {
+      String site = profile.site();
       stores.add(SiteStore.open(directory.resolve(site), site));
-      engines.add(
-          new DuckDbEngine(
-              loops.newLoop(), workers, stores.getLast(), new SiteProfile(site, "isp", "eu")));
+      engines.add(new DuckDbEngine(loops.newLoop(), workers, stores.getLast(), profile));
     }
   }
 

@@ -10,18 +10,24 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** One PostgreSQL instance, on a loopback address of its own. */
-record PostgresServer(Path programs, Path folder, String host) {
+public record PostgresServer(Path programs, Path folder, String host) {
   static final int PORT = 5499;
 
   /** PostgreSQL refuses to run as root. */
   private static final boolean AS_ROOT = System.getProperty("user.name").equals("root");
 
-  void create(int connections) throws IOException {
+  public void create(int connections) throws IOException {
     Files.createDirectories(folder);
     if (AS_ROOT) {
       Programs.run(List.of("chown", "postgres", folder.toString()));
     }
-    run("initdb", "--no-sync", "--auth=trust", "--username=postgres", "--locale=C");
+    run(
+        "initdb",
+        "--no-sync",
+        "--auth=trust",
+        "--username=postgres",
+        "--locale=C",
+        "--encoding=UTF8");
     Files.writeString(folder.resolve("pg_hba.conf"), "host all all 127.0.0.0/8 trust\n");
     Files.writeString(
         folder.resolve("postgresql.auto.conf"),
@@ -41,11 +47,11 @@ record PostgresServer(Path programs, Path folder, String host) {
             .formatted(host, PORT, connections));
   }
 
-  void start() throws IOException {
+  public void start() throws IOException {
     run("pg_ctl", "start", "--wait", "--log=" + folder.resolve("log"));
   }
 
-  void stop() throws IOException {
+  public void stop() throws IOException {
     if (Files.exists(pidFile())) {
       signal("CONT");
       run("pg_ctl", "stop", "--wait", "--timeout=180", "--mode=fast");
@@ -56,7 +62,7 @@ record PostgresServer(Path programs, Path folder, String host) {
     Programs.signal(signal, Long.parseLong(Files.readAllLines(pidFile()).getFirst()));
   }
 
-  Connection connect() throws SQLException {
+  public Connection connect() throws SQLException {
     return DriverManager.getConnection(
         "jdbc:postgresql://" + host + ":" + PORT + "/postgres?user=postgres");
   }

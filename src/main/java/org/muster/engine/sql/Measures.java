@@ -93,12 +93,8 @@ final class Measures {
       Value only = arguments.getFirst();
       return counts && !measure.getDistinct() ? only.part(0) : only.packed();
     }
-    String present =
-        arguments.stream()
-            .map(value -> value.part(0) + " IS NOT NULL")
-            .collect(Collectors.joining(" AND "));
-    return "CASE WHEN %s THEN row(%s) END"
-        .formatted(present, String.join(", ", Value.partsOf(arguments)));
+    // As in PostgreSQL, a row counts even if it holds NULLs.
+    return "row(" + String.join(", ", Value.partsOf(arguments)) + ")";
   }
 
   private static String window(WindowCall call, Select input) {

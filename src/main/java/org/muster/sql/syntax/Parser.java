@@ -20,7 +20,7 @@ public final class Parser {
   private static final int MAX_CHARACTERS = 1 << 20;
 
   private static final String SERIALIZE =
-      "SELECT json_serialize_sql(?::VARCHAR, skip_null := true, skip_empty := true)";
+      "SELECT json_serialize_sql(?::VARCHAR, skip_null := true)";
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** One empty database serves the whole process, and lasts as long. */

@@ -18,8 +18,10 @@ public final class Syntax {
     this.offset = location.isInt() ? location.intValue() : parentOffset;
   }
 
+  /** Whether the field is there, and is neither an empty list nor an empty text. */
   public boolean has(String field) {
-    return json.has(field);
+    JsonNode value = json.path(field);
+    return value.isContainerNode() ? !value.isEmpty() : !value.asText("").isEmpty();
   }
 
   public Syntax child(String field) {
