@@ -82,8 +82,12 @@ final class Conversation {
     }
     for (SqlText statement : parts) {
       Portal portal = new Portal(statement, Formats.TEXT);
-      if (!portal.result().fields().isEmpty()) {
-        output.fields(portal.result().fields(), Formats.TEXT);
+      try {
+        if (!portal.result().fields().isEmpty()) {
+          output.fields(portal.result().fields(), Formats.TEXT);
+        }
+      } catch (SqlError error) {
+        throw error.after(sql.codePointCount(0, sql.indexOf(statement.toString())));
       }
       portal.execute(0);
     }

@@ -148,6 +148,11 @@ final class PactQuestions {
   }
 
   private static SqlError invalid(InvalidQueryException problem, String sql) {
-    return new SqlError(State.INVALID_QUERY, String.valueOf(problem.getMessage()));
+    int lineStart = 0;
+    for (int line = 1; line < problem.line(); line++) {
+      lineStart = sql.indexOf('\n', lineStart) + 1;
+    }
+    return new SqlError(State.INVALID_QUERY, String.valueOf(problem.getMessage()))
+        .at(sql.codePointCount(0, lineStart) + problem.column());
   }
 }

@@ -56,4 +56,9 @@ public final class SqlError extends Exception {
     this.position = position;
     return this;
   }
+
+  /** For a statement that came after so many characters of others. */
+  public SqlError after(int characters) {
+    return at(position == 0 ? 0 : position + characters);
+  }
 }
