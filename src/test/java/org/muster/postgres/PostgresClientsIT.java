@@ -22,13 +22,14 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.muster.client.Question;
 import org.muster.testpact.Launcher;
 import org.muster.testpact.PactDesign;
-import org.muster.testpact.RunningPact;
+import org.muster.testpact.TestPact;
 
 /** Real clients ask a running pact of five, of which one is down, and get what HTTP gets. */
 class PostgresClientsIT {
@@ -52,11 +53,13 @@ class PostgresClientsIT {
   private static final Instant END = Instant.now().minusSeconds(120).truncatedTo(ChronoUnit.MINUTES);
   private static final String PLAIN_FLAGSHIP = FLAGSHIP.formatted("TIMESTAMP '" + END + "'", 2, 20);
 
-  @RegisterExtension
-  static final RunningPact pact = new RunningPact(PactDesign.of(5).withLogs(0.01));
+  @SuppressWarnings("NullAway.Init") // By startWithOneSiteDown.
+  @AutoClose
+  private static TestPact pact;
 
-  @BeforeEach
-  void killOneSite() throws IOException {
+  @BeforeAll
+  static void startWithOneSiteDown(@TempDir Path folder) throws IOException {
+    pact = TestPact.up(folder, PactDesign.of(5).withLogs(0.01));
     pact.site(4).process().kill();
   }
 
