@@ -10,6 +10,7 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import org.muster.configuration.ConfigurationFile;
+import org.muster.configuration.LogRetention;
 import org.muster.configuration.SiteConfiguration;
 import org.muster.configuration.SiteConfiguration.Api;
 import org.muster.configuration.SiteConfiguration.Identity;
@@ -59,8 +60,9 @@ public record NewSite(
         new Links(listen, null, contacts),
         new Api(api, Tokens.sha256(token), null, null, null),
         new Sql(sql),
-        null,
-        null,
+        // Empty rather than absent, so that the file shows what can be set.
+        new SiteConfiguration.Rules(null, null, null, null, null, null, null, null),
+        new LogRetention(null, null),
         null,
         null,
         null);
