@@ -33,7 +33,10 @@ class JoiningIT {
 
   private final SigningKey steward = SigningKey.generate();
   private final String host =
-      "127.%d.%d.1".formatted(ThreadLocalRandom.current().nextInt(200, 255), ThreadLocalRandom.current().nextInt(256));
+      "127.%d.%d.1"
+          .formatted(
+              ThreadLocalRandom.current().nextInt(200, 255),
+              ThreadLocalRandom.current().nextInt(256));
   private final List<Process> processes = new ArrayList<>();
   @TempDir private Path root;
 
@@ -69,14 +72,19 @@ class JoiningIT {
     assertThat(problems(founder)).doesNotContain("port_unreachable");
 
     SiteRecords forged =
-        Records.alone(Records.sign(new Records(charter).expulsion("site1", ""), SigningKey.generate()));
-    assertThatThrownBy(() -> founder.call("POST", "/v1/roster", BodyPublishers.ofByteArray(forged.toByteArray())))
+        Records.alone(
+            Records.sign(new Records(charter).expulsion("site1", ""), SigningKey.generate()));
+    assertThatThrownBy(
+            () ->
+                founder.call(
+                    "POST", "/v1/roster", BodyPublishers.ofByteArray(forged.toByteArray())))
         .hasMessageContaining("0 of the 1 stewards' signatures");
     assertThat(founder.status().members()).isEqualTo(3);
   }
 
   /** Site n listens on port 7400 + n, whatever address it declares. */
-  private SiteDetails create(int number, String declared, List<String> contacts) throws IOException {
+  private SiteDetails create(int number, String declared, List<String> contacts)
+      throws IOException {
     SiteDetails details =
         SiteDetails.newBuilder()
             .setSite("site" + number)

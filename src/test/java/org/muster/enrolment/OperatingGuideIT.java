@@ -18,7 +18,8 @@ import org.muster.testpact.Launcher;
 /** Runs the guide's commands in one shell, and holds their output against what the guide shows. */
 class OperatingGuideIT {
   private static final Pattern STEP =
-      Pattern.compile("^```sh\n(.*?)^```\n(?:```text\n(.*?)^```\n)?", Pattern.DOTALL | Pattern.MULTILINE);
+      Pattern.compile(
+          "^```sh\n(.*?)^```\n(?:```text\n(.*?)^```\n)?", Pattern.DOTALL | Pattern.MULTILINE);
   private static final String SEPARATOR = "=== next step";
 
   /** Bash lets a negated command succeed unnoticed. */
@@ -53,12 +54,17 @@ class OperatingGuideIT {
     for (int index = 0; index < steps.size(); index++) {
       String shown = steps.get(index).group(2);
       for (String line : shown == null ? List.<String>of() : shown.lines().toList()) {
-        assertThat(outputs.get(index)).as(steps.get(index).group(1)).containsPattern(wholeLine(line));
+        assertThat(outputs.get(index))
+            .as(steps.get(index).group(1))
+            .containsPattern(wholeLine(line));
       }
     }
   }
 
   private static String wholeLine(String shown) {
-    return Splitter.on('…').splitToStream(shown).map(Pattern::quote).collect(joining(".*", "(?m)^", "$"));
+    return Splitter.on('…')
+        .splitToStream(shown)
+        .map(Pattern::quote)
+        .collect(joining(".*", "(?m)^", "$"));
   }
 }

@@ -50,7 +50,8 @@ class PostgresClientsIT {
         AND EXISTS (SELECT 1 FROM blocklist b WHERE b.site = f.site AND ip_in(f.src_ip, b.network))
       GROUP BY 1 ORDER BY total_bytes DESC, net LIMIT %3$s""";
 
-  private static final Instant END = Instant.now().minusSeconds(120).truncatedTo(ChronoUnit.MINUTES);
+  private static final Instant END =
+      Instant.now().minusSeconds(120).truncatedTo(ChronoUnit.MINUTES);
   private static final String PLAIN_FLAGSHIP = FLAGSHIP.formatted("TIMESTAMP '" + END + "'", 2, 20);
 
   @SuppressWarnings("NullAway.Init") // By startWithOneSiteDown.
@@ -88,7 +89,9 @@ class PostgresClientsIT {
 
   @Test
   void jdbcSeesThemWithParameters() throws IOException, SQLException {
-    try (var connection = DriverManager.getConnection("jdbc:" + url(0) + "?prepareThreshold=1", "any", pact.site(0).token());
+    try (var connection =
+            DriverManager.getConnection(
+                "jdbc:" + url(0) + "?prepareThreshold=1", "any", pact.site(0).token());
         Statement settings = connection.createStatement();
         PreparedStatement flagship =
             connection.prepareStatement(FLAGSHIP.formatted("CAST(? AS timestamp)", "?", "?"))) {
@@ -104,8 +107,10 @@ class PostgresClientsIT {
         assertThat(flagship.getWarnings().getMessage()).contains(COVERAGE);
       }
 
-      String id = flagship.getWarnings().getMessage().replaceFirst(".*answer ", "");
-      assertThat(new Psql(url(2), pact.site(2).token()).run("SELECT * FROM muster_answer('" + id + "')"))
+      String id = flagship.getWarnings().toString().replaceFirst(".*answer ", "");
+      assertThat(
+              new Psql(url(2), pact.site(2).token())
+                  .run("SELECT * FROM muster_answer('" + id + "')"))
           .contains(COVERAGE, String.join("\n", byHttp(PLAIN_FLAGSHIP)));
 
       settings.execute("SET muster.require_sites = 'site-0004'; SET statement_timeout = 2000");
@@ -136,7 +141,8 @@ class PostgresClientsIT {
 
     assertThat(run.exit()).as(run.err()).isZero();
     JsonNode seen = new ObjectMapper().readTree(run.out());
-    assertThat(seen.path("rows").valueStream().map(PostgresClientsIT::line)).isEqualTo(byHttp(PLAIN_FLAGSHIP));
+    assertThat(seen.path("rows").valueStream().map(PostgresClientsIT::line))
+        .isEqualTo(byHttp(PLAIN_FLAGSHIP));
     assertThat(seen.at("/notices/0").asText()).contains(COVERAGE);
     assertThat(seen.at("/missing/0/site").asText()).isEqualTo("site-0004");
     assertThat(seen.at("/refusal/code").asText()).isEqualTo("MU001");
@@ -192,11 +198,13 @@ class PostgresClientsIT {
             "network|cidr\n",
             "added_at|timestamp with time zone\n",
             "time|bytes|coverage\n" + start.getEpochSecond(),
-            byHttp(panel.formatted("", start, END)).getFirst().replaceFirst(".*\\|", "|") + "|0.8\n");
+            byHttp(panel.formatted("", start, END)).getFirst().replaceFirst(".*\\|", "|")
+                + "|0.8\n");
   }
 
   private static List<String> byHttp(String sql) throws IOException {
-    List<List<JsonNode>> rows = pact.site(3).client().ask(Question.of(sql).withMinCoverage(0.8)).rows();
+    List<List<JsonNode>> rows =
+        pact.site(3).client().ask(Question.of(sql).withMinCoverage(0.8)).rows();
     assertThat(rows).hasSizeGreaterThan(3);
     return rows.stream().map(PostgresClientsIT::line).toList();
   }
@@ -219,7 +227,15 @@ class PostgresClientsIT {
       Launcher.Result npm =
           Launcher.run(
               Map.of(),
-              List.of("npm", "install", "--ignore-scripts", "--no-audit", "--prefer-offline", "--prefix", folder.toString(), NODE_POSTGRES));
+              List.of(
+                  "npm",
+                  "install",
+                  "--ignore-scripts",
+                  "--no-audit",
+                  "--prefer-offline",
+                  "--prefix",
+                  folder.toString(),
+                  NODE_POSTGRES));
       assertThat(npm.exit()).as(npm.err()).isZero();
     }
     return folder.resolve("node_modules");
