@@ -38,7 +38,8 @@ final class Database implements AutoCloseable {
     Properties settings = new Properties();
     settings.setProperty("threads", Integer.toString(limits.threads()));
     settings.setProperty("memory_limit", limits.memoryMegabytes() + "MiB");
-    settings.setProperty("default_block_size", System.getProperty("block", "262144"));
+    // A quarter of the usual: a small store takes less than half the room, and a large one no more.
+    settings.setProperty("default_block_size", "65536");
     settings.setProperty("autoinstall_known_extensions", "false");
     settings.setProperty("autoload_known_extensions", "false");
     settings.setProperty(DuckDBDriver.JDBC_INSTANCE_CACHE, "false");

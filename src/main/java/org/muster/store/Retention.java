@@ -6,6 +6,8 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.duckdb.DuckDBConnection;
+import org.muster.plan.Table;
+import org.muster.schema.Schema;
 
 /**
  * Drops a store's oldest log records, by their age and by the room that they take.
@@ -58,6 +60,9 @@ public final class Retention {
     try (Snapshot snapshot = store.pin()) {
       long used = usedBytes(snapshot.connection());
       if (used > limit) {
+        used = (long) (used * liveShare(snapshot));
+      }
+      if (used > limit) {
         double share = 1 - FILL_AFTER_DROPPING * limit / used;
         cutoff = overLogs(snapshot, "approx_quantile(epoch_ms(ts), " + share + "::FLOAT)", "true");
       }
@@ -66,6 +71,20 @@ public final class Retention {
       dropBefore(Math.min(cutoff.getAsLong(), nowMillis - ALWAYS_KEPT_MILLIS));
       store.deleteHiddenRecords();
     }
+  }
+
+  /**
+   * Deleted rows keep their room until a checkpoint finds no older statement running. Counting that
+   * room would drop more rows every minute, for as long as queries overlap.
+   */
+  private static double liveShare(Snapshot snapshot) throws SQLException {
+    long stored = 0;
+    for (Table table : Tables.LOGS) {
+      String sql =
+          "SELECT sum(count) FROM pragma_storage_info('%s') WHERE segment_type = 'TIMESTAMP'";
+      stored += Database.number(snapshot.connection(), sql.formatted(Schema.name(table))).orElse(0);
+    }
+    return overLogs(snapshot, "count(*)", "true").orElse(0) / Math.max(1.0, stored);
   }
 
   /** A snapshot keeps its ID unless something really is dropped. */

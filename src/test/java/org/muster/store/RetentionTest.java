@@ -6,6 +6,7 @@ import static org.muster.store.SampleRows.count;
 import static org.muster.store.SampleRows.flows;
 
 import java.nio.file.Path;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,36 @@ class RetentionTest {
       assertThat(store.head().sequence()).isEqualTo(3);
       assertThat(store.position("file")).contains("here");
       assertThat(count(store, Table.BLOCKLIST)).isEqualTo(1);
+    }
+  }
+
+  /** DuckDB frees no blocks while a statement that began before the deletion is running. */
+  @Test
+  void roomThatALongStatementHoldsCostsNoMoreRows() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      for (int batch = 0; batch < 4; batch++) {
+        store.append(flows(batch * 250_000L, 250_000));
+      }
+      Retention retention = new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(6 << 20));
+      try (Snapshot running = store.pin()) {
+        retention.apply(DAY);
+        assertThat(running.covered().hasRetainedFromMillis()).isFalse();
+      }
+      Head once = store.head();
+      try (Snapshot running = store.pin();
+          Statement statement = running.connection().createStatement()) {
+        statement.execute("BEGIN; SELECT count(*) FROM flows");
+        retention.apply(DAY);
+        retention.apply(DAY);
+        statement.execute("COMMIT");
+      }
+      retention.apply(DAY);
+      assertThat(store.head()).isEqualTo(once);
+      store.append(flows(DAY, 1));
+    }
+    try (SiteStore store = SiteStore.open(folder, "site");
+        Snapshot after = store.pin()) {
+      assertThat(Retention.usedBytes(after.connection())).isLessThanOrEqualTo(6 << 20);
     }
   }
 
