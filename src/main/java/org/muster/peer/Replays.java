@@ -24,6 +24,7 @@ import org.muster.engine.rows.Batches;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.JsonRows;
 import org.muster.engine.rows.QueryException;
+import org.muster.engine.rows.RowSink;
 import org.muster.http.Exchange;
 import org.muster.http.HttpException;
 import org.muster.plan.Plan;
@@ -109,7 +110,7 @@ record Replays(String site, Questions questions, DuckDbEngine engine, Commons co
       ObjectNode output = outputs.addObject().put("count", batch.getRows());
       try {
         JsonRows writer = new JsonRows(types);
-        new Batches(Field.of(types), List.of(batch)).copyTo(writer);
+        new Batches(Field.of(types), List.of(batch)).copyTo(writer, RowSink.RUN_BYTES);
         output.putRawValue("rows", new RawValue(writer.finish().toStringUtf8()));
       } catch (QueryException tooMany) {
         output.put("not_shown", tooMany.getMessage());

@@ -108,7 +108,7 @@ public final class EngineBenchmark {
   }
 
   private void run(int questions) throws Exception {
-    QuestionMix mix = new QuestionMix(scenario, 3000, List.of(Shape.values()), 1);
+    QuestionMix mix = new QuestionMix(scenario, 3000, Shape.ofAttack(), 1);
     Planner planner = new Planner();
     for (int number = 0; number < questions; number++) {
       if (number == questions / 3) {

@@ -64,20 +64,19 @@ final class BatchWriter {
     boolean[] nulls = vector.nulls();
     long[] carries = vector.carries();
     long[] values = vector.values();
-    int present = vector.size();
-    out.writeUInt32NoTag((nulls == null ? 0 : HAS_NULLS) | (carries == null ? 0 : HAS_CARRIES));
-    if (nulls != null) {
-      long[] marks = new long[vector.size()];
-      present = 0;
-      for (int row = 0; row < marks.length; row++) {
-        if (nulls[row]) {
-          marks[row] = 1;
-        } else {
-          values[present++] = values[row];
-        }
-      }
+    long[] marks = new long[nulls == null ? 0 : vector.size()];
+    int present = nulls == null ? vector.size() : 0;
+    for (int row = 0; nulls != null && row < marks.length; row++) {
+      marks[row] = nulls[row] ? 1 : 0;
+      values[present] = values[row];
+      present += 1 - (int) marks[row];
+    }
+    boolean hasNulls = present < vector.size();
+    out.writeUInt32NoTag((hasNulls ? HAS_NULLS : 0) | (carries == null ? 0 : HAS_CARRIES));
+    if (hasNulls) {
       NumberPacking.write(marks, marks.length, out);
     }
+
     if (vector.field() == Field.VARCHAR) {
       out.writeUInt32NoTag(vector.dictionary().size());
       for (String text : vector.dictionary()) {

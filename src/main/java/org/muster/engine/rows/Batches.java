@@ -35,17 +35,17 @@ public record Batches(List<Field> fields, List<Batch> batches) implements RowSou
         Iterators.transform(batches.iterator(), batch -> new BatchReader(fields, batch)));
   }
 
-  /** Hands over the rows in runs that are long enough to pack well. */
-  public void copyTo(RowSink sink) {
-    int[] all = Rows.numbers(0, BatchWriter.PAGE_ROWS);
-    Rows run = Rows.empty(fields);
+  /** Hands over the rows in runs of about this many bytes. */
+  public void copyTo(RowSink sink, long runBytes) {
+    int capacity =
+        (int) Math.clamp(count(), 0, runBytes / Long.BYTES / fields.size() + BatchWriter.PAGE_ROWS);
     for (Iterator<Rows> pages = read(); pages.hasNext(); ) {
-      Rows page = pages.next();
-      run.append(page, all, 0, page.size());
-      if (run.bytes() >= RowSink.RUN_BYTES || !pages.hasNext()) {
-        sink.accept(run);
-        run = Rows.empty(fields);
-      }
+      Rows run = Rows.empty(fields);
+      run.vectors().forEach(vector -> vector.reserve(capacity));
+      do {
+        run.append(pages.next());
+      } while (pages.hasNext() && run.size() + BatchWriter.PAGE_ROWS <= capacity);
+      sink.accept(run);
     }
   }
 }

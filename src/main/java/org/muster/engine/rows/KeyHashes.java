@@ -26,7 +26,7 @@ final class KeyHashes {
 
   /** The rows' numbers in an order that brings equal keys together. */
   int[] order(Rows rows) {
-    return RowOrder.of(rows, keys);
+    return RowOrder.startingWith(rows, keys).rows();
   }
 
   long[] of(Rows rows) {

@@ -3,103 +3,124 @@ package org.muster.engine.rows;
 import java.util.List;
 
 /**
- * Says whether any of some networks holds an address, by one binary search. Two networks are either
- * apart or nested, so it is enough to keep the outermost ones in order.
+ * Says whether any of some networks holds an address, by one search. Two networks are either apart
+ * or nested, so it is enough to keep the outermost ones in order.
  */
 public final class NetworkSet implements RowSink {
   /** A bound on the heap that one query can take. */
   private static final int MAX_NETWORKS = 4_000_000;
 
-  private static final int[] ALL_FIELDS = {0, 1, 2, 3};
+  private static final int NEARBY = 8;
 
-  // Four numbers for each network: its family, the halves of its first address with the top bit
-  // flipped so that they compare as signed numbers, and its length as if it were IPv6.
-  private Rows networks =
-      Rows.empty(List.of(Field.BIGINT, Field.BIGINT, Field.BIGINT, Field.BIGINT));
+  // Each half of an address has its top bit flipped, so that it compares as a signed number.
+  private long[] families = {};
+  private long[] highs = {};
+  private long[] lows = {};
 
-  /** Takes rows of one CIDR column. */
+  /** As if every network were IPv6. */
+  private long[] lengths = {};
+
+  /** Takes rows of one CIDR column. NULL has family 0, as no address has. */
   @Override
   public void accept(Rows run) {
-    List<Vector> parts = networks.vectors();
-    int first = networks.size();
-    parts.forEach(part -> part.grow(run.size()));
-    for (int row = 0; row < run.size(); row++) {
-      // NULL has family 0, as no address has.
-      long family = run.vector(0).values()[row];
-      parts.get(0).values()[first + row] = family;
-      parts.get(1).values()[first + row] = run.vector(1).values()[row] ^ Long.MIN_VALUE;
-      parts.get(2).values()[first + row] = run.vector(2).values()[row] ^ Long.MIN_VALUE;
-      parts.get(3).values()[first + row] = run.vector(3).values()[row] + (family == 4 ? 96 : 0);
+    int first = families.length;
+    int count = first + run.size();
+    Rows all = Rows.empty(List.of(Field.BIGINT, Field.BIGINT, Field.BIGINT, Field.BIGINT));
+    families = joined(families, run.vector(0), all.vector(0));
+    highs = joined(highs, run.vector(1), all.vector(1));
+    lows = joined(lows, run.vector(2), all.vector(2));
+    lengths = joined(lengths, run.vector(3), all.vector(3));
+    for (int row = first; row < count; row++) {
+      highs[row] ^= Long.MIN_VALUE;
+      lows[row] ^= Long.MIN_VALUE;
+      lengths[row] += families[row] == 4 ? 96 : 0;
     }
-    keepOutermost();
-    if (networks.size() > MAX_NETWORKS) {
-      throw new QueryException("ip_in has more than 4,000,000 separate networks to look in");
-    }
-  }
 
-  /** Which rows of a vector of addresses some network holds. NULL is in none. */
-  public Vector holds(Rows addresses) {
-    long[] families = addresses.vector(0).values();
-    long[] highs = addresses.vector(1).values();
-    long[] lows = addresses.vector(2).values();
-    Vector held = new Vector(Field.BOOLEAN);
-    held.grow(addresses.size());
-    for (int row = 0; row < held.size(); row++) {
-      long high = highs[row] ^ Long.MIN_VALUE;
-      long low = lows[row] ^ Long.MIN_VALUE;
-      int candidate = lastAtOrBefore(families[row], high, low);
-      if (families[row] != 0 && candidate >= 0 && holds(candidate, families[row], high, low)) {
-        held.values()[row] = 1;
-      }
-    }
-    return held;
-  }
-
-  public long bytes() {
-    return networks.bytes();
-  }
-
-  private void keepOutermost() {
-    long[] families = networks.vector(0).values();
-    long[] highs = networks.vector(1).values();
-    long[] lows = networks.vector(2).values();
-    int[] order = RowOrder.of(networks, ALL_FIELDS);
+    int[] order = RowOrder.by(all, new int[] {0, 1, 2, 3}).rows();
     int kept = 0;
     for (int row : order) {
       if (kept == 0 || !holds(order[kept - 1], families[row], highs[row], lows[row])) {
         order[kept++] = row;
       }
     }
-    Rows outermost = Rows.empty(networks.fields());
-    outermost.append(networks, order, 0, kept);
-    networks = outermost;
+    if (kept > MAX_NETWORKS) {
+      throw new QueryException("ip_in has more than 4,000,000 separate networks to look in");
+    }
+    Rows outermost = Rows.empty(all.fields());
+    outermost.append(all, order, 0, kept);
+    families = outermost.vector(0).values();
+    highs = outermost.vector(1).values();
+    lows = outermost.vector(2).values();
+    lengths = outermost.vector(3).values();
   }
 
-  private int lastAtOrBefore(long family, long high, long low) {
-    long[] families = networks.vector(0).values();
-    long[] highs = networks.vector(1).values();
-    long[] lows = networks.vector(2).values();
+  /** For each of some addresses, whether a network holds it. None holds NULL. */
+  public Vector holds(Rows addresses) {
+    Vector held = new Vector(Field.BOOLEAN);
+    held.grow(addresses.size());
+    long[] addressFamilies = addresses.vector(0).values();
+    long[] addressHighs = addresses.vector(1).values();
+    long[] addressLows = addresses.vector(2).values();
+    int candidate = -1;
+    for (int row = 0; row < held.size(); row++) {
+      long family = addressFamilies[row];
+      long high = addressHighs[row] ^ Long.MIN_VALUE;
+      long low = addressLows[row] ^ Long.MIN_VALUE;
+      candidate = lastAtOrBefore(family, high, low, candidate);
+      held.values()[row] =
+          family != 0 && candidate >= 0 && holds(candidate, family, high, low) ? 1 : 0;
+    }
+    return held;
+  }
+
+  public long bytes() {
+    return 4L * Long.BYTES * families.length;
+  }
+
+  private static long[] joined(long[] known, Vector more, Vector into) {
+    into.grow(known.length + more.size());
+    System.arraycopy(known, 0, into.values(), 0, known.length);
+    System.arraycopy(more.values(), 0, into.values(), known.length, more.size());
+    return into.values();
+  }
+
+  /**
+   * Addresses usually come in order, so the networks just after the last answer are tried first.
+   */
+  private int lastAtOrBefore(long family, long high, long low, int last) {
     int from = 0;
-    int to = networks.size();
+    int to = families.length;
+    if (last < 0 || isAtOrBefore(last, family, high, low)) {
+      from = last + 1;
+      for (int end = Math.min(to, from + NEARBY); from < end; from++) {
+        if (!isAtOrBefore(from, family, high, low)) {
+          return from - 1;
+        }
+      }
+    }
     while (from < to) {
       int middle = (from + to) >>> 1;
-      boolean atOrBefore =
-          families[middle] != family
-              ? families[middle] < family
-              : highs[middle] != high ? highs[middle] < high : lows[middle] <= low;
-      from = atOrBefore ? middle + 1 : from;
-      to = atOrBefore ? to : middle;
+      if (isAtOrBefore(middle, family, high, low)) {
+        from = middle + 1;
+      } else {
+        to = middle;
+      }
     }
     return from - 1;
   }
 
+  private boolean isAtOrBefore(int network, long family, long high, long low) {
+    if (families[network] != family) {
+      return families[network] < family;
+    }
+    return highs[network] != high ? highs[network] < high : lows[network] <= low;
+  }
+
   private boolean holds(int network, long family, long high, long low) {
-    long highDifference = networks.vector(1).values()[network] ^ high;
     int sharedBits =
-        highDifference != 0
-            ? Long.numberOfLeadingZeros(highDifference)
-            : Long.SIZE + Long.numberOfLeadingZeros(networks.vector(2).values()[network] ^ low);
-    return networks.vector(0).values()[network] == family
-        && sharedBits >= networks.vector(3).values()[network];
+        highs[network] != high
+            ? Long.numberOfLeadingZeros(highs[network] ^ high)
+            : Long.SIZE + Long.numberOfLeadingZeros(lows[network] ^ low);
+    return families[network] == family && sharedBits >= lengths[network];
   }
 }

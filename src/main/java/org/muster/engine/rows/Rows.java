@@ -40,6 +40,12 @@ public record Rows(List<Vector> vectors) {
     return bytes;
   }
 
+  void append(Rows source) {
+    for (int i = 0; i < vectors.size(); i++) {
+      vectors.get(i).append(source.vector(i));
+    }
+  }
+
   /** Appends the rows of {@code source} that {@code picks[from..to)} name. */
   public void append(Rows source, int[] picks, int from, int to) {
     for (int i = 0; i < vectors.size(); i++) {

@@ -46,7 +46,7 @@ public final class Vector {
     return carries;
   }
 
-  /** Absent while there is no NULL. */
+  /** May be absent if there is no NULL. */
   public boolean @Nullable [] nulls() {
     return nulls;
   }
@@ -93,22 +93,15 @@ public final class Vector {
   }
 
   public void setNull(int row) {
-    if (nulls == null) {
-      nulls = new boolean[values.length];
-    }
-    nulls[row] = true;
+    allNulls()[row] = true;
     values[row] = 0;
     setCarry(row, 0);
   }
 
   public void setCarry(int row, long carry) {
-    if (carries == null) {
-      if (carry == 0) {
-        return;
-      }
-      carries = new long[values.length];
+    if (carry != 0 || carries != null) {
+      allCarries()[row] = carry;
     }
-    carries[row] = carry;
   }
 
   /** The value that stands for this text. */
@@ -120,6 +113,20 @@ public final class Vector {
     dictionary.add(text);
     textBytes += 100 + text.length();
     return dictionary.size() - 1;
+  }
+
+  void append(Vector source) {
+    int first = grow(source.size);
+    System.arraycopy(source.values, 0, values, first, source.size);
+    if (source.carries != null) {
+      System.arraycopy(source.carries, 0, allCarries(), first, source.size);
+    }
+    if (source.nulls != null) {
+      System.arraycopy(source.nulls, 0, allNulls(), first, source.size);
+    }
+    if (field == Field.VARCHAR) {
+      translateTexts(source, first);
+    }
   }
 
   /** Appends the rows of {@code source} that {@code picks[from..to)} name. */
@@ -135,15 +142,28 @@ public final class Vector {
       }
     }
     if (source.nulls != null) {
+      boolean[] copies = allNulls();
       for (int i = from; i < to; i++) {
-        if (source.nulls[picks[i]]) {
-          setNull(offset + i);
-        }
+        copies[offset + i] = source.nulls[picks[i]];
       }
     }
     if (field == Field.VARCHAR) {
       translateTexts(source, offset + from);
     }
+  }
+
+  private long[] allCarries() {
+    if (carries == null) {
+      carries = new long[values.length];
+    }
+    return carries;
+  }
+
+  private boolean[] allNulls() {
+    if (nulls == null) {
+      nulls = new boolean[values.length];
+    }
+    return nulls;
   }
 
   private void translateTexts(Vector source, int firstRow) {

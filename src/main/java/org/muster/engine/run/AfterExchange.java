@@ -9,6 +9,7 @@ import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.rows.Batches;
 import org.muster.plan.Plan;
 import org.muster.plan.Relation;
+import org.muster.plan.Type;
 
 /** A merge or a later stage. The rows are other sites', so nothing is kept for later queries. */
 record AfterExchange(
@@ -17,9 +18,16 @@ record AfterExchange(
 
   @Override
   public Optional<Relation> supply(Relation relation, Inputs inputs) {
-    int exchange = relation.getReceive();
-    return Optional.ofNullable(relation.hasReceive() ? received.get(exchange) : null)
-        .map(rows -> inputs.add(plan.getExchanges(exchange).getTypesList(), rows));
+    Relation source = relation.hasAggregate() ? relation.getAggregate().getInput() : relation;
+    Batches rows = source.hasReceive() ? received.get(source.getReceive()) : null;
+    if (rows == null) {
+      return Optional.empty();
+    }
+    List<Type> types = plan.getExchanges(source.getReceive()).getTypesList();
+    return Optional.of(
+        relation.hasAggregate()
+            ? inputs.addAggregated(relation.getAggregate(), types, rows)
+            : inputs.add(types, rows));
   }
 
   @Override

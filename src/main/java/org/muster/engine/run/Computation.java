@@ -35,6 +35,9 @@ import org.muster.query.Layout;
 public final class Computation {
   private static final int MAX_PARTITIONS = 4096;
 
+  /** Merged rows are sorted already, so a run need only be short enough to stay in the cache. */
+  private static final long SPLIT_RUN_BYTES = 2 << 20;
+
   /** Takes an exchange's rows, and then gives the batches of partitions 0, 1 and so on. */
   private record Sender(RowSink sink, Supplier<List<Batch>> batches) {}
 
@@ -87,7 +90,7 @@ public final class Computation {
         Target target = new Target(exchange.getMerge(), exchange.getTypesList(), packer);
         run(stage, bundles, List.of(target));
       } else {
-        received.copyTo(packer);
+        received.copyTo(packer, RowSink.RUN_BYTES);
       }
       merged.add(packer.finish());
     }
@@ -101,7 +104,7 @@ public final class Computation {
     List<Sender> senders = new ArrayList<>();
     for (int number : producedBy(0)) {
       senders.add(sender(number, layout));
-      received(number, List.of(merged)).copyTo(senders.getLast().sink);
+      received(number, List.of(merged)).copyTo(senders.getLast().sink, SPLIT_RUN_BYTES);
     }
     return slices(senders, layout);
   }

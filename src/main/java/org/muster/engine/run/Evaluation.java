@@ -46,13 +46,21 @@ final class Evaluation {
       rewritten.add(
           new Target(evaluation.rewrite(target.relation()), target.types(), target.sink()));
     }
-    place.execute(evaluation.inputs, evaluation.shared, rewritten);
+    place.produce(evaluation.inputs, evaluation.shared, rewritten);
   }
 
   private Relation rewrite(Relation relation) throws SQLException {
     Optional<Relation> supplied = place.supply(relation, inputs);
     if (supplied.isPresent()) {
       return supplied.get();
+    }
+    int number = relation.getShared();
+    if (relation.hasShared()
+        && number >= 0
+        && number < shared.size()
+        && shared.get(number).hasReceive()) {
+      // An input can be read again, which costs less than DuckDB's copy of it.
+      return shared.get(number);
     }
     checkPlan(!relation.hasReceive(), "a stage reads an exchange that it does not receive");
     List<Relation> rewritten = new ArrayList<>();

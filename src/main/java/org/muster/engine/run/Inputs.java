@@ -5,12 +5,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.engine.duckdb.Execution;
 import org.muster.engine.duckdb.Interruption;
+import org.muster.engine.rows.Combiner;
 import org.muster.engine.rows.Field;
+import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.NetworkSet;
 import org.muster.engine.rows.RowSource;
 import org.muster.engine.sql.Home;
 import org.muster.engine.sql.Input;
 import org.muster.engine.sql.Statements;
+import org.muster.plan.Aggregate;
 import org.muster.plan.Relation;
 import org.muster.plan.Type;
 
@@ -23,6 +26,32 @@ final class Inputs {
   Relation add(List<Type> types, RowSource source) {
     sources.add(source);
     return add(new Input.OfRows(sources.size() - 1, types));
+  }
+
+  /**
+   * The aggregate of partial aggregates: worked out now if it is simple, or else left to DuckDB.
+   */
+  Relation addAggregated(Aggregate aggregate, List<Type> types, RowSource partials) {
+    return Combiner.of(aggregate, types, partials.count())
+        .map(combiner -> add(combiner.resultTypes(), combiner.combine(partials)))
+        .orElseGet(
+            () ->
+                Relation.newBuilder()
+                    .setAggregate(aggregate.toBuilder().setInput(add(types, partials)))
+                    .build());
+  }
+
+  /** Gives a target its rows without a statement, if they are an input just as it is. */
+  boolean handOver(Target target) {
+    if (target.relation().hasReceive()
+        && inputs.get(target.relation().getReceive())
+            instanceof Input.OfRows(int number, List<Type> types)
+        && sources.get(number) instanceof HeldRows rows
+        && withoutNullability(types).equals(withoutNullability(target.types()))) {
+      rows.read().forEachRemaining(target.sink()::accept);
+      return true;
+    }
+    return false;
   }
 
   Relation add(NetworkSet networks) {
@@ -46,6 +75,10 @@ final class Inputs {
     Execution execution = new Execution(site, sources, networkSets, interruption);
     targets.forEach(target -> execution.into(Field.of(target.types()), target.sink()));
     return execution;
+  }
+
+  private static List<Type> withoutNullability(List<Type> types) {
+    return types.stream().map(type -> type.toBuilder().clearNullable().build()).toList();
   }
 
   private Relation add(Input input) {

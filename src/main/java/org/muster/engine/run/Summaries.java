@@ -31,7 +31,6 @@ import org.muster.plan.Aggregate;
 import org.muster.plan.Measure;
 import org.muster.plan.Relation;
 import org.muster.plan.Type;
-import org.muster.plan.Union;
 
 /**
  * Shares one aggregate of a site's logs between the queries that compute it over different windows.
@@ -103,16 +102,16 @@ final class Summaries {
             .filter(summary -> summary.fromMicros >= minute && summary.end <= recent.count())
             .min(Comparator.comparingLong(summary -> lacking(summary, minute).count()))
             .orElse(null);
-    if (best == null
-        || lacking(best, minute).count() > Math.max(LEAST_ROWS, best.rows.count()) / 2) {
-      try {
+    try {
+      if (best == null
+          || lacking(best, minute).count() > Math.max(LEAST_ROWS, best.rows.count()) / 2) {
         best = summarise(shelf, best, minute, scanned / 2, place);
-      } catch (TooLarge e) {
-        keep(new Shelf(List.of(), List.of()));
-        return Optional.empty();
       }
+      return Optional.of(completed(best, from, shelf.types, inputs, place));
+    } catch (TooLarge e) {
+      keep(new Shelf(List.of(), List.of()));
+      return Optional.empty();
     }
-    return Optional.of(completed(best, from, shelf.types, inputs));
   }
 
   private Summary summarise(
@@ -122,21 +121,12 @@ final class Summaries {
     Relation relation =
         base == null
             ? aggregated(recent.select(selection.from(minute), 0), inputs)
-            : completed(base, minute, shelf.types, inputs);
+            : completed(base, minute, shelf.types, inputs, place);
     HeldRows rows = new HeldRows();
-    place.execute(
+    place.produce(
         inputs,
         List.of(),
-        List.of(
-            new Target(
-                relation,
-                shelf.types,
-                run -> {
-                  rows.accept(run);
-                  if (rows.count() > mostRows || rows.bytes() > MOST_BYTES) {
-                    throw new TooLarge();
-                  }
-                })));
+        List.of(new Target(relation, shelf.types, run -> hold(run, rows, mostRows))));
     List<Summary> kept = new ArrayList<>(shelf.summaries);
     kept.removeIf(summary -> summary.fromMicros == minute);
     kept.add(new Summary(minute, recent.count(), rows));
@@ -147,16 +137,21 @@ final class Summaries {
     return kept.getLast();
   }
 
-  private Relation completed(Summary summary, long fromMicros, List<Type> types, Inputs inputs) {
-    Union.Builder parts =
-        Union.newBuilder()
-            .addInputs(inputs.add(types, summary.rows))
-            .addInputs(aggregated(lacking(summary, fromMicros), inputs));
+  private Relation completed(
+      Summary summary, long fromMicros, List<Type> types, Inputs inputs, Place place)
+      throws SQLException {
+    Inputs raw = new Inputs();
+    HeldRows partials = new HeldRows();
+    Relation rest = aggregated(lacking(summary, fromMicros), raw);
+    place.execute(
+        raw,
+        List.of(),
+        List.of(new Target(rest, types, run -> hold(run, partials, Long.MAX_VALUE))));
+    summary.rows.read().forEachRemaining(partials::accept);
     int keys = aggregate.getKeysCount();
     Aggregate.Builder merge =
-        Aggregate.newBuilder()
-            .setInput(Relation.newBuilder().setUnion(parts))
-            .addAllKeys(IntStream.range(0, keys).boxed().toList());
+        Aggregate.newBuilder().addAllKeys(IntStream.range(0, keys).boxed().toList());
+
     for (Measure measure : aggregate.getMeasuresList()) {
       Measure.Function function = measure.getFunction() == COUNT ? SUM : measure.getFunction();
       int column = keys + merge.getMeasuresCount();
@@ -166,7 +161,14 @@ final class Summaries {
           .addArguments(column)
           .setType(measure.getType());
     }
-    return Relation.newBuilder().setAggregate(merge).build();
+    return inputs.addAggregated(merge.build(), types, partials);
+  }
+
+  private static void hold(Rows run, HeldRows rows, long mostRows) {
+    rows.accept(run);
+    if (rows.count() > mostRows || rows.bytes() > MOST_BYTES) {
+      throw new TooLarge();
+    }
   }
 
   private Relation aggregated(RowSource rows, Inputs inputs) {

@@ -57,7 +57,8 @@ class PackingTest {
       bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
       Batch damaged = batch.toBuilder().setData(ByteString.copyFrom(bytes)).build();
       try {
-        new Batches(FIELDS, List.of(damaged)).copyTo(run -> assertThat(run.size()).isEqualTo(300));
+        new Batches(FIELDS, List.of(damaged))
+            .copyTo(run -> assertThat(run.size()).isEqualTo(300), RowSink.RUN_BYTES);
       } catch (QueryException expected) {
         rejected++;
       }

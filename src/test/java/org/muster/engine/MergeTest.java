@@ -1,0 +1,110 @@
+package org.muster.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.muster.engine.Plans.aggregate;
+import static org.muster.engine.Plans.exchange;
+import static org.muster.engine.Plans.measure;
+import static org.muster.engine.Plans.plan;
+import static org.muster.engine.Plans.project;
+import static org.muster.engine.Plans.receive;
+import static org.muster.engine.Plans.sort;
+import static org.muster.engine.Plans.types;
+import static org.muster.engine.Plans.values;
+import static org.muster.plan.Type.Kind.BIGINT;
+import static org.muster.plan.Type.Kind.BOOLEAN;
+import static org.muster.plan.Type.Kind.HUGEINT;
+import static org.muster.plan.Type.Kind.INET;
+import static org.muster.plan.Type.Kind.TEXT;
+import static org.muster.plan.Type.Kind.TIMESTAMP;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.muster.engine.rows.QueryException;
+import org.muster.plan.Exchange;
+import org.muster.plan.Expression;
+import org.muster.plan.Measure;
+import org.muster.plan.Measure.Function;
+import org.muster.plan.Plan;
+import org.muster.plan.Relation;
+import org.muster.plan.Type;
+import org.muster.schema.IpAddress;
+
+/** An aggregate directly over an exchange is merged by sorting. A projection makes it DuckDB's. */
+class MergeTest {
+  private final Random random = new Random(3);
+
+  @Test
+  void mergingBySortingAgreesWithDuckDb(@TempDir Path directory) throws IOException {
+    List<Type> types = types(INET, TEXT, HUGEINT, TIMESTAMP, TIMESTAMP, BOOLEAN, BOOLEAN);
+    Measure[] measures = {
+      measure(HUGEINT, Function.SUM, 2),
+      measure(TIMESTAMP, Function.MIN, 3),
+      measure(TIMESTAMP, Function.MAX, 4),
+      measure(BOOLEAN, Function.BOOL_AND, 5),
+      measure(BOOLEAN, Function.BOOL_OR, 6)
+    };
+    List<String> rows = new ArrayList<>();
+    for (int i = 0; i < 2000; i++) {
+      rows.add(
+          String.join(
+              " ",
+              sometimes(address(new Random(random.nextInt(300)))),
+              sometimes("text-" + random.nextInt(2)),
+              sometimes(
+                  new BigInteger(60 + random.nextInt(8), random)
+                      .multiply(BigInteger.valueOf(random.nextInt(3) - 1))),
+              sometimes(random.nextInt()),
+              sometimes(random.nextInt()),
+              sometimes(random.nextBoolean()),
+              sometimes(random.nextBoolean())));
+    }
+    Exchange.Builder sent = exchange(0, values(types, rows), types, 0);
+    Relation merged = aggregate(receive(0), List.of(0, 1), measures);
+    Expression[] same =
+        IntStream.range(0, types.size()).mapToObj(Plans::column).toArray(Expression[]::new);
+    Relation byDuckDb = aggregate(project(receive(0), same), List.of(0, 1), measures);
+    try (LocalPact pact = new LocalPact(directory, 3)) {
+      String expected = pact.run(plan(sort(byDuckDb, 0, 1), types, sent), 1);
+      assertThat(pact.run(plan(sort(merged, 0, 1), types, sent), 1)).isEqualTo(expected);
+      assertThat(pact.run(plan(sort(merged, 0, 1), types, sent.setMerge(merged)), 1))
+          .isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void aSumThatOutgrowsItsTypeFails(@TempDir Path directory) throws IOException {
+    List<Type> types = types(BOOLEAN, BIGINT);
+    Plan plan =
+        plan(
+            aggregate(receive(0), List.of(0), measure(BIGINT, Function.SUM, 1)),
+            types,
+            exchange(0, values(types, List.of("true " + Long.MAX_VALUE, "true 1")), types));
+    try (LocalPact pact = new LocalPact(directory, 1)) {
+      assertThatThrownBy(() -> pact.run(plan, 1))
+          .isInstanceOf(QueryException.class)
+          .hasMessageContaining("out of range");
+    }
+  }
+
+  private String sometimes(Object value) {
+    return random.nextInt(5) == 0 ? "null" : value.toString();
+  }
+
+  /** Some differ only in their last bits, which the first pass of a sort does not see. */
+  private static IpAddress address(Random seeded) {
+    seeded.nextLong();
+    return seeded.nextInt(4) > 0
+        ? IpAddress.ipv4(seeded.nextInt())
+        : IpAddress.ipv6(
+            seeded.nextLong() << 62 | seeded.nextInt(3),
+            seeded.nextLong() << 63 | seeded.nextInt(3));
+  }
+}
