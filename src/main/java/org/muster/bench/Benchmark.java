@@ -76,15 +76,24 @@ public final class Benchmark {
 
   /** Checks the answers, which needs the pact no more, and writes the report's files. */
   public Report report(Report.Size size, Health health, Path folder) throws IOException {
-    progress.printf("Checking the answers, for %d s at most.%n", workload.checkSeconds());
+    List<Phase> phases =
+        recordings.stream().map(recording -> Phase.of(recording, health, scenario)).toList();
     List<Inquiry> all =
         recordings.stream().flatMap(recording -> recording.inquiries().stream()).toList();
+    // A first draft, so that a costly run's figures survive a check that is cut short.
+    write(
+        new Report(size, phases, Exactness.check(all, scenario, size.sites(), Duration.ZERO)),
+        health,
+        folder);
+    progress.printf("Checking the answers, for %d s at most.%n", workload.checkSeconds());
+    Duration allowance = Duration.ofSeconds(workload.checkSeconds());
     Report report =
-        new Report(
-            size,
-            recordings.stream().map(recording -> Phase.of(recording, health, scenario)).toList(),
-            Exactness.check(
-                all, scenario, size.sites(), Duration.ofSeconds(workload.checkSeconds())));
+        new Report(size, phases, Exactness.check(all, scenario, size.sites(), allowance));
+    write(report, health, folder);
+    return report;
+  }
+
+  private void write(Report report, Health health, Path folder) throws IOException {
     Files.createDirectories(folder);
     Files.writeString(folder.resolve("report.txt"), report.text());
     Files.writeString(folder.resolve("waits.svg"), Plot.of(report, recordings, health.faults()));
@@ -93,7 +102,6 @@ public final class Benchmark {
         .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
         .writerWithDefaultPrettyPrinter()
         .writeValue(folder.resolve("report.json").toFile(), report);
-    return report;
   }
 
   private void record(String name, String load, Health health, Terms terms, Pattern pattern)
