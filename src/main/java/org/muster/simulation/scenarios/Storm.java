@@ -26,6 +26,7 @@ final class Storm {
     PARTITION,
     ONE_WAY_CUT,
     PAIR_CUT,
+NEARLY_CUT_OFF,
     FLAKY_LINKS,
     WRONG_CLOCK,
     FULL_DISK,
@@ -88,7 +89,8 @@ final class Storm {
         forAWhile(faults.cutOff(someSites(), outward, !outward));
       }
       case PAIR_CUT -> someSites().forEach(other -> forAWhile(faults.cutPair(site, other)));
-      case FLAKY_LINKS ->
+      case NEARLY_CUT_OFF -> nearlyCutOff(site);
+case FLAKY_LINKS ->
           forAWhile(faults.makeFlaky(new Flakiness(chance(), chance(), chance(), chance() / 4)));
       case WRONG_CLOCK ->
           forAWhile(faults.skewClock(site, random.nextLong(-TEN_MINUTES, TEN_MINUTES)));
@@ -113,7 +115,16 @@ final class Storm {
     }
   }
 
-  private void harm(Runnable fault) {
+  /** Some peers see it as alive and others as dead, for longer than a query lasts. */
+private void nearlyCutOff(Site site) {
+List<Site> spared = List.of(pact.anySite(random), pact.anySite(random));
+long millis = aWhile() + aWhile();
+for (Site other : pact.sites()) {
+if (!spared.contains(other)) { faults.repairAfter(millis, faults.cutPair(site, other)); }
+}
+}
+
+private void harm(Runnable fault) {
     if (!over && harmsLeft > 0) {
       harmsLeft--;
       fault.run();
