@@ -96,6 +96,16 @@ final class CellSeat implements Cancellable {
                     && custodian.seal.getId().getCustody() == custody);
   }
 
+  /** Replaces a custodian that the root can reach, and the other custodians cannot. */
+  void dismiss(String site) {
+    for (Custodian custodian : List.copyOf(custodians)) {
+      if (custodian.site.equals(site)) {
+        custodian.dismissed = true;
+        custodian.silent();
+      }
+    }
+  }
+
   @Override
   public void cancel() {
     custodians.forEach(custodian -> custodian.call.cancel());
@@ -113,6 +123,7 @@ final class CellSeat implements Cancellable {
   private final class Custodian implements ReplyListener<CollectReply> {
     private final String site;
     private boolean live = true;
+    private boolean dismissed;
     private @Nullable Seal seal;
     private Cancellable call = Cancellable.NOTHING;
 
@@ -128,7 +139,7 @@ final class CellSeat implements Cancellable {
             silent();
             return;
           }
-          live = true;
+          live = !dismissed;
           seal = reply.getSeal();
           askForNextSeal();
           listener.changed();
@@ -147,7 +158,7 @@ final class CellSeat implements Cancellable {
 
     @Override
     public void back() {
-      live = true;
+      live = !dismissed;
       listener.changed();
     }
 

@@ -85,9 +85,7 @@ final class Custody {
         && partition < partitions
         && partitions <= round.getSourcesCount()
         && holds(round.getSources(partition).getSeal())) {
-      reducer
-          .run(request)
-          .then(rows -> responder.reply(ReduceReply.newBuilder().setRows(rows).build()));
+      reducer.run(request).then(responder::reply);
     } else {
       responder.reply(ReduceReply.getDefaultInstance());
     }

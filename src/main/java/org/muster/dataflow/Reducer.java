@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.muster.dataflow.Counters.Counter;
+import org.muster.dataflow.wire.ReduceReply;
 import org.muster.dataflow.wire.ReduceRequest;
 import org.muster.dataflow.wire.Round;
 import org.muster.dataflow.wire.SliceRequest;
@@ -20,12 +21,15 @@ import org.muster.query.Bundle;
  * names, and never on less. If one is gone it waits for ever: the root starts another round.
  */
 final class Reducer {
+  /** Long enough for a relay to be found, where one link alone is cut. */
+  private static final long WATCH_GAP_MILLIS = 800;
+
   private record Output(int round, int stage) {}
 
   private final Job job;
   private final long attempt;
   private final Plan plan;
-  private final Map<Integer, Eventual<ByteString>> rowsByRound = new HashMap<>();
+  private final Map<Integer, Eventual<ReduceReply>> repliesByRound = new HashMap<>();
   private final Map<Output, Eventual<List<Bundle>>> outputs = new HashMap<>();
 
   /** A request for a slice of a seal names no round, so later rounds find it here. */
@@ -38,10 +42,10 @@ final class Reducer {
   }
 
   /** Starts the round unless it has been started. Only partition 0 ever gets the answer's rows. */
-  Eventual<ByteString> run(ReduceRequest request) {
+  Eventual<ReduceReply> run(ReduceRequest request) {
     Round round = request.getRound();
-    Eventual<ByteString> rows = new Eventual<>();
-    Eventual<ByteString> known = rowsByRound.putIfAbsent(round.getNumber(), rows);
+    Eventual<ReduceReply> reply = new Eventual<>();
+    Eventual<ReduceReply> known = repliesByRound.putIfAbsent(round.getNumber(), reply);
     if (known != null) {
       return known;
     }
@@ -56,10 +60,13 @@ final class Reducer {
     }
     for (int stage = 1; stage < plan.getStagesCount(); stage++) {
       if (request.getPartition() < width(round, stage)) {
-        runStage(request, stage, rows);
+        runStage(request, stage, reply);
       }
     }
-    return rows;
+    if (request.getPartition() > 0) {
+      watchSources(round, List.of(), reply);
+    }
+    return reply;
   }
 
   /** One slice for each partition. It may be asked for before this peer has heard of the round. */
@@ -67,7 +74,21 @@ final class Reducer {
     return outputs.computeIfAbsent(new Output(round, stage), _ -> new Eventual<>());
   }
 
-  private void runStage(ReduceRequest request, int stage, Eventual<ByteString> rows) {
+  /** The root watches every custodian too, but it may still hear one that this peer cannot. */
+  private void watchSources(Round round, List<String> silentBefore, Eventual<ReduceReply> reply) {
+    List<String> silent =
+        round.getSourcesList().stream()
+            .map(Round.Source::getCustodian)
+            .filter(job.context().overlay().links()::suspects)
+            .toList();
+    if (silent.stream().anyMatch(silentBefore::contains)) {
+      reply.set(ReduceReply.newBuilder().addAllSilentSources(silent).build());
+    } else {
+      job.schedule(WATCH_GAP_MILLIS, () -> watchSources(round, silent, reply));
+    }
+  }
+
+  private void runStage(ReduceRequest request, int stage, Eventual<ReduceReply> reply) {
     Round round = request.getRound();
     Engine engine = job.context().engine();
     Eventual.all(inputsOf(request, stage))
@@ -75,7 +96,8 @@ final class Reducer {
             slices -> {
               if (stage == plan.getStagesCount() - 1) {
                 job.<ByteString>compute(
-                    done -> engine.finish(job.query(), slices, done), rows::set);
+                    done -> engine.finish(job.query(), slices, done),
+                    rows -> reply.set(ReduceReply.newBuilder().setRows(rows).build()));
               } else {
                 job.<List<Bundle>>compute(
                     done -> engine.reduce(job.query(), stage, slices, round.getLayout(), done),

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import org.muster.dataflow.CellSeat.Sealed;
 import org.muster.dataflow.Counters.Counter;
 import org.muster.dataflow.wire.CollectRequest;
-import org.muster.dataflow.wire.ReduceReply;
 import org.muster.dataflow.wire.ReduceRequest;
 import org.muster.dataflow.wire.Round;
 import org.muster.dataflow.wire.RunRequest;
@@ -156,19 +155,27 @@ final class Root implements CellSeat.Listener, Cancellable {
     if (rowsAreHere) {
       request.addAllSlices(bundles);
     }
-    rounds.add(new Started(layout, rowsAreHere ? seals.subList(0, 1) : seals));
+    Started started = new Started(layout, rowsAreHere ? seals.subList(0, 1) : seals);
+    rounds.add(started);
     context.counters().add(Counter.ROUNDS, 1);
     context.counters().add(Counter.ROUND_PARTITIONS, layout.getPartitions());
     for (int partition = 0; partition < layout.getPartitions(); partition++) {
+      Sealed reducer = seals.get(partition);
       computing.add(
           context
               .calls()
               .call(
-                  seals.get(partition).custodian(),
+                  reducer.custodian(),
                   Procedures.REDUCE,
                   request.setPartition(partition).build(),
                   query.getIssuedAtMillis(),
-                  reply -> reduced(choice, reply)));
+                  reply -> {
+                    if (reply.hasRows()) {
+                      store(choice, reply.getRows());
+                    } else {
+                      mend(started, reducer, reply.getSilentSourcesList());
+                    }
+                  }));
     }
   }
 
@@ -179,9 +186,17 @@ final class Root implements CellSeat.Listener, Cancellable {
         : Layouts.choose(query.getPlan(), bundles);
   }
 
-  private void reduced(Choice choice, ReduceReply reply) {
-    if (reply.hasRows()) {
-      store(choice, reply.getRows());
+  /**
+   * A reducer cannot reach custodians that the root can, so one end has to go. If it misses
+   * several, it is the one that is cut off.
+   */
+  private void mend(Started round, Sealed reducer, List<String> silentSources) {
+    List<Sealed> silent =
+        round.needed().stream().filter(held -> silentSources.contains(held.custodian())).toList();
+    if (!silent.isEmpty() && canFinish(round)) {
+      Sealed culprit =
+          silent.size() > 1 || silent.getFirst().cell() == home ? reducer : silent.getFirst();
+      seats.get(culprit.cell()).dismiss(culprit.custodian());
     }
   }
 

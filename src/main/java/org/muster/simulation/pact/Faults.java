@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.muster.query.MissingSite;
 import org.muster.runtime.Cancellable;
@@ -60,6 +61,16 @@ public final class Faults {
                     ? outward && !inside.contains(to)
                     : inward && inside.contains(to));
     return troubling("cut (outward " + outward + ", inward " + inward + ")", side, cut);
+  }
+
+  /** Nothing passes between the site and any that is not spared. */
+  public Cancellable cutOffExcept(Site site, Predicate<String> spared) {
+    String name = site.name();
+    Cancellable cut =
+        network.cut(
+            (from, to) ->
+                from.equals(name) ? !spared.test(to) : to.equals(name) && !spared.test(from));
+    return troubling("partial cut", List.of(site), cut);
   }
 
   /** Each stays healthy while it reaches three quarters of the rest, since others can relay. */

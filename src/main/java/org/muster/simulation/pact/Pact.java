@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.muster.answers.AnswerCodec;
+import org.muster.overlay.Cells;
 import org.muster.roster.SeededPact;
 import org.muster.roster.SiteDetails;
 import org.muster.roster.SiteRecords;
@@ -77,6 +78,12 @@ public final class Pact {
   public Stream<Site> holdersOf(String answerId) {
     String locator = AnswerCodec.locator(answerId);
     return sites.stream().filter(site -> site.answersDisk().read(locator).isPresent());
+  }
+
+  /** Of the founders' roster. */
+  public boolean areCellMates(String one, String other) {
+    Cells cells = Cells.of(keys.roster());
+    return cells.cellOf(one) == cells.cellOf(other);
   }
 
   public Site anySite(RandomGenerator random) {

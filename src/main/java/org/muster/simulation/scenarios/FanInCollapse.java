@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.muster.runtime.Cancellable;
 import org.muster.simulation.model.Shape;
+import org.muster.simulation.pact.Faults;
 import org.muster.simulation.pact.Faults.Outage;
 import org.muster.simulation.pact.Reply;
 import org.muster.simulation.pact.Site;
@@ -17,8 +18,9 @@ import org.muster.transport.Frame;
 
 /**
  * Strikes the root, or a custodian that is also a reducer, at every step of the protocol: it is
- * killed, loses power, or is paused until it is replaced and then comes back. Each question must
- * still be answered, over all the other sites.
+ * killed, loses power, or is paused until it is replaced and then comes back. A custodian is also
+ * cut off from the other cells while the root still hears it. Each question must still be answered,
+ * over all the other sites.
  *
  * <p>The steps are not listed here. A rehearsal notes each kind of frame that the role gets or
  * sends, and the fault then falls on the first, the middle and the last of each kind.
@@ -42,6 +44,13 @@ final class FanInCollapse {
     Role(String appointment) {
       this.appointment = appointment;
     }
+  }
+
+  private enum Blow {
+    CRASH,
+    POWER_LOSS,
+    PAUSE,
+    PARTIAL_CUT
   }
 
   private record Step(String kind, int occurrence) {}
@@ -70,10 +79,13 @@ final class FanInCollapse {
     List<Step> steps = rehearse();
     Tally tally = new Tally(trial);
     for (Step step : steps) {
-      for (Outage outage : Outage.values()) {
+      for (Blow blow : Blow.values()) {
+        if (blow == Blow.PARTIAL_CUT && role == Role.ROOT) {
+          continue;
+        }
         // Cells differ in size, so this query's victim may see fewer frames than the rehearsal's.
         Step target = step;
-        for (int tries = 1; !ask(target, outage).struck; tries++) {
+        for (int tries = 1; !ask(target, blow).struck; tries++) {
           BrokenPromise.unless(tries < 50, NAME, "%s never came to %s", role, target);
           target = new Step(target.kind(), Math.max(1, target.occurrence() * 9 / 10));
         }
@@ -88,7 +100,7 @@ final class FanInCollapse {
   private List<Step> rehearse() {
     Multiset<String> kinds = LinkedHashMultiset.create();
     while (kinds.isEmpty()) {
-      kinds = ask(new Step("", 0), Outage.CRASH).seen;
+      kinds = ask(new Step("", 0), Blow.CRASH).seen;
     }
     List<Step> steps = new ArrayList<>();
     kinds.forEachEntry(
@@ -99,14 +111,14 @@ final class FanInCollapse {
     return steps;
   }
 
-  private Ambush ask(Step step, Outage outage) {
+  private Ambush ask(Step step, Blow blow) {
     Site asker = trial.anyServing();
-    Ambush ambush = new Ambush(asker, step, outage);
+    Ambush ambush = new Ambush(asker, step, blow);
     Cancellable watching = trial.world.network().observe(new Traffic(ambush));
     Reply reply = trial.ask(asker, shape);
     watching.cancel();
     BrokenPromise.unless(
-        reply instanceof Reply.Answered, NAME, "%s of the %s at %s: %s", outage, role, step, reply);
+        reply instanceof Reply.Answered, NAME, "%s of the %s at %s: %s", blow, role, step, reply);
     trial.faults.repairAll();
     trial.awaitReady();
     trial.world.runFor(RECOVERY_MILLIS);
@@ -117,21 +129,23 @@ final class FanInCollapse {
   private final class Ambush implements Traffic.Listener {
     private final Site asker;
     private final Step step;
-    private final Outage outage;
+    private final Blow blow;
     private final Multiset<String> seen = LinkedHashMultiset.create();
     private @Nullable Site victim;
+    private String appointer = "";
     private boolean struck;
 
-    Ambush(Site asker, Step step, Outage outage) {
+    Ambush(Site asker, Step step, Blow blow) {
       this.asker = asker;
       this.step = step;
-      this.outage = outage;
+      this.blow = blow;
     }
 
     @Override
     public void delivering(String from, String to, String purpose, Frame frame) {
       if (victim == null && purpose.equals(role.appointment) && !to.equals(asker.name())) {
         victim = trial.pact.site(to);
+        appointer = from;
       }
       if (victim == null || struck || !Traffic.belongsToAQuery(purpose)) {
         return;
@@ -146,10 +160,18 @@ final class FanInCollapse {
     private void count(Site site, String kind) {
       if (seen.add(kind, 1) + 1 == step.occurrence() && kind.equals(step.kind())) {
         struck = true;
-        Cancellable fault = trial.faults.strike(site, outage);
-        if (outage == Outage.PAUSE) {
-          trial.faults.repairAfter(
-              trial.random.nextInt(SHORTEST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS), fault);
+        Faults faults = trial.faults;
+        switch (blow) {
+          case CRASH -> faults.strike(site, Outage.CRASH);
+          case POWER_LOSS -> faults.strike(site, Outage.POWER_LOSS);
+          case PAUSE ->
+              faults.repairAfter(
+                  trial.random.nextInt(SHORTEST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS),
+                  faults.strike(site, Outage.PAUSE));
+          case PARTIAL_CUT ->
+              faults.cutOffExcept(
+                  site,
+                  other -> other.equals(appointer) || trial.pact.areCellMates(other, site.name()));
         }
       }
     }

@@ -26,7 +26,7 @@ final class Storm {
     PARTITION,
     ONE_WAY_CUT,
     PAIR_CUT,
-NEARLY_CUT_OFF,
+    NEARLY_CUT_OFF,
     FLAKY_LINKS,
     WRONG_CLOCK,
     FULL_DISK,
@@ -64,7 +64,7 @@ NEARLY_CUT_OFF,
   }
 
   Cancellable start() {
-    double meanGapMillis = logUniform(150, 4_000);
+    double meanGapMillis = logUniform(150, 10_000);
     Cancellable striking =
         Churn.atRandom(
             trial.world, meanGapMillis, _ -> strike(kinds.get(random.nextInt(kinds.size()))));
@@ -90,7 +90,7 @@ NEARLY_CUT_OFF,
       }
       case PAIR_CUT -> someSites().forEach(other -> forAWhile(faults.cutPair(site, other)));
       case NEARLY_CUT_OFF -> nearlyCutOff(site);
-case FLAKY_LINKS ->
+      case FLAKY_LINKS ->
           forAWhile(faults.makeFlaky(new Flakiness(chance(), chance(), chance(), chance() / 4)));
       case WRONG_CLOCK ->
           forAWhile(faults.skewClock(site, random.nextLong(-TEN_MINUTES, TEN_MINUTES)));
@@ -116,15 +116,12 @@ case FLAKY_LINKS ->
   }
 
   /** Some peers see it as alive and others as dead, for longer than a query lasts. */
-private void nearlyCutOff(Site site) {
-List<Site> spared = List.of(pact.anySite(random), pact.anySite(random));
-long millis = aWhile() + aWhile();
-for (Site other : pact.sites()) {
-if (!spared.contains(other)) { faults.repairAfter(millis, faults.cutPair(site, other)); }
-}
-}
+  private void nearlyCutOff(Site site) {
+    List<String> spared = List.of(pact.anySite(random).name(), pact.anySite(random).name());
+    faults.repairAfter(aWhile() + aWhile(), faults.cutOffExcept(site, spared::contains));
+  }
 
-private void harm(Runnable fault) {
+  private void harm(Runnable fault) {
     if (!over && harmsLeft > 0) {
       harmsLeft--;
       fault.run();

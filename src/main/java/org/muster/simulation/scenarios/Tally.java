@@ -29,6 +29,8 @@ final class Tally implements Auditor {
   private long healthyCovered;
   private double worstCoverage = 1;
   private String worstAnswer = "";
+  private long longestWait;
+  private String slowest = "";
 
   Tally(Trial trial) {
     this.trial = trial;
@@ -57,6 +59,10 @@ final class Tally implements Auditor {
         waits.add(now - question.sentAt());
         waitsByShape.computeIfAbsent(question.shape(), _ -> new ArrayList<>()).add(waits.getLast());
         countCoverage(question, answer);
+        if (waits.getLast() > longestWait) {
+          longestWait = waits.getLast();
+          slowest = " (" + question + ")";
+        }
       }
       case Reply.Refused(Outcome.Refusal refusal) ->
           misses.add(refusal.getMessage().replaceAll("[0-9][0-9.]*", "N"));
@@ -90,7 +96,7 @@ final class Tally implements Auditor {
   void report(String phase) {
     trial.find(
         "%s: %d answers, %d misses %s; %s",
-        phase, answers(), misses(), misses.isEmpty() ? "" : misses, describe(waits));
+        phase, answers(), misses(), misses.isEmpty() ? "" : misses, describe(waits) + slowest);
     trial.find(
         "  healthy sites covered: %.3f%% in all, %.3f%% at worst %s",
         100.0 * healthyCovered / Math.max(1, healthy), 100 * worstCoverage, worstAnswer);

@@ -79,7 +79,12 @@ class DeliberateBugsTest {
             "dataflow/Choice.java",
             "if (!covered.containsKey(member.site()))",
             "if (false)"),
-        Bug.of("newcomers that the root has not heard of are not named", "complete manifest", "dataflow/CellCollection.java", "otherMembers.addAll(reply.getOtherMembersList());", ""),
+        Bug.of(
+            "newcomers that the root has not heard of are not named",
+            "complete manifest",
+            "dataflow/CellCollection.java",
+            "otherMembers.addAll(reply.getOtherMembersList());",
+            ""),
         Bug.of(
             "required sites are ignored",
             "refused below coverage",
