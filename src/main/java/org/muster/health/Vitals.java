@@ -75,7 +75,7 @@ public record Vitals(String site, Standing standing, Network network, Storage st
       problems.add(
           new Problem(
               Kind.NO_MAJORITY,
-              "Only %d of %d other members answer, and this site waits for more than half. `muster members` shows who is silent."
+              "Only %d of %d members that were tried answer, and this site waits for more than half. `muster members` shows who is silent."
                   .formatted(tally.getAnswered(), tally.getAnswered() + tally.getSilent())));
     }
     if (network.portUnreachable()) {

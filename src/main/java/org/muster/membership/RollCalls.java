@@ -32,6 +32,8 @@ final class RollCalls {
   /** In one round. Later rounds skip the suspected, and so get further down the ranks. */
   private static final int DELEGATES_TRIED = 3;
 
+  private static final int FAIR_SAMPLE = 16;
+  private static final long HOPELESS_GAP_MILLIS = 30_000;
   private static final long CELL_PATIENCE_MILLIS = 1_500;
   private static final long PACT_PATIENCE_MILLIS = 5_000;
 
@@ -59,12 +61,14 @@ final class RollCalls {
   private final BooleanSupplier established;
   private final Rounds<Waiter<Tally>> convened = new Rounds<>(this::callPact);
   private final Map<Cell, Rounds<Waiter<Attendance>>> delegated = new HashMap<>();
+  private long pactCalledAt;
 
   RollCalls(Overlay overlay, Gossip gossip, RosterFiles files, BooleanSupplier established) {
     this.overlay = overlay;
     this.gossip = gossip;
     this.files = files;
     this.established = established;
+    this.pactCalledAt = overlay.loop().now();
     serve(CONVENE, Tally.newBuilder().setSilent(1).build(), convened::join);
     serve(CALL_CELL, Attendance.getDefaultInstance(), this::delegate);
     serve(CALL_MEMBER, Attendance.getDefaultInstance(), this::attend);
@@ -97,7 +101,8 @@ final class RollCalls {
 
   /** For comparison: the site calls every member itself. */
   private void callEveryMember(List<SiteRecords> records, Consumer<Optional<Tally>> done) {
-    Summons summons = Summons.newBuilder().addAllRecords(records).setDigest(gossip.digest()).build();
+    Summons summons =
+        Summons.newBuilder().addAllRecords(records).setDigest(gossip.digest()).build();
     List<Gathering.Party> parties = new ArrayList<>();
     for (Member member : overlay.roster().members()) {
       parties.add(new Candidates(List.of(member).iterator(), summons));
@@ -130,6 +135,13 @@ final class RollCalls {
 
   private void callPact(List<Waiter<Tally>> waiters, Runnable finished) {
     Cells cells = Cells.of(overlay.roster());
+    Tally sample = sampleOwnCell(cells);
+    if (isHopeless(sample)) {
+      waiters.forEach(waiter -> waiter.responder().reply(sample));
+      finished.run();
+      return;
+    }
+    pactCalledAt = overlay.loop().now();
     Summons summons = summonsFor(waiters);
     List<Gathering.Party> parties = new ArrayList<>();
     for (int cell = 0; cell < cells.count(); cell++) {
@@ -149,6 +161,27 @@ final class RollCalls {
           finished.run();
         };
     new Gathering(overlay, gossip, CALL_CELL, report).start(parties, PACT_PATIENCE_MILLIS);
+  }
+
+  /**
+   * A large cell is a fair sample of the pact. While it is mostly down, as when the pact is just
+   * starting, rounds would only dial one dead delegate after another. A sample can mislead, though,
+   * so a round is still held now and then.
+   */
+  private boolean isHopeless(Tally sample) {
+    return sample.getAnswered() + sample.getSilent() >= FAIR_SAMPLE
+        && sample.getSilent() > 2 * sample.getAnswered()
+        && overlay.loop().now() - pactCalledAt < HOPELESS_GAP_MILLIS;
+  }
+
+  private Tally sampleOwnCell(Cells cells) {
+    List<Member> mates = cells.members(cells.cellOf(ownId()));
+    int linked = (int) mates.stream().map(Member::site).filter(overlay.links()::isLinked).count();
+    return Tally.newBuilder()
+        .setAnswered(linked)
+        .setSilent(mates.size() - linked)
+        .setDigest(gossip.digest())
+        .build();
   }
 
   private void delegate(Waiter<Attendance> waiter) {

@@ -51,7 +51,7 @@ final class RollCallCosts {
         "ready %s, %d ms after the last start; %d events; %d frames; %d MB; one site heard from %d%n",
         ready,
         pact.world.now() - spreadMillis,
- pact.world.eventsExecuted(),
+        pact.world.eventsExecuted(),
         pact.world.network().framesDelivered(),
         bytesSent() >> 20,
         mostHeardFrom());
