@@ -76,10 +76,6 @@ final class RollCalls {
 
   /** Has one roll call held. Empty if its convener was lost, and another should be tried. */
   void request(List<SiteRecords> records, Consumer<Optional<Tally>> done) {
-    if (Boolean.getBoolean("muster.rollCall.direct")) {
-      callEveryMember(records, done);
-      return;
-    }
     Cells cells = Cells.of(overlay.roster());
     String convener =
         cells
@@ -97,19 +93,6 @@ final class RollCalls {
                 tally.getDigest(),
                 absorbed -> done.accept(absorbed ? Optional.of(tally) : Optional.empty())),
         () -> done.accept(Optional.empty()));
-  }
-
-  /** For comparison: the site calls every member itself. */
-  private void callEveryMember(List<SiteRecords> records, Consumer<Optional<Tally>> done) {
-    Summons summons =
-        Summons.newBuilder().addAllRecords(records).setDigest(gossip.digest()).build();
-    List<Gathering.Party> parties = new ArrayList<>();
-    for (Member member : overlay.roster().members()) {
-      parties.add(new Candidates(List.of(member).iterator(), summons));
-    }
-    Consumer<Attendance> report =
-        all -> done.accept(Optional.of(new Quorum(overlay.roster(), all).tallyFor(overlay.self())));
-    new Gathering(overlay, gossip, CALL_MEMBER, report).start(parties, CELL_PATIENCE_MILLIS);
   }
 
   /** A summons with a forged record is refused here, so it cannot spoil a round for others. */

@@ -19,11 +19,6 @@ final class Rounds<W> {
   }
 
   void join(W waiter) {
-    // For comparison: a roll call of its own for each site that asks.
-    if (waiter instanceof Record && Boolean.getBoolean("muster.rollCall.unshared")) {
-      work.accept(List.of(waiter), () -> {});
-      return;
-    }
     waiting.add(waiter);
     if (!running) {
       next();
