@@ -55,8 +55,8 @@ public final class Demo {
     asker = pact.site(1);
     killed = pact.sites().subList(sites / 2, sites / 2 + victims);
     paused = pact.sites().subList(sites - victims, sites);
-    // The question's own threshold is 40 sites, which is most of a pact this small.
-    int threshold = sites >= 48 ? 40 : sites * 40 / 48;
+    // The question asks for more than 40 sites. Of 48, 44 are left to answer it.
+    int threshold = Math.min(40, (sites - 2 * victims) * 40 / 44);
     flagship = Question.of(FLAGSHIP.formatted(threshold)).withMinCoverage(0.75);
   }
 

@@ -19,6 +19,7 @@ import org.muster.roster.SeededPact;
 import org.muster.testpact.Founding;
 import org.muster.testpact.PactDesign;
 import org.muster.testpact.SiteProcess;
+import org.muster.testpact.StartupCache;
 
 /** The processes of a fleet that run on this machine, whether or not this program started them. */
 public final class Share {
@@ -39,6 +40,7 @@ public final class Share {
     this.fleet = fleet;
     this.machines = machines;
     this.folder = folder;
+    StartupCache.prepare();
     founding = new Founding(design, fleet::endpoints);
   }
 

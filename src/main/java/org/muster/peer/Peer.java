@@ -37,8 +37,6 @@ import org.muster.runtime.files.FileDisk;
 import org.muster.runtime.netty.NettyLoop;
 import org.muster.store.SiteStore;
 import org.muster.store.StoreHistory;
-import org.muster.synthetic.Feeder;
-import org.muster.synthetic.Scenario;
 import org.muster.transport.netty.Credentials;
 import org.muster.transport.netty.Emulation;
 import org.muster.transport.netty.LinkSettings;
@@ -73,7 +71,6 @@ final class Peer implements Closeable {
       engine = new DuckDbEngine(loop, commons.workers, store, profile);
       Bookkeeper books = SiteRules.openBooks(configuration, loop);
       closer.register(books::close);
-      feedSyntheticLogs();
       logs = closer.register(new PeerLogs(configuration, store, commons));
       NettyTransport transport = listenToPeers(identity);
       ProtocolStack stack = protocol(identity, transport, books);
@@ -165,19 +162,6 @@ final class Peer implements Closeable {
           PostgresServer.listen(
               SiteConfiguration.socket(listen),
               new PostgresServer.Services(questions, callers, tls)));
-    }
-  }
-
-  private void feedSyntheticLogs() throws IOException {
-    if (configuration.synthetic()
-        instanceof
-        SiteConfiguration.Synthetic(
-            long seed,
-            double scale,
-            long originMillis,
-            int historyMinutes)) {
-      Scenario scenario = new Scenario(seed, scale, originMillis, historyMinutes);
-      closer.register(Feeder.start(store, scenario, configuration.site())::close);
     }
   }
 

@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.muster.configuration.SiteConfiguration;
 import org.muster.store.SiteStore;
+import org.muster.synthetic.Feeder;
+import org.muster.synthetic.Scenario;
 
 /** The peers of one process, from its start to its graceful leave. */
 public final class PeerProcess implements Closeable {
@@ -56,8 +58,21 @@ public final class PeerProcess implements Closeable {
     }
     Commons commons =
         closer.register(new Commons(sites.size(), sites.getFirst().stateDir().resolve("spill")));
+    // The slow part comes before any peer dials, so that none keeps dialling those still loading.
+    for (int index = 0; index < sites.size(); index++) {
+      feedSyntheticLogs(sites.get(index), stores.get(index));
+    }
     for (int index = 0; index < sites.size(); index++) {
       peers.add(closer.register(new Peer(sites.get(index), stores.get(index), commons)));
+    }
+  }
+
+  private void feedSyntheticLogs(SiteConfiguration site, SiteStore store) throws IOException {
+    SiteConfiguration.Synthetic logs = site.synthetic();
+    if (logs != null) {
+      Scenario scenario =
+          new Scenario(logs.seed(), logs.scale(), logs.originMillis(), logs.historyMinutes());
+      closer.register(Feeder.start(store, scenario, site.site())::close);
     }
   }
 

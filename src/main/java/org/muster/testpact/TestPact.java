@@ -22,6 +22,8 @@ public final class TestPact implements AutoCloseable {
   /** How long a site may take to become ready, once the one before it has. */
   private static final Duration PATIENCE = Duration.ofMinutes(3);
 
+  private static final int PROCESSES_WORTH_A_CACHE = 10;
+
   private final Path folder;
   private final boolean detached;
   private volatile PactFile file;
@@ -44,6 +46,9 @@ public final class TestPact implements AutoCloseable {
       throw new IOException(
           "There is a pact in %s already: run `muster cluster down` and delete it, or name another folder."
               .formatted(folder));
+    }
+    if (Math.ceilDiv(design.founders(), design.sitesPerProcess()) >= PROCESSES_WORTH_A_CACHE) {
+      StartupCache.prepare();
     }
     TestPact pact = new TestPact(root, new PactFile(List.of(), design, List.of()), false);
     pact.enrol(design.founders(), design.sitesPerProcess());
