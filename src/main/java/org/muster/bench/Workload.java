@@ -22,7 +22,7 @@ public record Workload(
   static final int BURST_DEADLINE_SECONDS = 120;
 
   /** A phase's last questions end after it. */
-  private static final int DRAIN_SECONDS = 15;
+  private static final int DRAIN_SECONDS = 25;
 
   /** How long the measured phases may take, and so how long churn must last. */
   public int seconds() {

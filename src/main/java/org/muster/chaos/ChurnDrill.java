@@ -54,6 +54,7 @@ public record ChurnDrill(Churn churn, int analysts) implements Drill {
     Promises promises = new Promises(clients.history());
     findings.add(promises.repliesComeInTime(health));
     findings.add(promises.healthySitesAreCovered(health));
+    findings.add(promises.faultsBite(health));
     return findings;
   }
 }

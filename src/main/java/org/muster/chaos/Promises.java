@@ -12,6 +12,9 @@ import java.util.Optional;
 import java.util.Set;
 import org.muster.chaos.History.Fetch;
 import org.muster.chaos.History.Stored;
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
+import org.muster.fleet.Fault;
 import org.muster.fleet.Health;
 import org.muster.load.Exactness;
 import org.muster.load.Inquiry;
@@ -23,6 +26,7 @@ import org.muster.synthetic.Scenario;
 final class Promises {
   private static final Duration CHECKING_TIME = Duration.ofMinutes(10);
   private static final long REPLY_GRACE_MILLIS = 1_000;
+  private static final long TAKING_EFFECT_MILLIS = 1_500;
   private static final double HEALTHY_TO_COVER = 0.999;
   private static final Set<String> EXCUSES =
       Set.of(Outcome.Failed.NO_REPLY, Outcome.Failed.OVERLOADED);
@@ -212,6 +216,28 @@ final class Promises {
     return new Finding(
         "With enough healthy sites there is an answer, and answers cover 99.9% of them",
         true, healthySites, refusals);
+  }
+
+  /** Checks the injector: a cut that let packets through would make the run prove nothing. */
+  Finding faultsBite(Health health) {
+    Multiset<Fault.Kind> kinds = EnumMultiset.create(Fault.Kind.class);
+    List<String> breaches = new ArrayList<>();
+    long checked = 0;
+    for (Fault fault : health.faults()) {
+      kinds.add(fault.kind());
+      int site = health.fleet().sitesOf(fault.process()).min().orElseThrow();
+      for (Inquiry inquiry : inquiries) {
+        if (inquiry.outcome() instanceof Outcome.Answered answer
+            && inquiry.sentMillis() > fault.startMillis() + TAKING_EFFECT_MILLIS
+            && inquiry.repliedMillis() < fault.endMillis()) {
+          checked++;
+          if (answer.roll().covers(site)) {
+            breaches.add("Answer %s covers %s during its %s.".formatted(answer.id(), siteName(site), fault.kind()));
+          }
+        }
+      }
+    }
+    return new Finding("The faults took their sites out of the answers: " + kinds, true, checked, breaches);
   }
 
   private static BitSet healthyDuring(Inquiry inquiry, Health health) {

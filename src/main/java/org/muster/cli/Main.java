@@ -69,6 +69,7 @@ public final class Main {
             .registerConverter(Duration.class, Main::duration)
             .setOut(new PrintWriter(System.out, true, UTF_8))
             .setExpandAtFiles(false)
+            .setOverwrittenOptionsAllowed(true)
             .setParameterExceptionHandler(Main::reportMisuse)
             .setExecutionExceptionHandler(Main::reportTrouble)
             .execute(arguments));

@@ -11,7 +11,7 @@ import org.muster.fleet.Fault.Kind;
 /**
  * How a pact is shaken.
  *
- * @param kinds drawn evenly, so a kind that is listed twice is twice as likely
+ * @param kinds dealt like cards, so that even a short run meets them all in these proportions
  * @param massLossMillis how long after the start 5% of the sites crash together; negative for never
  */
 public record Churn(
@@ -47,6 +47,7 @@ public record Churn(
     Draft draft = new Draft(fleet.foundingProcesses(), startMillis, random);
     double gapMillis = 60_000 / (percentPerMinute / 100 * fleet.foundingProcesses());
     boolean massLossDue = massLossMillis >= 0 && massLossMillis < lengthMillis;
+    List<Kind> deck = new ArrayList<>(kinds);
     for (int step = 0; ; step++) {
       long time = (long) ((step + random.nextDouble()) * gapMillis);
       if (massLossDue && time >= massLossMillis) {
@@ -59,7 +60,10 @@ public record Churn(
       if (time >= lengthMillis) {
         return draft.faults.stream().sorted(Comparator.comparingLong(Fault::startMillis)).toList();
       }
-      draft.strike(kinds.get(random.nextInt(kinds.size())), time, endOfAbsence(time, random));
+      if (step % deck.size() == 0) {
+        Collections.shuffle(deck, random);
+      }
+      draft.strike(deck.get(step % deck.size()), time, endOfAbsence(time, random));
     }
   }
 
