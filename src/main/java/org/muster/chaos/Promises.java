@@ -2,8 +2,10 @@ package org.muster.chaos;
 
 import static org.muster.roster.SeededPact.siteName;
 
+import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -12,8 +14,6 @@ import java.util.Optional;
 import java.util.Set;
 import org.muster.chaos.History.Fetch;
 import org.muster.chaos.History.Stored;
-import com.google.common.collect.EnumMultiset;
-import com.google.common.collect.Multiset;
 import org.muster.fleet.Fault;
 import org.muster.fleet.Health;
 import org.muster.load.Exactness;
@@ -232,12 +232,15 @@ final class Promises {
             && inquiry.repliedMillis() < fault.endMillis()) {
           checked++;
           if (answer.roll().covers(site)) {
-            breaches.add("Answer %s covers %s during its %s.".formatted(answer.id(), siteName(site), fault.kind()));
+            breaches.add(
+                "Answer %s covers %s during its %s."
+                    .formatted(answer.id(), siteName(site), fault.kind()));
           }
         }
       }
     }
-    return new Finding("The faults took their sites out of the answers: " + kinds, true, checked, breaches);
+    return new Finding(
+        "The faults took their sites out of the answers: " + kinds, true, checked, breaches);
   }
 
   private static BitSet healthyDuring(Inquiry inquiry, Health health) {

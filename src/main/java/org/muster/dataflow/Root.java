@@ -33,6 +33,12 @@ final class Root implements CellSeat.Listener, Cancellable {
   /** How often the ceilings are looked at, and cells without a custodian tried again. */
   private static final long REVIEW_GAP_MILLIS = 250;
 
+  /**
+   * When a cut heals, links come back one by one, each at its next retry. A query that had too few
+   * sites waits this long for the rest, or it would answer with just enough of them.
+   */
+  private static final long HEALING_MILLIS = 5_000;
+
   /** A round, and the seals whose custodians it cannot finish without. */
   private record Started(Layout layout, List<Sealed> needed) {}
 
@@ -50,6 +56,7 @@ final class Root implements CellSeat.Listener, Cancellable {
   private final Scope computing = new Scope();
   private final Scope scope = new Scope();
   private @Nullable Choice answered;
+  private long healingUntil = Long.MIN_VALUE;
 
   Root(Context context, Archive archive, Query query, RunRequest request, Consumer<Outcome> done) {
     this.context = context;
@@ -98,8 +105,13 @@ final class Root implements CellSeat.Listener, Cancellable {
     }
     Choice choice = choice();
     Optional<String> objection = choice.objection(query.getTerms());
+    if (objection.isPresent()) {
+      healingUntil = Math.min(now + HEALING_MILLIS, timetable.chooseBy());
+    }
     if (objection.isEmpty() && !choice.seals().isEmpty()) {
-      startRound(choice);
+      if (now >= healingUntil || choice.manifest().getMissingCount() == 0) {
+        startRound(choice);
+      }
     } else if (objection.isPresent()
         && (now >= timetable.coverBy() || choice.isHopeless(query.getTerms()))) {
       finish(choice.refusal(objection.get()));
