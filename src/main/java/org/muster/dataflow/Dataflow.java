@@ -1,5 +1,6 @@
 package org.muster.dataflow;
 
+import java.util.function.BooleanSupplier;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,11 +44,13 @@ public final class Dataflow {
 
   private final Context context;
   private final Archive archive;
+private final BooleanSupplier rosterIsCurrent;
   private final Contributor contributor;
   private final Map<Long, Root> rootsByKey = new HashMap<>();
   private final Map<Long, Custody> custodiesByAttempt = new HashMap<>();
 
-  public Dataflow(Overlay overlay, Notary notary, Engine engine, Archive archive) {
+  public Dataflow(Overlay overlay, Notary notary, Engine engine, Archive archive, BooleanSupplier rosterIsCurrent) {
+this.rosterIsCurrent = rosterIsCurrent;
     this.context =
         new Context(
             overlay,
@@ -134,7 +137,10 @@ public final class Dataflow {
     Custody known = custodiesByAttempt.get(attempt);
     if (known != null) {
       known.collect(request, responder);
-    } else if (custodiesByAttempt.size() >= MOST_CUSTODIES) {
+    } else if (!rosterIsCurrent.getAsBoolean()) {
+// It would leave out the sites that joined its cell while it was away.
+responder.reply(RESIGNED);
+} else if (custodiesByAttempt.size() >= MOST_CUSTODIES) {
       responder.putOff();
     } else {
       context
