@@ -1,11 +1,11 @@
 package org.muster.dataflow;
 
-import java.util.function.BooleanSupplier;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.muster.dataflow.Counters.Counter;
 import org.muster.dataflow.wire.CollectReply;
@@ -44,13 +44,18 @@ public final class Dataflow {
 
   private final Context context;
   private final Archive archive;
-private final BooleanSupplier rosterIsCurrent;
+  private final BooleanSupplier rosterIsCurrent;
   private final Contributor contributor;
   private final Map<Long, Root> rootsByKey = new HashMap<>();
   private final Map<Long, Custody> custodiesByAttempt = new HashMap<>();
 
-  public Dataflow(Overlay overlay, Notary notary, Engine engine, Archive archive, BooleanSupplier rosterIsCurrent) {
-this.rosterIsCurrent = rosterIsCurrent;
+  public Dataflow(
+      Overlay overlay,
+      Notary notary,
+      Engine engine,
+      Archive archive,
+      BooleanSupplier rosterIsCurrent) {
+    this.rosterIsCurrent = rosterIsCurrent;
     this.context =
         new Context(
             overlay,
@@ -138,9 +143,9 @@ this.rosterIsCurrent = rosterIsCurrent;
     if (known != null) {
       known.collect(request, responder);
     } else if (!rosterIsCurrent.getAsBoolean()) {
-// It would leave out the sites that joined its cell while it was away.
-responder.reply(RESIGNED);
-} else if (custodiesByAttempt.size() >= MOST_CUSTODIES) {
+      // It would leave out the sites that joined its cell while it was away.
+      responder.reply(RESIGNED);
+    } else if (custodiesByAttempt.size() >= MOST_CUSTODIES) {
       responder.putOff();
     } else {
       context

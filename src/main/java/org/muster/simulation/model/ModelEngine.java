@@ -22,9 +22,9 @@ import org.muster.runtime.Loop;
 
 /** An engine that computes {@link Provenance} in the time that DuckDB would take over the rows. */
 public final class ModelEngine implements Engine {
-  private static final double MILLIS_PER_JOB = 2;
-  private static final double MILLIS_PER_ROW = 60e-6;
-  private static final double MILLIS_PER_DEALT_ROW = 30e-6;
+  private static final double MILLIS_PER_JOB = 1;
+  private static final double MILLIS_PER_ROW = 110e-6;
+  private static final double MILLIS_PER_DEALT_ROW = 70e-6;
 
   /** Enough for a custodian, which goes by real sizes, to tell a large merge from a small one. */
   private static final int MERGED_BYTES_IN_MEMORY = 40 << 10;

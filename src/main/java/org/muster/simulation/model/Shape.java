@@ -19,36 +19,37 @@ import org.muster.query.CoveredSite;
 
 /**
  * A kind of question: its stages and exchanges, and what they cost at full size. The first six are
- * the attack load's. The rest exist to give the dataflow other plans to get wrong.
+ * the attack load's, with sizes and times measured on the real engine. The rest exist to give the
+ * dataflow other plans to get wrong.
  */
 @SuppressWarnings("ImmutableEnumChecker") // Records of numbers, and a message.
 public enum Shape {
   FLAGSHIP(
       20,
-      20,
+      6,
       List.of(
-          fromSites(HASH, 6, new Volume(4_500, 15_500, 0), 80_000),
+          fromSites(HASH, 4, new Volume(4_500, 15_500, 0), 80_000),
           fromStage(1, HASH, 16, 0.001),
           fromStage(2, GATHER, 16, 0.2)),
       List.of(everywhere(0), everywhere(1), once(2))),
   FLAGSHIP_ANY_BLOCKLIST(
       20,
-      20,
+      5,
       List.of(
-          fromSites(HASH, 8, new Volume(4_500, 15_500, 0), 80_000),
-          fromSites(HASH, 5, new Volume(18_000, 2_000, 0), 36_000).sameAtEverySite(),
+          fromSites(HASH, 6, new Volume(4_500, 15_500, 0), 80_000),
+          fromSites(HASH, 4, new Volume(16_000, 2_000, 0), 36_000).sameAtEverySite(),
           fromStage(1, HASH, 16, 0.001),
           fromStage(2, GATHER, 16, 0.2)),
       List.of(everywhere(0, 1), everywhere(2), once(3))),
   TOP_TALKERS(
       15,
-      6,
+      4,
       List.of(
-          fromSites(HASH, 8, new Volume(1_500, 5_000, 0), 50_000),
+          fromSites(HASH, 7, new Volume(1_500, 5_000, 0), 50_000),
           fromStage(1, GATHER, 16, 0.0003)),
       List.of(everywhere(0), once(1))),
-  HISTOGRAM(15, 6, List.of(fromSites(GATHER, 24, new Volume(40, 0, 0), 120)), List.of(once(0))),
-  LOOKUP(20, 2, List.of(fromSites(GATHER, 40, new Volume(0, 1, 0), 0)), List.of(once(0))),
+  HISTOGRAM(15, 4, List.of(fromSites(GATHER, 24, new Volume(40, 0, 0), 120)), List.of(once(0))),
+  LOOKUP(20, 1, List.of(fromSites(GATHER, 40, new Volume(0, 1, 0), 0)), List.of(once(0))),
   /** One address on both sides, so each site sends a few rows. */
   HOT_JOIN(
       10,
