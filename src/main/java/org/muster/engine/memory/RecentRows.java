@@ -17,7 +17,7 @@ import org.muster.schema.Schema;
  * within one lineage a row keeps its position.
  */
 public final class RecentRows {
-  private static final int SEGMENT_ROWS = 4096;
+  private static final int SEGMENT_ROWS = Segment.MOST_ROWS;
 
   private final Object lineage;
   private final List<Integer> columns;
@@ -104,8 +104,9 @@ public final class RecentRows {
 
       @Override
       public Iterator<Rows> read() {
-        return Iterators.transform(
-            parts.iterator(), part -> part.segment.select(part.first, tests, fields));
+        int[] picks = new int[SEGMENT_ROWS];
+return Iterators.transform(
+            parts.iterator(), part -> part.segment.select(part.first, tests, fields, picks));
       }
     };
   }

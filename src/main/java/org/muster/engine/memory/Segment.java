@@ -1,13 +1,18 @@
 package org.muster.engine.memory;
 
 import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 
 /** Some thousands of consecutive rows, which never change, with the extremes of each field. */
 final class Segment {
-  /** A range whose column and part have been found among the fields. */
+  static final int MOST_ROWS = 4096;
+
+private static final int[] EVERY_ROW = Rows.numbers(0, MOST_ROWS);
+
+/** A range whose column and part have been found among the fields. */
   record Test(int field, long least, long greatest) {}
 
   private final Rows rows;
@@ -40,22 +45,31 @@ final class Segment {
     return true;
   }
 
-  /** The given fields of the rows from {@code firstRow} on that pass. Copies only if some fail. */
-  Rows select(int firstRow, List<Test> tests, int[] fields) {
-    Rows all = new Rows(Arrays.stream(fields).mapToObj(rows::vector).toList());
-    List<Test> undecided = tests.stream().filter(test -> !allPass(test)).toList();
-    if (firstRow == 0 && undecided.isEmpty()) {
+  /** The given fields of the rows from {@code firstRow} on that pass. Copies only if some fail. {@code picks} is room to work in. */
+  Rows select(int firstRow, List<Test> tests, int[] fields, int[] picks) {
+    List<Vector> wanted = new ArrayList<>(fields.length);
+    for (int field : fields) {
+      wanted.add(rows.vector(field));
+    }
+    Rows all = new Rows(wanted);
+    int[] candidates = EVERY_ROW;
+    int first = firstRow;
+    int end = rows.size();
+    for (Test test : tests) {
+      if (!allPass(test)) {
+        end = keepPassing(test, candidates, first, end, picks);
+        candidates = picks;
+        first = 0;
+      }
+    }
+    if (end - first == rows.size()) {
       return all;
     }
-    int[] picks = Rows.numbers(firstRow, rows.size());
-    int count = picks.length;
-    for (Test test : undecided) {
-      count = keepPassing(test, picks, count);
-    }
     Rows passing = Rows.empty(all.fields());
-    passing.append(all, picks, 0, count);
+    passing.append(all, candidates, first, end);
     return passing;
   }
+
 
   private boolean allPass(Test test) {
     return rows.vector(test.field).nulls() == null
@@ -63,19 +77,19 @@ final class Segment {
         && test.greatest >= greatest[test.field];
   }
 
-  private int keepPassing(Test test, int[] picks, int count) {
+  private int keepPassing(Test test, int[] candidates, int first, int end, int[] picks) {
     Vector vector = rows.vector(test.field);
     long[] values = vector.values();
     // A NULL holds zero, so it needs a look only where zero would pass.
-    boolean nullsWouldPass = vector.nulls() != null && test.least <= 0 && test.greatest >= 0;
+    boolean[] nulls = test.least <= 0 && test.greatest >= 0 ? vector.nulls() : null;
     long span = test.greatest - test.least + Long.MIN_VALUE;
     long offset = Long.MIN_VALUE - test.least;
     int kept = 0;
-    for (int i = 0; i < count; i++) {
-      int row = picks[i];
+    for (int i = first; i < end; i++) {
+ int row = candidates[i];
       picks[kept] = row;
       // One unsigned comparison and no branch, since the outcome is often unpredictable.
-      kept += values[row] + offset <= span && !(nullsWouldPass && vector.isNull(row)) ? 1 : 0;
+      kept += values[row] + offset <= span && (nulls == null || !nulls[row]) ? 1 : 0;
     }
     return kept;
   }

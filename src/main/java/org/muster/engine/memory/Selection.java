@@ -19,7 +19,11 @@ public record Selection(Table table, List<Integer> columns, List<Range> ranges, 
   /** The position of {@code ts} in both tables of logs. */
   public static final int TIME = 1;
 
-  public Selection from(long micros) {
+  public Selection of(List<Integer> otherColumns) {
+ return new Selection(table, otherColumns, ranges, fromMicros);
+}
+
+public Selection from(long micros) {
     return new Selection(table, columns, ranges, micros);
   }
 

@@ -15,7 +15,7 @@ final class BatchReader extends AbstractIterator<Rows> {
 
   BatchReader(List<Field> fields, Batch batch) {
     this.fields = fields;
-    this.in = batch.getData().newCodedInput();
+    this.in = CodedInputStream.newInstance(batch.getData().toByteArray());
     this.rowsLeft = batch.getRows();
   }
 

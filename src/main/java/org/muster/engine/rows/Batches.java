@@ -7,7 +7,15 @@ import org.muster.query.Batch;
 import org.muster.query.Bundle;
 
 /** All that some bundles hold of one exchange. Rows are unpacked only as they are read. */
-public record Batches(List<Field> fields, List<Batch> batches) implements RowSource {
+public final class Batches implements RowSource {
+  private final List<Field> fields;
+  private final List<Batch> batches;
+
+  public Batches(List<Field> fields, List<Batch> batches) {
+    this.fields = fields;
+    this.batches = batches;
+  }
+
   public static Batches of(int exchange, List<Field> fields, List<Bundle> bundles) {
     return new Batches(
         fields,

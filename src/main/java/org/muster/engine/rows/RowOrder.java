@@ -24,7 +24,7 @@ final class RowOrder {
     fields.forEach(field -> addLanes(rows.vector(field)));
     order = Rows.numbers(0, rows.size());
     ties = new boolean[order.length];
-    if (order.length > 1) {
+    if (!isSorted()) {
       sort(0, order.length, 0);
     }
   }
@@ -73,6 +73,23 @@ final class RowOrder {
     long[] lane = new long[vector.size()];
     Arrays.setAll(lane, row -> ranks[(int) vector.values()[row]]);
     return lane;
+  }
+
+  /** Rows often come sorted. Finds the ties if so. */
+  private boolean isSorted() {
+    long[][] all = lanes.toArray(long[][]::new);
+    for (int row = 1; row < order.length; row++) {
+      int lane = 0;
+      while (lane < all.length && all[lane][row] == all[lane][row - 1]) {
+        lane++;
+      }
+      if (lane < all.length && all[lane][row] < all[lane][row - 1]) {
+        Arrays.fill(ties, 0, row, false);
+        return false;
+      }
+      ties[row] = lane == all.length;
+    }
+    return true;
   }
 
   /** Sorts by the leading 32 bits in which the values differ, then sorts each tie in turn. */

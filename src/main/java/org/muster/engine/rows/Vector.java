@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Vector {
   private static final long[] NONE = {};
+private static final int REMEMBERED = 16;
 
   private final Field field;
   private final List<String> dictionary = new ArrayList<>();
@@ -166,17 +167,21 @@ public final class Vector {
     return nulls;
   }
 
+  /** Most columns of text have few values, so a few translations are remembered. */
   private void translateTexts(Vector source, int firstRow) {
-    long previous = -1;
-    long translated = 0;
+    long[] theirs = new long[REMEMBERED];
+    long[] ours = new long[REMEMBERED];
+    Arrays.fill(theirs, -1);
     for (int row = firstRow; row < size; row++) {
       if (!isNull(row)) {
-        if (values[row] != previous) {
-          previous = values[row];
-          translated = intern(source.dictionary.get((int) previous));
+        int slot = (int) (values[row] % REMEMBERED);
+        if (theirs[slot] != values[row]) {
+          theirs[slot] = values[row];
+          ours[slot] = intern(source.dictionary.get((int) values[row]));
         }
-        values[row] = translated;
+        values[row] = ours[slot];
       }
     }
   }
 }
+

@@ -30,7 +30,8 @@ record AtSite(Site site, Workspace workspace, Interruption interruption) impleme
   public Optional<Relation> supply(Relation relation, Inputs inputs) throws SQLException {
     Optional<FilteredScan> scan = FilteredScan.match(relation);
     if (scan.isEmpty()) {
-      return relation.hasAggregate() ? summarised(relation, inputs) : Optional.empty();
+      Optional<ScanAggregate> aggregate = ScanAggregate.match(relation);
+return aggregate.isPresent() ? aggregated(aggregate.get(), inputs) : Optional.empty();
     }
     Selection selection = scan.get().selection();
     // The relation is given back as it is, or its scan would be tried again without the filter.
@@ -80,28 +81,16 @@ record AtSite(Site site, Workspace workspace, Interruption interruption) impleme
         : Optional.empty();
   }
 
-  private Optional<Relation> summarised(Relation aggregate, Inputs inputs) throws SQLException {
-    UnaryOperator<Relation> above = UnaryOperator.identity();
-    Relation current = aggregate;
-    do {
-      UnaryOperator<Relation> outer = above;
-      Relation parent = current;
-      above = input -> outer.apply(Trees.withInputs(parent, List.of(input)));
-      current = Trees.inputsOf(current).getFirst();
-    } while (current.hasProject()
-        || (current.hasFilter() && FilteredScan.match(current).isEmpty()));
-
-    Optional<FilteredScan> scan = FilteredScan.match(current);
-    Optional<RecentRows> recent =
-        scan.isEmpty() ? Optional.empty() : recentRows(scan.get().selection());
+  private Optional<Relation> aggregated(ScanAggregate aggregate, Inputs inputs) throws SQLException {
+    Optional<RecentRows> recent = recentRows(aggregate.scan().selection());
     if (recent.isEmpty()) {
       return Optional.empty();
     }
-    UnaryOperator<Relation> rest = above;
-    return new Summaries(
-            site.memory(), recent.get(), scan.get(), rows -> rest.apply(scan.get().over(rows)))
-        .rewrite(inputs, this);
+    return new Summaries(site.memory(), recent.get(), aggregate)
+        .rewrite(inputs, this)
+        .or(() -> Optional.of(aggregate.over(selection -> recent.get().select(selection, 0), inputs)));
   }
+
 
   private Optional<RecentRows> recentRows(Selection selection) throws SQLException {
     return site.memory()

@@ -57,6 +57,17 @@ final class FilteredScan {
     return new Selection(scan.getTable(), storedColumns(), List.copyOf(ranges), fromMicros);
   }
 
+  /** Whether the selection is all that the filter asks. */
+  boolean isOnlySelection() {
+    return otherConditions.isEmpty();
+  }
+
+  /** Where in the common schema the scan's column at this position is. */
+  int column(int position) {
+    checkPlan(position >= 0 && position < scan.getColumnsCount(), "no such column");
+    return scan.getColumns(position);
+  }
+
   List<Type> selectedTypes() {
     return RecentRows.typesOf(scan.getTable(), storedColumns());
   }

@@ -2,6 +2,9 @@ package org.muster.engine.run;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.HashMap;
+import org.muster.engine.rows.Groups;
 import org.jspecify.annotations.Nullable;
 import org.muster.engine.duckdb.Execution;
 import org.muster.engine.duckdb.Interruption;
@@ -19,7 +22,10 @@ import org.muster.plan.Type;
 
 /** What one statement reads besides tables. In a rewritten relation, Receive(i) is input i. */
 final class Inputs {
-  private final List<Input> inputs = new ArrayList<>();
+  private record Grouping(RowSource rows, List<Integer> keys) {}
+
+private final Map<Grouping, Groups> groups = new HashMap<>();
+private final List<Input> inputs = new ArrayList<>();
   private final List<RowSource> sources = new ArrayList<>();
   private final List<NetworkSet> networkSets = new ArrayList<>();
 
@@ -29,15 +35,15 @@ final class Inputs {
   }
 
   /**
-   * The aggregate of partial aggregates: worked out now if it is simple, or else left to DuckDB.
+   * The aggregate of some rows: worked out now if it is simple, or else left to DuckDB.
    */
-  Relation addAggregated(Aggregate aggregate, List<Type> types, RowSource partials) {
-    return Combiner.of(aggregate, types, partials.count())
-        .map(combiner -> add(combiner.resultTypes(), combiner.combine(partials)))
+  Relation addAggregated(Aggregate aggregate, List<Type> types, RowSource rows) {
+    return Combiner.of(aggregate, types, rows.count())
+        .map(combiner -> add(combiner.resultTypes(), combiner.combine(groups.computeIfAbsent(new Grouping(rows, aggregate.getKeysList()), _ -> combiner.group(rows)))))
         .orElseGet(
             () ->
                 Relation.newBuilder()
-                    .setAggregate(aggregate.toBuilder().setInput(add(types, partials)))
+                    .setAggregate(aggregate.toBuilder().setInput(add(types, rows)))
                     .build());
   }
 
@@ -72,7 +78,8 @@ final class Inputs {
   }
 
   Execution execution(String site, List<Target> targets, Interruption interruption) {
-    Execution execution = new Execution(site, sources, networkSets, interruption);
+    groups.clear();
+Execution execution = new Execution(site, sources, networkSets, interruption);
     targets.forEach(target -> execution.into(Field.of(target.types()), target.sink()));
     return execution;
   }

@@ -61,32 +61,24 @@ final class Summaries {
 
   private final Memory memory;
   private final RecentRows recent;
-  private final FilteredScan scan;
+  private final ScanAggregate source;
   private final Selection selection;
-  private final UnaryOperator<Relation> aggregateOf;
-  private final Aggregate aggregate;
-  private final Key key;
 
-  /** {@code aggregateOf} gives the aggregate, from a relation with the selected rows. */
-  Summaries(
-      Memory memory, RecentRows recent, FilteredScan scan, UnaryOperator<Relation> aggregateOf) {
+  Summaries(Memory memory, RecentRows recent, ScanAggregate source) {
     this.memory = memory;
     this.recent = recent;
-    this.scan = scan;
-    this.aggregateOf = aggregateOf;
-    selection = scan.selection();
-    Relation shape = aggregateOf.apply(Relation.newBuilder().setReceive(0).build());
-    aggregate = shape.getAggregate();
-    key = new Key(recent.lineage(), shape, selection.from(Selection.ALWAYS));
+    this.source = source;
+    selection = source.scan().selection();
   }
+
 
   /** The aggregate, in a form that reads a summary; empty if that would not pay. */
   Optional<Relation> rewrite(Inputs inputs, Place place) throws SQLException {
     long scanned = recent.select(selection, 0).count();
-    if (scanned < LEAST_ROWS || !aggregate.getMeasuresList().stream().allMatch(Summaries::merges)) {
+    if (scanned < LEAST_ROWS || !source.aggregate().getMeasuresList().stream().allMatch(Summaries::merges)) {
       return Optional.empty();
     }
-    Shelf shelf = memory.find(key, Shelf.class).orElse(null);
+    Shelf shelf = memory.find(key(), Shelf.class).orElse(null);
     if (shelf == null) {
       // Most aggregates that come once never come again.
       keep(new Shelf(outputTypes(), List.of()));
@@ -100,11 +92,11 @@ final class Summaries {
     Summary best =
         shelf.summaries.stream()
             .filter(summary -> summary.fromMicros >= minute && summary.end <= recent.count())
-            .min(Comparator.comparingLong(summary -> lacking(summary, minute).count()))
+            .min(Comparator.comparingLong(summary -> lackingCount(summary, minute)))
             .orElse(null);
     try {
       if (best == null
-          || lacking(best, minute).count() > Math.max(LEAST_ROWS, best.rows.count()) / 2) {
+          || lackingCount(best, minute) > Math.max(LEAST_ROWS, best.rows.count()) / 2) {
         best = summarise(shelf, best, minute, scanned / 2, place);
       }
       return Optional.of(completed(best, from, shelf.types, inputs, place));
@@ -120,7 +112,7 @@ final class Summaries {
     Inputs inputs = new Inputs();
     Relation relation =
         base == null
-            ? aggregated(recent.select(selection.from(minute), 0), inputs)
+            ? source.over(wanted -> recent.select(wanted.from(minute), 0), inputs)
             : completed(base, minute, shelf.types, inputs, place);
     HeldRows rows = new HeldRows();
     place.produce(
@@ -142,17 +134,17 @@ final class Summaries {
       throws SQLException {
     Inputs raw = new Inputs();
     HeldRows partials = new HeldRows();
-    Relation rest = aggregated(lacking(summary, fromMicros), raw);
-    place.execute(
+    Relation rest = source.over(wanted -> lacking(wanted, summary, fromMicros), raw);
+    place.produce(
         raw,
         List.of(),
         List.of(new Target(rest, types, run -> hold(run, partials, Long.MAX_VALUE))));
     summary.rows.read().forEachRemaining(partials::accept);
-    int keys = aggregate.getKeysCount();
+    int keys = source.aggregate().getKeysCount();
     Aggregate.Builder merge =
         Aggregate.newBuilder().addAllKeys(IntStream.range(0, keys).boxed().toList());
 
-    for (Measure measure : aggregate.getMeasuresList()) {
+    for (Measure measure : source.aggregate().getMeasuresList()) {
       Measure.Function function = measure.getFunction() == COUNT ? SUM : measure.getFunction();
       int column = keys + merge.getMeasuresCount();
       merge
@@ -171,16 +163,17 @@ final class Summaries {
     }
   }
 
-  private Relation aggregated(RowSource rows, Inputs inputs) {
-    return aggregateOf.apply(inputs.add(scan.selectedTypes(), rows));
+  private long lackingCount(Summary summary, long fromMicros) {
+    return lacking(selection, summary, fromMicros).count();
   }
 
-  private RowSource lacking(Summary summary, long fromMicros) {
-    RowSource since = recent.select(selection.from(summary.fromMicros), summary.end);
+  private RowSource lacking(Selection wanted, Summary summary, long fromMicros) {
+
+    RowSource since = recent.select(wanted.from(summary.fromMicros), summary.end);
     if (fromMicros == summary.fromMicros) {
       return since;
     }
-    RowSource earlier = recent.select(selection.from(fromMicros).before(summary.fromMicros), 0);
+    RowSource earlier = recent.select(wanted.from(fromMicros).before(summary.fromMicros), 0);
     return new RowSource() {
       @Override
       public long count() {
@@ -202,11 +195,17 @@ final class Summaries {
 
   private List<Type> outputTypes() {
     Inputs inputs = new Inputs();
-    Relation relation = aggregated(new HeldRows(), inputs);
+    Relation relation = source.over(inputs.add(source.scan().selectedTypes(), new HeldRows()));
     return Statements.typesOf(relation, List.of(), inputs.described());
   }
 
+  private Key key() {
+    Relation shape = source.over(Relation.newBuilder().setReceive(0).build());
+    return new Key(recent.lineage(), shape, selection.from(Selection.ALWAYS));
+  }
+
   private void keep(Shelf shelf) {
+    Key key = key();
     memory.keep(key, shelf, key.aggregate.getSerializedSize() * 10L + bytesOf(shelf.summaries));
   }
 
