@@ -2,6 +2,7 @@ package org.muster.engine;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.muster.engine.duckdb.Interruption;
@@ -42,6 +44,7 @@ public final class Workers implements AutoCloseable {
   private record Job(long issuedAt, long key, long number, Work work, Interruption interruption) {}
 
   private final Memory memory;
+  private final Semaphore heapKilobytes;
   private final int maxThreads;
   private final Path spillDirectory;
   private final List<Thread> threads = new ArrayList<>();
@@ -57,12 +60,13 @@ public final class Workers implements AutoCloseable {
 
   /** Empties the directory: what a killed process spilled there is other sites' data. */
   public Workers(int threads, Path spillDirectory) throws IOException {
-    this(threads, spillDirectory, Runtime.getRuntime().maxMemory() * 2 / 5);
+    this(threads, spillDirectory, Runtime.getRuntime().maxMemory() * 2 / 3);
   }
 
-  /** With no memory to keep rows in, every query reads the store. */
+  /** With no memory to hold rows in, every query reads the store and DuckDB does all the work. */
   Workers(int threads, Path spillDirectory, long memoryBytes) throws IOException {
-    this.memory = new Memory(memoryBytes);
+    memory = new Memory(memoryBytes * 3 / 5);
+    heapKilobytes = new Semaphore(Ints.saturatedCast(memoryBytes * 2 / 5 / 1024));
     this.maxThreads = threads;
     this.spillDirectory = spillDirectory;
     Files.createDirectories(spillDirectory);
@@ -131,7 +135,7 @@ public final class Workers implements AutoCloseable {
 
   private void serve(Path ownSpillDirectory) {
     ThreadPriority.lower();
-    try (Workspace workspace = new Workspace(ownSpillDirectory)) {
+    try (Workspace workspace = new Workspace(ownSpillDirectory, heapKilobytes)) {
       while (!closed) {
         Job job = take();
         if (job == null) {

@@ -18,6 +18,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.muster.engine.duckdb.Functions;
 import org.muster.engine.duckdb.Interruption;
@@ -44,8 +45,8 @@ import org.muster.synthetic.SiteLogs;
  * Measures the CPU of each of the engine's steps for one cell, on one thread, with no network.
  * Seven questions come in each second of a simulated clock, while the sites go on ingesting.
  *
- * <p>Arguments: scale, sites, questions, megabytes for shared work. With 47 sites, the later stages
- * get about as many rows as one reducer of a pact of 3,000 does.
+ * <p>Arguments: scale, sites, questions, megabytes of rows on the heap (0 leaves all to DuckDB).
+ * With 47 sites, the later stages get about as many rows as one reducer of a pact of 3,000 does.
  */
 public final class EngineBenchmark {
   private static final long ORIGIN_MILLIS = 4_000_000_000_000L;
@@ -75,7 +76,7 @@ public final class EngineBenchmark {
   private EngineBenchmark(Scenario scenario, int sites, long memoryBytes, Path directory) {
     this.scenario = scenario;
     memory = new Memory(memoryBytes);
-    workspace = new Workspace(directory.resolve("spill"));
+    workspace = new Workspace(directory.resolve("spill"), new Semaphore((int) (memoryBytes >> 10)));
     stores = IntStream.range(0, sites).parallel().mapToObj(site -> load(site, directory)).toList();
   }
 

@@ -25,7 +25,7 @@ public final class LocalPact implements AutoCloseable {
   private final EventLoops loops = new EventLoops(1);
   private final Workers workers;
   private final List<SiteStore> stores = new ArrayList<>();
-  private final List<Engine> engines = new ArrayList<>();
+  private final List<DuckDbEngine> engines = new ArrayList<>();
 
   public LocalPact(Path directory, int sites) throws IOException {
     this(directory, sites, 256 << 20);
@@ -61,7 +61,7 @@ public final class LocalPact implements AutoCloseable {
     return workers;
   }
 
-  public Engine engine(int site) {
+  public DuckDbEngine engine(int site) {
     return engines.get(site);
   }
 

@@ -44,8 +44,8 @@ class MergeTest {
   @Test
   void mergingBySortingAgreesWithDuckDb(@TempDir Path directory) throws IOException {
     List<Type> types = types(INET, TEXT, HUGEINT, TIMESTAMP, TIMESTAMP, BOOLEAN, BOOLEAN);
-List<Type> counted = types(INET, TEXT, BIGINT, BIGINT);
-Measure[] counts = {measure(BIGINT, Function.COUNT), measure(BIGINT, Function.COUNT, 2)};
+    List<Type> counted = types(INET, TEXT, BIGINT, BIGINT);
+    Measure[] counts = {measure(BIGINT, Function.COUNT), measure(BIGINT, Function.COUNT, 2)};
     Measure[] measures = {
       measure(HUGEINT, Function.SUM, 2),
       measure(TIMESTAMP, Function.MIN, 3),
@@ -74,9 +74,17 @@ Measure[] counts = {measure(BIGINT, Function.COUNT), measure(BIGINT, Function.CO
         IntStream.range(0, types.size()).mapToObj(Plans::column).toArray(Expression[]::new);
     Relation byDuckDb = aggregate(project(receive(0), same), List.of(0, 1), measures);
     try (LocalPact pact = new LocalPact(directory, 3)) {
-      assertThat(pact.run(plan(sort(aggregate(receive(0), List.of(0, 1), counts), 0, 1), counted, sent), 1))
-.isEqualTo(pact.run(plan(sort(aggregate(project(receive(0), same), List.of(0, 1), counts), 0, 1), counted, sent), 1));
-String expected = pact.run(plan(sort(byDuckDb, 0, 1), types, sent), 1);
+      assertThat(
+              pact.run(
+                  plan(sort(aggregate(receive(0), List.of(0, 1), counts), 0, 1), counted, sent), 1))
+          .isEqualTo(
+              pact.run(
+                  plan(
+                      sort(aggregate(project(receive(0), same), List.of(0, 1), counts), 0, 1),
+                      counted,
+                      sent),
+                  1));
+      String expected = pact.run(plan(sort(byDuckDb, 0, 1), types, sent), 1);
       assertThat(pact.run(plan(sort(merged, 0, 1), types, sent), 1)).isEqualTo(expected);
       assertThat(pact.run(plan(sort(merged, 0, 1), types, sent.setMerge(merged)), 1))
           .isEqualTo(expected);

@@ -25,9 +25,12 @@ import static org.muster.plan.Type.Kind.TIMESTAMP;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,17 +49,18 @@ import org.muster.schema.Flow;
 import org.muster.schema.IpAddress;
 import org.muster.schema.IpNetwork;
 import org.muster.store.LogBatch;
+import org.muster.store.Retention;
 
 /** What a site keeps in memory must never show in an answer. */
 class SharedWorkTest {
   private static final long MINUTE = 60_000;
-  private static final long START = 1_800_000_000_000L;
+  private static final long START = 1_200_000 * 60 * MINUTE;
 
   private final Random random = new Random(7);
 
   /** The smaller memory holds the first windows, and runs out as they grow. */
   @ParameterizedTest
-  @ValueSource(longs = {256 << 20, 6 << 20})
+  @ValueSource(longs = {256 << 20, 10 << 20})
   void contributionsEqualThoseFromTheStoreWhileLogsGrow(long memoryBytes, @TempDir Path directory)
       throws IOException {
     try (LocalPact sharing = new LocalPact(directory.resolve("sharing"), 1, memoryBytes);
@@ -70,6 +74,12 @@ class SharedWorkTest {
         append(both, flows(now, round % 3 == 0 ? 25 * MINUTE : 10_000, random.nextInt(3000)));
         if (round % 10 == 1) {
           append(both, blocklist());
+        }
+        if (round == 33) {
+          for (LocalPact pact : both) {
+            new Retention(pact.store(0), Duration.ZERO, OptionalLong.empty()).apply(START);
+            assertThat(pact.store(0).head().retainedFromMillis()).isEqualTo(START);
+          }
         }
         long from = (now - 8 * MINUTE - random.nextLong(round * MINUTE / 4 + 1)) * 1000;
         for (Plan plan : List.of(listedSources(from), totals(from, round), comparison(from))) {
@@ -85,6 +95,25 @@ class SharedWorkTest {
         assertThat(sharing.workers().memory().copiedBytes()).isLessThan(memoryBytes);
       }
       assertThat(plain.workers().memory().copiedBytes()).isZero();
+    }
+  }
+
+  @Test
+  void aReplayDoesNotSeeWhatCameLater(@TempDir Path directory) throws IOException {
+    try (LocalPact pact = new LocalPact(directory, 1)) {
+      Query query = Query.newBuilder().setPlan(listedSources(0)).build();
+      List<Contribution.Rows> earlier = new ArrayList<>();
+      for (int round = 0; round < 3; round++) {
+        append(List.of(pact), flows(START, 10 * MINUTE, 20_000));
+        append(List.of(pact), blocklist());
+        earlier.add(pact.contribute(0, query).getRows());
+      }
+      for (Contribution.Rows rows : earlier) {
+        assertThat(
+                LocalPact.<Contribution.Rows>value(
+                    done -> pact.engine(0).replay(query, rows.getSnapshot(), done)))
+            .isEqualTo(rows);
+      }
     }
   }
 

@@ -7,6 +7,8 @@ import java.nio.ByteOrder;
 import org.duckdb.DuckDBReadableVector;
 import org.duckdb.DuckDBWritableVector;
 import org.jspecify.annotations.Nullable;
+import org.muster.engine.rows.QueryException;
+import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.Vector;
 
 /**
@@ -15,6 +17,7 @@ import org.muster.engine.rows.Vector;
  * documents. A driver that names them otherwise fails here at once, in every test.
  */
 final class VectorMemory {
+  private static final long MOST_TEXT_BYTES = 3 * RowSink.RUN_BYTES;
   private static final VarHandle READ_DATA = buffer(DuckDBReadableVector.class, "data");
   private static final VarHandle READ_VALIDITY = buffer(DuckDBReadableVector.class, "validity");
   private static final VarHandle WRITE_DATA = buffer(DuckDBWritableVector.class, "data");
@@ -56,7 +59,7 @@ final class VectorMemory {
           if (isValid(validity, row)) {
             boolean repeats = row > 0 && isValid(validity, row - 1) && sameAsPrevious(data, row);
             values[first + row] =
-                repeats ? values[first + row - 1] : target.intern(source.getString(row));
+                repeats ? values[first + row - 1] : readText(source, data, row, target);
           }
         }
       }
@@ -130,6 +133,15 @@ final class VectorMemory {
         data.putLong(end - 8, data.getLong(writtenAt[place] - 8));
       }
     }
+  }
+
+  /** A text begins with its length, so one that would exhaust the heap is never fetched. */
+  private static int readText(
+      DuckDBReadableVector source, ByteBuffer data, int row, Vector target) {
+    if (target.bytes() + Integer.toUnsignedLong(data.getInt(row * 16)) > MOST_TEXT_BYTES) {
+      throw new QueryException("the query makes too much text; shorten it or add a filter");
+    }
+    return target.intern(source.getString(row));
   }
 
   private static boolean sameAsPrevious(ByteBuffer texts, int row) {

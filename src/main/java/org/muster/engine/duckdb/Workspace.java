@@ -1,5 +1,7 @@
 package org.muster.engine.duckdb;
 
+import com.google.common.math.LongMath;
+import com.google.common.primitives.Ints;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -9,6 +11,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Properties;
 import java.util.SequencedMap;
+import java.util.concurrent.Semaphore;
 import org.duckdb.DuckDBDriver;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,10 +33,22 @@ public final class Workspace implements AutoCloseable {
 
   private final SequencedMap<String, Prepared> statements = new LinkedHashMap<>();
   private final Path spillDirectory;
+  private final Semaphore heapKilobytes;
+  private int reservedKilobytes;
   private @Nullable Connection connection;
 
-  public Workspace(Path spillDirectory) {
+  /** All the workers of a process share one allowance of heap, with a permit for each kilobyte. */
+  public Workspace(Path spillDirectory, Semaphore heapKilobytes) {
+    this.heapKilobytes = heapKilobytes;
     this.spillDirectory = spillDirectory;
+  }
+
+  /** Whether this many rows may be held on the heap until {@link #tidy}. */
+  public boolean reserveHeap(long rows, int bytesPerRow) {
+    int kilobytes = Ints.saturatedCast(LongMath.saturatedMultiply(rows, bytesPerRow) >> 10);
+    boolean granted = rows >= 0 && heapKilobytes.tryAcquire(kilobytes);
+    reservedKilobytes += granted ? kilobytes : 0;
+    return granted;
   }
 
   /** Planning takes longer than running does on a few thousand rows, so plans are kept. */
@@ -48,8 +63,13 @@ public final class Workspace implements AutoCloseable {
     return statement;
   }
 
-  /** Closes statements that are not in use. Each still holds some rows of its last run. */
+  /**
+   * Ends a piece of work. Closes statements that are not in use, as each holds rows of its last
+   * run.
+   */
   public void tidy() {
+    heapKilobytes.release(reservedKilobytes);
+    reservedKilobytes = 0;
     while (statements.size() > MOST_STATEMENTS
         || (!statements.isEmpty()
             && System.nanoTime() - statements.firstEntry().getValue().usedAtNanos

@@ -105,7 +105,7 @@ public final class RecentRows {
       @Override
       public Iterator<Rows> read() {
         int[] picks = new int[SEGMENT_ROWS];
-return Iterators.transform(
+        return Iterators.transform(
             parts.iterator(), part -> part.segment.select(part.first, tests, fields, picks));
       }
     };

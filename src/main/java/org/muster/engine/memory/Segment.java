@@ -1,7 +1,7 @@
 package org.muster.engine.memory;
 
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
@@ -10,9 +10,9 @@ import org.muster.engine.rows.Vector;
 final class Segment {
   static final int MOST_ROWS = 4096;
 
-private static final int[] EVERY_ROW = Rows.numbers(0, MOST_ROWS);
+  private static final int[] EVERY_ROW = Rows.numbers(0, MOST_ROWS);
 
-/** A range whose column and part have been found among the fields. */
+  /** A range whose column and part have been found among the fields. */
   record Test(int field, long least, long greatest) {}
 
   private final Rows rows;
@@ -45,7 +45,10 @@ private static final int[] EVERY_ROW = Rows.numbers(0, MOST_ROWS);
     return true;
   }
 
-  /** The given fields of the rows from {@code firstRow} on that pass. Copies only if some fail. {@code picks} is room to work in. */
+  /**
+   * The given fields of the rows from {@code firstRow} on that pass. Copies only if some fail.
+   * {@code picks} is room to work in.
+   */
   Rows select(int firstRow, List<Test> tests, int[] fields, int[] picks) {
     List<Vector> wanted = new ArrayList<>(fields.length);
     for (int field : fields) {
@@ -70,7 +73,6 @@ private static final int[] EVERY_ROW = Rows.numbers(0, MOST_ROWS);
     return passing;
   }
 
-
   private boolean allPass(Test test) {
     return rows.vector(test.field).nulls() == null
         && test.least <= least[test.field]
@@ -86,7 +88,7 @@ private static final int[] EVERY_ROW = Rows.numbers(0, MOST_ROWS);
     long offset = Long.MIN_VALUE - test.least;
     int kept = 0;
     for (int i = first; i < end; i++) {
- int row = candidates[i];
+      int row = candidates[i];
       picks[kept] = row;
       // One unsigned comparison and no branch, since the outcome is often unpredictable.
       kept += values[row] + offset <= span && (nulls == null || !nulls[row]) ? 1 : 0;

@@ -20,10 +20,10 @@ public record Selection(Table table, List<Integer> columns, List<Range> ranges, 
   public static final int TIME = 1;
 
   public Selection of(List<Integer> otherColumns) {
- return new Selection(table, otherColumns, ranges, fromMicros);
-}
+    return new Selection(table, otherColumns, ranges, fromMicros);
+  }
 
-public Selection from(long micros) {
+  public Selection from(long micros) {
     return new Selection(table, columns, ranges, micros);
   }
 

@@ -42,6 +42,10 @@ final class BatchWriter {
     rowCount += to - from;
   }
 
+  int size() {
+    return out.getTotalBytesWritten();
+  }
+
   Batch.Builder finish(int exchange) {
     try {
       out.flush();

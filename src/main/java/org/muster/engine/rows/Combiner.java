@@ -17,8 +17,6 @@ import org.muster.plan.Type;
  * numbers are done here; every other aggregate is DuckDB's.
  */
 public final class Combiner {
-  /** The rows are all on the heap. DuckDB gets larger inputs, since it can spill. */
-  private static final long MOST_VALUES = 12_000_000;
 
   private static final Set<Field> WHOLE = EnumSet.of(Field.INTEGER, Field.BIGINT, Field.HUGEINT);
   private static final Set<Field> SIGNED =
@@ -38,21 +36,25 @@ public final class Combiner {
     }
   }
 
-  /** Empty unless the aggregate is of the simple kind, and its input small enough. */
-  public static Optional<Combiner> of(Aggregate aggregate, List<Type> inputTypes, long inputRows) {
+  /** Empty unless the aggregate is of the simple kind. */
+  public static Optional<Combiner> of(Aggregate aggregate, List<Type> inputTypes) {
     Combiner combiner = new Combiner(inputTypes, aggregate.getKeysList());
     // Equal doubles may have different bits.
     boolean simple =
         aggregate.getKeysCount() > 0
             && !Field.of(combiner.resultTypes).contains(Field.DOUBLE)
-            && inputRows >= 0
-            && inputRows <= MOST_VALUES / combiner.fields.size()
-            && aggregate.getMeasuresList().stream().allMatch(measure -> combiner.add(measure, inputTypes));
+            && aggregate.getMeasuresList().stream()
+                .allMatch(measure -> combiner.add(measure, inputTypes));
     return simple ? Optional.of(combiner) : Optional.empty();
   }
 
   public List<Type> resultTypes() {
     return resultTypes;
+  }
+
+  /** About how much of the heap each row takes, as it is read, sorted and given back. */
+  public int bytesPerRow() {
+    return 24 + Long.BYTES * (fields.size() + results.size());
   }
 
   /** Serves every aggregate of these rows that has the same keys. */

@@ -80,6 +80,8 @@ public final class Dealer implements RowSink {
     for (int partition = 0; partition < picks.length; partition++) {
       writers.get(partition).write(run, picks[partition], 0, sizes[partition]);
     }
+    // Slices pack less well than their whole, and all of them are on the heap at once.
+    BatchWriter.checkSize(writers.stream().mapToLong(BatchWriter::size).sum() / 3);
   }
 
   /** One batch for each partition. */

@@ -8,7 +8,7 @@ import java.util.List;
  */
 public final class NetworkSet implements RowSink {
   /** A bound on the heap that one query can take. */
-  private static final int MAX_NETWORKS = 4_000_000;
+  private static final int MAX_NETWORKS = 2_000_000;
 
   private static final int NEARBY = 8;
 
@@ -44,7 +44,7 @@ public final class NetworkSet implements RowSink {
       }
     }
     if (kept > MAX_NETWORKS) {
-      throw new QueryException("ip_in has more than 4,000,000 separate networks to look in");
+      throw new QueryException("ip_in has more than 2,000,000 separate networks to look in");
     }
     Rows outermost = Rows.empty(all.fields());
     outermost.append(all, order, 0, kept);

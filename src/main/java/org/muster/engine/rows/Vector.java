@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Vector {
   private static final long[] NONE = {};
-private static final int REMEMBERED = 16;
+  private static final int REMEMBERED = 16;
 
   private final Field field;
   private final List<String> dictionary = new ArrayList<>();
@@ -184,4 +184,3 @@ private static final int REMEMBERED = 16;
     }
   }
 }
-

@@ -4,7 +4,6 @@ import com.google.common.collect.Iterables;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
 import org.muster.engine.duckdb.Interruption;
 import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.memory.RecentRows;
@@ -31,7 +30,7 @@ record AtSite(Site site, Workspace workspace, Interruption interruption) impleme
     Optional<FilteredScan> scan = FilteredScan.match(relation);
     if (scan.isEmpty()) {
       Optional<ScanAggregate> aggregate = ScanAggregate.match(relation);
-return aggregate.isPresent() ? aggregated(aggregate.get(), inputs) : Optional.empty();
+      return aggregate.isPresent() ? aggregated(aggregate.get(), inputs) : Optional.empty();
     }
     Selection selection = scan.get().selection();
     // The relation is given back as it is, or its scan would be tried again without the filter.
@@ -81,16 +80,19 @@ return aggregate.isPresent() ? aggregated(aggregate.get(), inputs) : Optional.em
         : Optional.empty();
   }
 
-  private Optional<Relation> aggregated(ScanAggregate aggregate, Inputs inputs) throws SQLException {
+  private Optional<Relation> aggregated(ScanAggregate aggregate, Inputs inputs)
+      throws SQLException {
     Optional<RecentRows> recent = recentRows(aggregate.scan().selection());
     if (recent.isEmpty()) {
       return Optional.empty();
     }
-    return new Summaries(site.memory(), recent.get(), aggregate)
-        .rewrite(inputs, this)
-        .or(() -> Optional.of(aggregate.over(selection -> recent.get().select(selection, 0), inputs)));
+    return new Summaries(this, site.memory(), recent.get(), aggregate)
+        .rewrite(inputs)
+        .or(
+            () ->
+                Optional.of(
+                    aggregate.over(selection -> recent.get().select(selection, 0), inputs)));
   }
-
 
   private Optional<RecentRows> recentRows(Selection selection) throws SQLException {
     return site.memory()
@@ -112,7 +114,7 @@ return aggregate.isPresent() ? aggregated(aggregate.get(), inputs) : Optional.em
             .setScan(Scan.newBuilder().setTable(table).addAllColumns(columns))
             .build();
     List<Target> targets = List.of(new Target(scan, RecentRows.typesOf(table, columns), sink));
-    Inputs none = new Inputs();
+    Inputs none = new Inputs(workspace);
     none.execution(site.name(), targets, interruption)
         .run(
             snapshot.connection(),

@@ -90,7 +90,7 @@ public final class Computation {
         Target target = new Target(exchange.getMerge(), exchange.getTypesList(), packer);
         run(stage, bundles, List.of(target));
       } else {
-        received.copyTo(packer, RowSink.RUN_BYTES);
+        received.copyTo(interruptible(packer), RowSink.RUN_BYTES);
       }
       merged.add(packer.finish());
     }
@@ -104,7 +104,8 @@ public final class Computation {
     List<Sender> senders = new ArrayList<>();
     for (int number : producedBy(0)) {
       senders.add(sender(number, layout));
-      received(number, List.of(merged)).copyTo(senders.getLast().sink, SPLIT_RUN_BYTES);
+      received(number, List.of(merged))
+          .copyTo(interruptible(senders.getLast().sink), SPLIT_RUN_BYTES);
     }
     return slices(senders, layout);
   }
@@ -136,6 +137,13 @@ public final class Computation {
     stage.getReadsList().forEach(number -> received.put(number, received(number, bundles)));
     Evaluation.run(
         new AfterExchange(plan, received, workspace, interruption), stage.getSharedList(), targets);
+  }
+
+  private RowSink interruptible(RowSink sink) {
+    return run -> {
+      interruption.check();
+      sink.accept(run);
+    };
   }
 
   private Batches received(int number, List<Bundle> bundles) {

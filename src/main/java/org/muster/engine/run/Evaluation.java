@@ -26,11 +26,12 @@ final class Evaluation {
       EnumSet.of(Join.Kind.SEMI, Join.Kind.ANTI, Join.Kind.MARK);
 
   private final Place place;
-  private final Inputs inputs = new Inputs();
+  private final Inputs inputs;
   private final List<Relation> shared = new ArrayList<>();
 
   private Evaluation(Place place) {
     this.place = place;
+    inputs = new Inputs(place.workspace());
   }
 
   static void run(Place place, List<Relation> shared, List<Target> targets) throws SQLException {

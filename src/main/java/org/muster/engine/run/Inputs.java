@@ -1,15 +1,16 @@
 package org.muster.engine.run;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
-import org.muster.engine.rows.Groups;
 import org.jspecify.annotations.Nullable;
 import org.muster.engine.duckdb.Execution;
 import org.muster.engine.duckdb.Interruption;
+import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.rows.Combiner;
 import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Groups;
 import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.NetworkSet;
 import org.muster.engine.rows.RowSource;
@@ -24,10 +25,15 @@ import org.muster.plan.Type;
 final class Inputs {
   private record Grouping(RowSource rows, List<Integer> keys) {}
 
-private final Map<Grouping, Groups> groups = new HashMap<>();
-private final List<Input> inputs = new ArrayList<>();
+  private final Workspace workspace;
+  private final Map<Grouping, Groups> groups = new HashMap<>();
+  private final List<Input> inputs = new ArrayList<>();
   private final List<RowSource> sources = new ArrayList<>();
   private final List<NetworkSet> networkSets = new ArrayList<>();
+
+  Inputs(Workspace workspace) {
+    this.workspace = workspace;
+  }
 
   Relation add(List<Type> types, RowSource source) {
     sources.add(source);
@@ -35,11 +41,20 @@ private final List<Input> inputs = new ArrayList<>();
   }
 
   /**
-   * The aggregate of some rows: worked out now if it is simple, or else left to DuckDB.
+   * The aggregate of some rows: worked out now if it is simple and fits on the heap, or else left
+   * to DuckDB, which can spill.
    */
   Relation addAggregated(Aggregate aggregate, List<Type> types, RowSource rows) {
-    return Combiner.of(aggregate, types, rows.count())
-        .map(combiner -> add(combiner.resultTypes(), combiner.combine(groups.computeIfAbsent(new Grouping(rows, aggregate.getKeysList()), _ -> combiner.group(rows)))))
+    return Combiner.of(aggregate, types)
+        .filter(combiner -> workspace.reserveHeap(rows.count(), combiner.bytesPerRow()))
+        .map(
+            combiner ->
+                add(
+                    combiner.resultTypes(),
+                    combiner.combine(
+                        groups.computeIfAbsent(
+                            new Grouping(rows, aggregate.getKeysList()),
+                            _ -> combiner.group(rows)))))
         .orElseGet(
             () ->
                 Relation.newBuilder()
@@ -79,7 +94,7 @@ private final List<Input> inputs = new ArrayList<>();
 
   Execution execution(String site, List<Target> targets, Interruption interruption) {
     groups.clear();
-Execution execution = new Execution(site, sources, networkSets, interruption);
+    Execution execution = new Execution(site, sources, networkSets, interruption);
     targets.forEach(target -> execution.into(Field.of(target.types()), target.sink()));
     return execution;
   }

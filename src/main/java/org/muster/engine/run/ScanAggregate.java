@@ -68,7 +68,9 @@ record ScanAggregate(List<Relation> path, FilteredScan scan) {
     return over(inputs.add(scan.selectedTypes(), part.apply(selection)));
   }
 
-  /** The aggregate over just the stored columns that it adds to {@code read}, if it needs no more. */
+  /**
+   * The aggregate over just the stored columns that it adds to {@code read}, if it needs no more.
+   */
   private Optional<Aggregate> ofStoredColumns(List<Integer> read) {
     Aggregate aggregate = aggregate();
     if (path.size() > 1
@@ -77,10 +79,13 @@ record ScanAggregate(List<Relation> path, FilteredScan scan) {
         || aggregate.getMeasuresList().stream().anyMatch(Measure::hasFilter)) {
       return Optional.empty();
     }
-    Aggregate.Builder renumbered = Aggregate.newBuilder().addAllKeys(positionsIn(read, aggregate.getKeysList()));
+    Aggregate.Builder renumbered =
+        Aggregate.newBuilder().addAllKeys(positionsIn(read, aggregate.getKeysList()));
     for (Measure measure : aggregate.getMeasuresList()) {
       renumbered.addMeasures(
-          measure.toBuilder().clearArguments().addAllArguments(positionsIn(read, measure.getArgumentsList())));
+          measure.toBuilder()
+              .clearArguments()
+              .addAllArguments(positionsIn(read, measure.getArgumentsList())));
     }
     return read.contains(0) ? Optional.empty() : Optional.of(renumbered.build());
   }

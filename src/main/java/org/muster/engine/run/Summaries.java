@@ -17,7 +17,6 @@ import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.muster.engine.memory.Memory;
@@ -59,23 +58,25 @@ final class Summaries {
     private static final long serialVersionUID = 1;
   }
 
+  private final Place place;
   private final Memory memory;
   private final RecentRows recent;
   private final ScanAggregate source;
   private final Selection selection;
 
-  Summaries(Memory memory, RecentRows recent, ScanAggregate source) {
+  Summaries(Place place, Memory memory, RecentRows recent, ScanAggregate source) {
+    this.place = place;
     this.memory = memory;
     this.recent = recent;
     this.source = source;
     selection = source.scan().selection();
   }
 
-
   /** The aggregate, in a form that reads a summary; empty if that would not pay. */
-  Optional<Relation> rewrite(Inputs inputs, Place place) throws SQLException {
+  Optional<Relation> rewrite(Inputs inputs) throws SQLException {
     long scanned = recent.select(selection, 0).count();
-    if (scanned < LEAST_ROWS || !source.aggregate().getMeasuresList().stream().allMatch(Summaries::merges)) {
+    if (scanned < LEAST_ROWS
+        || !source.aggregate().getMeasuresList().stream().allMatch(Summaries::merges)) {
       return Optional.empty();
     }
     Shelf shelf = memory.find(key(), Shelf.class).orElse(null);
@@ -97,23 +98,22 @@ final class Summaries {
     try {
       if (best == null
           || lackingCount(best, minute) > Math.max(LEAST_ROWS, best.rows.count()) / 2) {
-        best = summarise(shelf, best, minute, scanned / 2, place);
+        best = summarise(shelf, best, minute, scanned / 2);
       }
-      return Optional.of(completed(best, from, shelf.types, inputs, place));
+      return Optional.of(completed(best, from, shelf.types, inputs));
     } catch (TooLarge e) {
       keep(new Shelf(List.of(), List.of()));
       return Optional.empty();
     }
   }
 
-  private Summary summarise(
-      Shelf shelf, @Nullable Summary base, long minute, long mostRows, Place place)
+  private Summary summarise(Shelf shelf, @Nullable Summary base, long minute, long mostRows)
       throws SQLException {
-    Inputs inputs = new Inputs();
+    Inputs inputs = new Inputs(place.workspace());
     Relation relation =
         base == null
             ? source.over(wanted -> recent.select(wanted.from(minute), 0), inputs)
-            : completed(base, minute, shelf.types, inputs, place);
+            : completed(base, minute, shelf.types, inputs);
     HeldRows rows = new HeldRows();
     place.produce(
         inputs,
@@ -129,10 +129,9 @@ final class Summaries {
     return kept.getLast();
   }
 
-  private Relation completed(
-      Summary summary, long fromMicros, List<Type> types, Inputs inputs, Place place)
+  private Relation completed(Summary summary, long fromMicros, List<Type> types, Inputs inputs)
       throws SQLException {
-    Inputs raw = new Inputs();
+    Inputs raw = new Inputs(place.workspace());
     HeldRows partials = new HeldRows();
     Relation rest = source.over(wanted -> lacking(wanted, summary, fromMicros), raw);
     place.produce(
@@ -194,7 +193,7 @@ final class Summaries {
   }
 
   private List<Type> outputTypes() {
-    Inputs inputs = new Inputs();
+    Inputs inputs = new Inputs(place.workspace());
     Relation relation = source.over(inputs.add(source.scan().selectedTypes(), new HeldRows()));
     return Statements.typesOf(relation, List.of(), inputs.described());
   }
