@@ -23,7 +23,7 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class Ports {
   public static final int BLOCK_SIZE = 60;
   private static final int FIRST = 10_000;
-  private static final int BLOCKS = (32_768 - FIRST) / BLOCK_SIZE;
+  private static final int BLOCKS = (firstOutgoingPort() - FIRST) / BLOCK_SIZE;
 
   private Ports() {}
 
@@ -56,6 +56,19 @@ public final class Ports {
               + ".");
     }
     return taken;
+  }
+
+  /** Where the range starts too low to keep out of, a pact has to take its chances. */
+  private static int firstOutgoingPort() {
+    int usual = 32_768;
+    try {
+      String range =
+          Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range")).getFirst();
+      int first = Integer.parseInt(range.replaceAll("\\s.*", ""));
+      return first >= FIRST + 50 * BLOCK_SIZE ? Math.min(first, usual) : usual;
+    } catch (IOException notLinux) {
+      return usual;
+    }
   }
 
   private static boolean isFree(int first) {
