@@ -14,6 +14,8 @@ public record OverloadDrill(Duration length) implements Drill {
   private static final Duration EACH_TRY = Duration.ofSeconds(15);
   private static final Duration SETTLING_TIME = Duration.ofMinutes(1);
   private static final double SHARE_OF_BEST = 0.8;
+  private static final double NOISE = 1.15;
+  private static final int MOST_FLOODS = 4;
   private static final long PROMPT_MILLIS = 2_000;
 
   /** Room for full queues of questions, over what the peers held at their best rate. */
@@ -32,15 +34,24 @@ public record OverloadDrill(Duration length) implements Drill {
               best, laterRate(clients.traffic().backToBack(analysts, EACH_TRY), start, EACH_TRY));
     }
     Counters before = Counters.read(fleet, fleet.founderSites());
-    long start = System.currentTimeMillis();
-    List<Inquiry> flood = clients.traffic().steady(3 * Math.max(1, best), length);
+    long start;
+    List<Inquiry> flood;
+    double rate = best;
+    int floods = 0;
+    do {
+      // A pact that does better in the flood had not shown its best, and was not flooded threefold.
+      best = Math.max(best, rate);
+      start = System.currentTimeMillis();
+      flood = clients.traffic().steady(3 * Math.max(1, best), length);
+      rate = laterRate(flood, start, length);
+    } while (rate > NOISE * best && ++floods < MOST_FLOODS);
     Counters after = Counters.read(fleet, fleet.founderSites());
     Thread.sleep(
         Duration.ofMillis(
             Math.max(
                 0, start + length.plus(SETTLING_TIME).toMillis() - System.currentTimeMillis())));
     return List.of(
-        goesOn(best, laterRate(flood, start, length), flood.size()),
+        goesOn(best, rate, flood.size()),
         turnedAwayPromptly(flood),
         memoryIsBounded(before, after),
         nothingIsLeft(Counters.read(fleet, fleet.founderSites())));
@@ -67,7 +78,7 @@ public record OverloadDrill(Duration length) implements Drill {
         "At three times its best rate, 80% of that rate goes on: " + figures,
         true,
         asked,
-        rate >= SHARE_OF_BEST * best ? List.of() : List.of(figures));
+        rate >= SHARE_OF_BEST * best && rate <= NOISE * best ? List.of() : List.of(figures));
   }
 
   private static Finding turnedAwayPromptly(List<Inquiry> flood) {

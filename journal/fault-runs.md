@@ -1,0 +1,47 @@
+# Faults on real processes, on one machine or many
+
+## One schedule, computed everywhere
+
+**The problem.** "Healthy" must come from the injector and not from the pact's own opinion. On 125
+machines there are 125 injectors, and nothing may be copied between them.
+
+A controller that sends orders would need an agent on every machine, and collecting the injectors'
+logs would make the report wait for a second step. Instead the schedule is a function of the seed
+(`fleet.Churn`). Each machine carries out its own part, and the client computes the whole. The price is
+that the client believes the schedule: a fault that comes late is still booked on time. In a rehearsal
+on a busy machine, crashes and stalls took effect at most 0.12 s late, and joins 0.37 s.
+
+A local run is the same code with loopback addresses for machines. So every local run rehearses the
+large one, and nftables can cut off a single process.
+
+**A first schedule drew each fault's kind at random.** In the first one-minute run that gave two cuts:
+one of 2 s, and one of a site that was still joining. The run passed and said almost nothing about
+cuts. Kinds are now dealt from a shuffled deck, and a check demands that a struck site really is absent
+from the answers.
+
+## What the first run with real cuts found
+
+That run failed: answers covered 99.88% of the healthy sites. Two questions had been asked at a site
+while it was cut off. When the cut healed, its links came back one at a time, each at its next retry,
+and the root answered at the first moment that `min_coverage` was met. The answers were exact, and named
+the two healthy sites as unreachable, but a few seconds' wait would have covered them.
+
+We could have excused answers whose asking site was unhealthy. But a flood's victim is just who will
+ask. So the root now waits up to 5 s for the other links, and only if it had been short of sites
+(`Root.HEALING_MILLIS`). The same run then passed, with nine such questions in it.
+
+## Striking a role at each step, with no hooks
+
+The simulator can crash a peer at any event. For real processes, a switch such as "die after sealing"
+would put test code in the peer. The `fanin` drill instead asks one question at a time and polls the
+peers' ordinary counters, which show who is root, who is custodian, and how far each has come. Emulated
+delay keeps the steps apart. All 28 blows (two roles, seven steps, killed or stalled) fell while their
+question ran, in 33 questions, and each was answered exactly. The limit: a blow lands some milliseconds
+after its step begins, and so may fall in the next. The simulator covers the instants between.
+
+## An overload drill that did not overload
+
+The first `overload` drill measured the best rate for 45 s, and then sent three times that. It passed,
+with "71.6 of 24.8 answers a second" and not one 429: the JVMs had been cold and the machine busy
+while the best rate was measured. Now a flood that beats the best rate raises it and is run again, and
+the drill fails if it never finds the top.
