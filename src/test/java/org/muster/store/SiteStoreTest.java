@@ -62,6 +62,17 @@ class SiteStoreTest {
   }
 
   @Test
+  void storesTextThatIsLongerThanABlock() throws Exception {
+    String reason = "€".repeat(65_535);
+    csv(Table.BLOCKLIST, "network,reason\n::/0," + reason);
+    close();
+    open();
+    try (Snapshot snapshot = store.pin()) {
+      assertThat(select(snapshot, "reason", Table.BLOCKLIST)).containsExactly(reason);
+    }
+  }
+
+  @Test
   void aBadRowNamesItsLineAndStoresNothing() throws Exception {
     Map<String, String> problems =
         Map.of(

@@ -173,8 +173,8 @@ final class FileFollower implements Closeable {
   /** The writer has moved on once it has written to the new file, and leaves this one alone. */
   private boolean isLeftBehind(Reading current) throws IOException {
     boolean quiet = System.nanoTime() - current.busyAtNanos >= quietTime.toNanos();
-    boolean old =
-        !current.log.path().equals(live) && Rotations.isSettled(current.log.modifiedMillis());
+    long idleMillis = System.currentTimeMillis() - current.log.modifiedMillis();
+boolean old = !current.log.path().equals(live) && idleMillis > quietTime.toMillis();
     return (quiet || old) && Files.exists(live) && Files.size(live) > 0;
   }
 
