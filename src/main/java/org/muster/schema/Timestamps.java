@@ -22,7 +22,7 @@ public final class Timestamps {
 
   private static final String USUAL_SHAPE = "0000-00-00T00:00:00.000Z";
 
-private static final DateTimeFormatter READER =
+  private static final DateTimeFormatter READER =
       new DateTimeFormatterBuilder()
           .parseCaseInsensitive()
           .append(DateTimeFormatter.ISO_LOCAL_DATE)
@@ -49,10 +49,10 @@ private static final DateTimeFormatter READER =
    */
   public static long parse(String text) {
     try {
-if (hasUsualShape(text)) {
-return parseUsualShape(text);
-}
-TemporalAccessor parsed = READER.parse(text.replace(' ', 'T'));
+      if (hasUsualShape(text)) {
+        return parseUsualShape(text);
+      }
+      TemporalAccessor parsed = READER.parse(text.replace(' ', 'T'));
       LocalTime time = parsed.query(TemporalQueries.localTime());
       int offset = parsed.isSupported(OFFSET_SECONDS) ? parsed.get(OFFSET_SECONDS) : 0;
       return LocalDate.from(parsed)

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Optional;
@@ -82,8 +83,12 @@ public final class SiteStore implements Closeable {
             return earlier.get();
           }
           checkRoom();
+          boolean logIsNew = !Files.exists(folder.writeAheadLog());
           deleteReplacedBlocklists(open);
           Ledger.Commit commit = open.ledger.commit(head(), batch, System.currentTimeMillis());
+          if (logIsNew) {
+            folder.syncNames();
+          }
           pins.publish(commit.head());
           return new Receipt(commit.rows(), commit.head().sequence(), commit.head().snapshot());
         });

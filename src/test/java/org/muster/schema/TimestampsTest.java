@@ -25,7 +25,12 @@ class TimestampsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"2027-02-29T00:00:00.000Z", "2027-01-04T13:60:00.000Z", "2027-02-30", "1799000000"})
+      strings = {
+        "2027-02-29T00:00:00.000Z",
+        "2027-01-04T13:60:00.000Z",
+        "2027-02-30",
+        "1799000000"
+      })
   void refuses(String text) {
     assertThatIllegalArgumentException().isThrownBy(() -> Timestamps.parse(text));
   }

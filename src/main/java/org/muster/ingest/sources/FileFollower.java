@@ -174,7 +174,7 @@ final class FileFollower implements Closeable {
   private boolean isLeftBehind(Reading current) throws IOException {
     boolean quiet = System.nanoTime() - current.busyAtNanos >= quietTime.toNanos();
     long idleMillis = System.currentTimeMillis() - current.log.modifiedMillis();
-boolean old = !current.log.path().equals(live) && idleMillis > quietTime.toMillis();
+    boolean old = !current.log.path().equals(live) && idleMillis > quietTime.toMillis();
     return (quiet || old) && Files.exists(live) && Files.size(live) > 0;
   }
 
