@@ -66,9 +66,10 @@ final class CellSeat implements Cancellable {
     appoint(succession.appoint(context.overlay().self()));
   }
 
-  /** Appoints a custodian unless there is a live one, or nobody is left to try. */
+  /** Keeps two live custodians, so that the loss of one costs no second collection. */
   void fill() {
-    if (!isFilled()) {
+    long live = custodians.stream().filter(custodian -> custodian.live).count();
+    for (long lacking = 2 - live; lacking > 0; lacking--) {
       succession.next().ifPresent(this::appoint);
     }
   }
