@@ -66,10 +66,9 @@ final class CellSeat implements Cancellable {
     appoint(succession.appoint(context.overlay().self()));
   }
 
-  /** Keeps two live custodians, so that the loss of one costs no second collection. */
+  /** Appoints a custodian unless there is a live one, or nobody is left to try. */
   void fill() {
-    long live = custodians.stream().filter(custodian -> custodian.live).count();
-    for (long lacking = 2 - live; lacking > 0; lacking--) {
+    if (!isFilled()) {
       succession.next().ifPresent(this::appoint);
     }
   }
