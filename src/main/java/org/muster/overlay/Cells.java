@@ -21,7 +21,7 @@ public record Cells(Roster roster, int bits) {
   private static final int MOST_TRACKS = 32;
 
   /** A cell's contributions to one question are megabytes: too much for a slower link. */
-  private static final int FAST_MEGABITS = 0;
+  private static final int FAST_MEGABITS = 100;
 
   public static Cells of(Roster roster) {
     double halfLogarithm = StrictMath.log(roster.members().size()) / StrictMath.log(4);
