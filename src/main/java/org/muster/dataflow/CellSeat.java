@@ -156,6 +156,14 @@ final class CellSeat implements Cancellable {
       listener.changed();
     }
 
+    /** A needless successor costs one cell's work; a late one costs the whole query its time. */
+    @Override
+    public void overdue() {
+      if (live && custodians.stream().filter(custodian -> custodian.live).count() == 1) {
+        succession.next().ifPresent(CellSeat.this::appoint);
+      }
+    }
+
     @Override
     public void back() {
       live = !dismissed;

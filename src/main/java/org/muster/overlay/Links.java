@@ -128,6 +128,21 @@ public final class Links {
     await(contact, true);
   }
 
+  /** Runs the task if the probe that has just been sent takes clearly longer than usual. */
+  void unlessHeardSoon(String site, Runnable task) {
+    Contact contact = contacts.get(site);
+    if (contact != null && contact.linked) {
+      long sentAt = loop.now();
+      loop.schedule(
+          patience.usualMillis(contact, sentAt),
+          () -> {
+            if (contact.heardAt < sentAt) {
+              task.run();
+            }
+          });
+    }
+  }
+
   void forgetIdle() {
     long horizon = loop.now() - FORGET_AFTER_MILLIS;
     for (Contact contact : List.copyOf(contacts.values())) {

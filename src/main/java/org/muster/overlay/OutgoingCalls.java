@@ -98,6 +98,15 @@ final class OutgoingCalls {
     }
     if (probing) {
       links.probe(site, sent);
+      List<Call<?>> watched =
+          calls.values().stream()
+              .filter(call -> call.procedure.vigilance() == Vigilance.CLOSE)
+              .toList();
+      if (!watched.isEmpty()) {
+        links.unlessHeardSoon(
+            site,
+            () -> watched.stream().filter(Call::isOpen).forEach(call -> call.listener.overdue()));
+      }
     }
     renewWithin(gap);
   }

@@ -34,6 +34,11 @@ final class Patience {
     return contact.longRoundTripMillis() + slack + dialling;
   }
 
+  /** Long enough for nearly every reply, but too short to leave a site out for. */
+  long usualMillis(Contact contact, long now) {
+    return contact.longRoundTripMillis() + Math.max(FLOOR_MILLIS / 5, (long) lateness(now));
+  }
+
   private double lateness(long now) {
     return latenessMillis * StrictMath.pow(0.5, (now - notedAt) / HALF_LIFE_MILLIS);
   }

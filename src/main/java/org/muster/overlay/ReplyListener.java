@@ -4,6 +4,9 @@ package org.muster.overlay;
 public interface ReplyListener<R> {
   void replied(R reply);
 
+  /** A closely watched callee is slow to show that it is alive. Soon it may be suspected. */
+  default void overdue() {}
+
   /** The callee is suspected, perhaps since before the call. The call stays open. */
   default void silent() {}
 
