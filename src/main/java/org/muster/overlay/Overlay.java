@@ -105,12 +105,10 @@ public final class Overlay {
     Set<String> sites = new LinkedHashSet<>();
     cells.members(home).forEach(mate -> sites.add(mate.site()));
     for (int track = 0; track < cells.tracks(); track++) {
-      int rank = cells.ranked(track, home).indexOf(member);
-      // Owners link to owners and to their heirs, so that a failover needs no handshake.
-      for (int cell = 0; rank < 2 && cell < cells.count(); cell++) {
-        cells.ranked(track, cell).stream()
-            .limit(2 - rank)
-            .forEach(owner -> sites.add(owner.site()));
+      if (cells.owner(track, home, _ -> true).orElseThrow().site().equals(self)) {
+        for (int cell = 0; cell < cells.count(); cell++) {
+          cells.owner(track, cell, _ -> true).ifPresent(owner -> sites.add(owner.site()));
+        }
       }
     }
     sites.remove(self);
