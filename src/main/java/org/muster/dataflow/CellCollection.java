@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import org.muster.dataflow.wire.Effort;
 import org.muster.dataflow.wire.CollectRequest;
 import org.muster.dataflow.wire.ContributeReply;
 import org.muster.dataflow.wire.ContributeRequest;
@@ -38,6 +39,7 @@ final class CellCollection {
   private final Map<String, Reason> missing = new LinkedHashMap<>();
   private final List<Receipt> covered = new ArrayList<>();
   private final SortedSet<String> otherMembers = new TreeSet<>();
+  private final List<Effort> efforts = new ArrayList<>();
 
   /** The rows of all in {@link #covered}, but for those that are being merged just now. */
   private final List<Bundle> bundles = new ArrayList<>();
@@ -90,6 +92,7 @@ final class CellCollection {
     Seal.Builder seal =
         job.context().attestations().seal(job.query(), covered).addAllOtherMembers(otherMembers);
     missing.forEach((site, reason) -> seal.addMissingBuilder().setSite(site).setReason(reason));
+    seal.addAllEfforts(efforts);
     List<Bundle> inputs = List.copyOf(bundles);
     bundles.clear();
     job.<Bundle>compute(
@@ -104,6 +107,7 @@ final class CellCollection {
 
   private final class Site implements ReplyListener<ContributeReply> {
     private final String name;
+    private final long askedAt = job.context().loop().now();
 
     Site(String name) {
       this.name = name;
@@ -148,6 +152,10 @@ final class CellCollection {
       bundles.add(rows.getBundle());
       otherMembers.addAll(reply.getOtherMembersList());
 
+      if (Analysis.isWanted(job.query().getPlan())) {
+        long millis = job.context().loop().now() - askedAt;
+        efforts.add(Analysis.effort(0, name, millis, List.of(), List.of(rows.getBundle())));
+      }
       job.rowsCameFrom(name);
     }
 

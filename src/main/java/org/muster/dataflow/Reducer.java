@@ -1,11 +1,14 @@
 package org.muster.dataflow;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.muster.dataflow.Counters.Counter;
+import org.muster.dataflow.wire.Effort;
 import org.muster.dataflow.wire.ReduceReply;
 import org.muster.dataflow.wire.ReduceRequest;
 import org.muster.dataflow.wire.Round;
@@ -34,6 +37,9 @@ final class Reducer {
 
   /** A request for a slice of a seal names no round, so later rounds find it here. */
   private final Map<SliceRequest, Eventual<Bundle>> inputs = new HashMap<>();
+
+  /** By round: this partition's own, and those of the partitions that it has had slices from. */
+  private final SetMultimap<Integer, Effort> efforts = LinkedHashMultimap.create();
 
   Reducer(Job job, long attempt) {
     this.job = job;
@@ -74,6 +80,11 @@ final class Reducer {
     return outputs.computeIfAbsent(new Output(round, stage), _ -> new Eventual<>());
   }
 
+  /** For EXPLAIN ANALYZE. Partition 0 runs every stage, so in the end it has heard from all. */
+  Iterable<Effort> efforts(int round) {
+    return efforts.get(round);
+  }
+
   /** The root watches every custodian too, but it may still hear one that this peer cannot. */
   private void watchSources(Round round, List<String> silentBefore, Eventual<ReduceReply> reply) {
     List<String> silent =
@@ -94,16 +105,30 @@ final class Reducer {
     Eventual.all(inputsOf(request, stage))
         .then(
             slices -> {
+              long startedAt = job.context().loop().now();
               if (stage == plan.getStagesCount() - 1) {
                 job.<ByteString>compute(
                     done -> engine.finish(job.query(), slices, done),
-                    rows -> reply.set(ReduceReply.newBuilder().setRows(rows).build()));
+                    rows -> {
+                      note(round, stage, startedAt, slices, List.of());
+                      reply.set(ReduceReply.newBuilder().setRows(rows).addAllEfforts(efforts(round.getNumber())).build());
+                    });
               } else {
                 job.<List<Bundle>>compute(
                     done -> engine.reduce(job.query(), stage, slices, round.getLayout(), done),
-                    output(round.getNumber(), stage)::set);
+                    result -> {
+                      note(round, stage, startedAt, slices, result);
+                      output(round.getNumber(), stage).set(result);
+                    });
               }
             });
+  }
+
+  private void note(Round round, int stage, long startedAt, List<Bundle> read, List<Bundle> made) {
+    if (Analysis.isWanted(plan)) {
+      long millis = job.context().loop().now() - startedAt;
+      efforts.put(round.getNumber(), Analysis.effort(stage, job.context().overlay().self(), millis, read, made));
+    }
   }
 
   private List<Eventual<Bundle>> inputsOf(ReduceRequest request, int stage) {
@@ -153,6 +178,7 @@ final class Reducer {
         reply -> {
           if (reply.hasSlice()) {
             count(custodian, request, reply.getSlice());
+            efforts.putAll(request.getRound(), reply.getEffortsList());
             slice.set(reply.getSlice());
           }
         });

@@ -183,7 +183,7 @@ final class Root implements CellSeat.Listener, Cancellable {
                   query.getIssuedAtMillis(),
                   reply -> {
                     if (reply.hasRows()) {
-                      store(choice, reply.getRows());
+                      store(choice, Analysis.rows(query.getPlan(), choice, reply));
                     } else {
                       mend(started, reducer, reply.getSilentSourcesList());
                     }

@@ -146,7 +146,7 @@ final class Tracer {
   }
 
   private Lineage measure(Measure measure, List<Lineage> input) throws Declined {
-    Lineage result = Lineage.CONSTANT;
+    Lineage result = sortKeys(measure.getOrderByList(), input);
     for (int position : measure.getArgumentsList()) {
       Lineage argument = expressions.use(column(input, position));
       // How many values there are says nothing of which, unless they were picked for that.

@@ -1,4 +1,8 @@
 package org.muster.sql;
+import org.muster.sql.explain.Explanation;
+import java.util.List;
+import org.muster.sql.bind.Listings;
+import org.muster.sql.syntax.Request;
 
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
@@ -25,15 +29,24 @@ public final class Planner {
    */
   public Plan plan(String sql, Instant asOf) {
     try {
-      Plan plan =
-          Distributor.distribute(Optimizer.optimize(QueryBinder.bind(Parser.parse(sql), asOf)));
+      Request request = Request.of(sql);
+      Plan plan = Distributor.distribute(Optimizer.optimize(QueryBinder.bind(Parser.parse(request.query()), asOf)));
       checkNesting(plan);
-      return plan;
+      return switch (request.kind()) {
+        case RUN -> plan;
+        case EXPLAIN -> listing(Explanation.of(plan));
+        case EXPLAIN_ANALYZE ->
+            Explanation.analyzing(plan);
+      };
     } catch (Rejection rejection) {
       throw invalid(sql, rejection);
     } catch (StackOverflowError e) {
       throw invalid(sql, new Rejection(TOO_DEEP));
     }
+  }
+
+  private static Plan listing(List<String> texts) {
+    return Distributor.distribute(Listings.of(List.of(Explanation.COLUMN), texts.stream().flatMap(String::lines).map(List::of).toList()));
   }
 
   private static InvalidQueryException invalid(String sql, Rejection rejection) {

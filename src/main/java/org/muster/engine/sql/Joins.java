@@ -37,7 +37,7 @@ final class Joins {
     }
     if (conditions.onlyCompareSides()) {
       Select first = names.close(left);
-      Select second = names.close(right);
+      Select second = searched(kind, right);
       return join(kind, first, second, on(conditions.all(), first, second));
     }
     if (kind == Join.Kind.FULL) {
@@ -122,7 +122,7 @@ final class Joins {
         kind == Join.Kind.LEFT
             ? pairs.columns().subList(inPlace.size(), pairs.columns().size())
             : List.of();
-    Select matches = names.close(pairs.with(concat(pairs.columns(read), otherColumns)));
+    Select matches = searched(kind, pairs.with(concat(pairs.columns(read), otherColumns)));
 
     Select rows = preserved.get();
     List<String> same = new ArrayList<>(List.of("true"));
@@ -140,6 +140,11 @@ final class Joins {
     List<Value> nulls = Names.typesOf(left.get().columns()).stream().map(Literals::nullOf).toList();
     Select withoutLeft = unmatched.with(concat(nulls, unmatched.columns()));
     return names.close(withLeft, " UNION ALL " + withoutLeft.text());
+  }
+
+  /** A MARK becomes an EXISTS, which DuckDB cannot flatten if it has a semi join inside it. */
+  private Select searched(Join.Kind kind, Select rows) {
+    return kind == Join.Kind.MARK ? names.share(rows).get() : names.close(rows);
   }
 
   /** Both sides must be closed blocks. */

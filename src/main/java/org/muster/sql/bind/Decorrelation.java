@@ -50,12 +50,22 @@ final class Decorrelation {
     this.outer = outer;
   }
 
-  static Node join(Node.Join join) {
-    Set<Variable> outer = Nodes.freeVariables(join.right());
-    outer.retainAll(join.left().outputs());
+  /**
+   * An outer column's value, as a term that is not itself a column. A subquery that selects or groups
+   * by it then makes a new column, rather than seeming to define the outer one.
+   */
+  static Term outerReference(Variable column) {
+    return Terms.compute(Operator.COALESCE, column);
+  }
+
+  static Node join(Node.Join written) {
+    Set<Variable> outer = Nodes.freeVariables(written.right());
+    outer.retainAll(written.left().outputs());
     if (outer.isEmpty()) {
-      return join;
+      return written;
     }
+    Map<Term, Variable> references = Maps.uniqueIndex(outer, Decorrelation::outerReference);
+    Node.Join join = written.with(written.left(), Nodes.mapAllTerms(written.right(), term -> term.replace(references::get)));
     List<Term> conditions = new ArrayList<>(join.conditions());
     Hoisted hoisted = Hoisted.from(join.right(), outer);
     if (join.kind().onlyTests() && hoisted.isFreeOf(outer)) {

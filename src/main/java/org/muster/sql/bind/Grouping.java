@@ -149,7 +149,7 @@ final class Grouping {
 
   private boolean belongsToOuterQuery(Variable column) {
     for (Scope outer = scope.outer(); outer != null; outer = outer.outer()) {
-      if (outer.columns().stream().anyMatch(each -> each.variable().equals(column))) {
+      if (outer.owns(column)) {
         return true;
       }
     }

@@ -12,7 +12,11 @@ public final class QueryBinder {
   private QueryBinder() {}
 
   public static Query bind(Syntax statement, Instant asOf) {
-    Query query = bind(statement, Scope.of(new Statement(asOf)), false).close();
+    Scope scope = Scope.of(new Statement(asOf));
+    if (statement.child("from_table").is("type", "SHOW_REF")) {
+      return Listings.show(statement.child("from_table"), scope);
+    }
+    Query query = bind(statement, scope, false).close();
     if (!Nodes.freeVariables(query.root()).isEmpty()) {
       throw statement.reject(
           "a window function or an aggregate is used where it cannot be computed; give it a name in a WITH query first");

@@ -43,6 +43,10 @@ record Scope(
         .toList();
   }
 
+  boolean owns(Variable variable) {
+    return columns.stream().anyMatch(column -> column.variable.equals(variable));
+  }
+
   boolean hasOwn(String name) {
     return visible("").stream().anyMatch(column -> column.name.equals(name));
   }

@@ -116,7 +116,7 @@ final class Subqueries {
 
   /** Makes the subqueries refer to groups rather than to the rows that were grouped. */
   void regroup(UnaryOperator<Term> regroup) {
-    joins.replaceAll(join -> (Node.Join) regroup(join, regroup));
+    joins.replaceAll(join -> (Node.Join) Nodes.mapAllTerms(join, regroup));
   }
 
   Node attach(Node rows) {
@@ -160,10 +160,6 @@ final class Subqueries {
       throw new Rejection("a LATERAL subquery needs an inner or a left join");
     }
     return Decorrelation.join(new Node.Join(kind, first, second, Terms.conjuncts(condition)));
-  }
-
-  private static Node regroup(Node node, UnaryOperator<Term> regroup) {
-    return node.mapInputs(input -> regroup(input, regroup)).mapTerms(regroup);
   }
 
   private Term mark(Node rows, Term condition) {

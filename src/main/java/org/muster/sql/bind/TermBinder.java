@@ -1,4 +1,5 @@
 package org.muster.sql.bind;
+import org.muster.sql.tree.Variable;
 
 import com.google.common.collect.ImmutableMap;
 import java.util.ArrayList;
@@ -130,13 +131,17 @@ final class TermBinder {
       throw new Rejection("write a column as table.column");
     }
     if (names.size() == 2) {
-      return scope.resolve(names.getFirst(), names.getLast());
+      return reference(scope.resolve(names.getFirst(), names.getLast()));
     }
     return switch (names.getFirst()) {
       case "current_timestamp", "localtimestamp" -> scope.statement().now();
       case "current_date" -> Conversions.cast(scope.statement().now(), SqlType.DATE);
-      default -> scope.resolve("", names.getFirst());
+      default -> reference(scope.resolve("", names.getFirst()));
     };
+  }
+
+  private Term reference(Variable column) {
+    return scope.owns(column) ? column : Decorrelation.outerReference(column);
   }
 
   private Term comparison(Syntax syntax) {

@@ -274,7 +274,7 @@ final class Lowering {
             .setType(aggregation.type().toPlan(true))
             .setDistinct(aggregation.distinct())
             .addAllArguments(arguments(aggregation).stream().map(input::position).toList())
-            .addAllOrderBy(sortKeys(aggregation.order(), input));
+            .addAllOrderBy(sortKeys(varying(aggregation.order()), input));
     if (aggregation.kind() == Aggregation.Kind.STRING_AGG) {
       measure.setSeparator(((Constant) aggregation.arguments().getLast()).asText());
     }

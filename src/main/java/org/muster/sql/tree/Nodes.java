@@ -57,6 +57,11 @@ public final class Nodes {
     return free;
   }
 
+  /** The tree with every term in it changed. */
+  public static Node mapAllTerms(Node node, UnaryOperator<Term> change) {
+    return node.mapInputs(input -> mapAllTerms(input, change)).mapTerms(change);
+  }
+
   public static <T> Map<Variable, T> mapValues(Map<Variable, T> map, UnaryOperator<T> change) {
     Map<Variable, T> changed = new LinkedHashMap<>();
     map.forEach((column, value) -> changed.put(column, change.apply(value)));
