@@ -28,7 +28,7 @@ final class Measures {
           case BIT_AND -> "bit_and";
           case BIT_OR -> "bit_or";
           case STRING_AGG -> "string_agg";
-          case VARIANCE -> "var_pop";
+          case COVARIANCE -> "covar_pop";
           case UNRECOGNIZED -> throw invalidPlan("an aggregate that this peer does not know");
         };
     String filter =
@@ -84,6 +84,10 @@ final class Measures {
 
   private static String operand(Measure measure, Select input) {
     List<Value> arguments = input.columns(measure.getArgumentsList());
+    if (measure.getFunction() == Measure.Function.COVARIANCE) {
+      checkPlan(arguments.size() == 2, "a covariance takes two arguments");
+      return arguments.getFirst().sql() + ", " + arguments.getLast().sql();
+    }
     boolean counts = measure.getFunction() == Measure.Function.COUNT;
     checkPlan(counts || arguments.size() == 1, "an aggregate takes one argument");
     if (arguments.isEmpty()) {

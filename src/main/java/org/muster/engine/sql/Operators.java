@@ -95,8 +95,18 @@ final class Operators {
     return String.join(" AND ", comparisons);
   }
 
+  /** The first part that differs decides. DuckDB cannot test a packed address for a range. */
   private Value compare(String operator) {
-    return bracketed(argument(0).packed() + " " + operator + " " + argument(1).packed());
+    Value left = argument(0);
+    Value right = argument(1);
+    checkPlan(left.parts().size() == right.parts().size(), "a comparison of unlike types");
+    int last = left.parts().size() - 1;
+    StringBuilder earlier = new StringBuilder();
+    for (int i = 0; i < last; i++) {
+      earlier.append(" WHEN %1$s <> %2$s THEN %1$s %3$s %2$s".formatted(left.part(i), right.part(i), operator));
+    }
+    String byLast = left.part(last) + " " + operator + " " + right.part(last);
+    return bracketed(last == 0 ? byLast : "CASE" + earlier + " ELSE " + byLast + " END");
   }
 
   private Value in() {

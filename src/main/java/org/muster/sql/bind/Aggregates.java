@@ -43,7 +43,7 @@ final class Aggregates {
           "stddev_pop",
           "percentile_cont",
           "percentile_disc",
-          "mode");
+          "mode", "corr", "covar_pop", "covar_samp", "regr_slope");
 
   private static final Constant ZERO = Constant.bigint(0);
   private static final Constant ONE = Constant.bigint(1);
@@ -64,7 +64,7 @@ final class Aggregates {
     List<Term> terms =
         binder.bindAll(countsRows ? children.getFirst().children("children") : children);
     int most =
-        countsRows ? terms.size() : name.equals("mode") ? 0 : name.equals("string_agg") ? 2 : 1;
+        countsRows ? terms.size() : arity(name);
     if (terms.size() > most || (terms.size() < most && !name.equals("count"))) {
       throw new Rejection(name + " takes " + most + " arguments, not " + terms.size());
     }
@@ -86,6 +86,14 @@ final class Aggregates {
   /** The collector computes an aggregation, and gives the column that holds it. */
   static Term bind(Syntax call, TermBinder binder, Function<Aggregation, Term> collector) {
     return new Aggregates(call, binder, collector).bind();
+  }
+
+  private static int arity(String name) {
+    return switch (name) {
+      case "mode" -> 0;
+      case "string_agg", "corr", "covar_pop", "covar_samp", "regr_slope" -> 2;
+      default -> 1;
+    };
   }
 
   private Term bind() {
@@ -110,6 +118,7 @@ final class Aggregates {
                   : arguments.as(0, SqlType.BIGINT));
       case "string_agg" -> stringAggregate();
       case "percentile_cont", "percentile_disc", "mode" -> orderStatistic(name);
+      case "corr", "covar_pop", "covar_samp", "regr_slope" -> dependence(name);
       default -> spread(name);
     };
   }
@@ -146,17 +155,33 @@ final class Aggregates {
     Term value = arguments.number(0);
     Term count = count(value);
     Term squares =
-        value.type().isExact()
-            ? squaredDeviations(value, count)
-            : Arithmetic.multiply(
-                measure(Kind.VARIANCE, SqlType.DOUBLE, List.of(Terms.cast(value, SqlType.DOUBLE))),
-                count);
+        value.type().isExact() && !distinct ? squaredDeviations(value, count) : Arithmetic.multiply(covariance(value, value), count);
     Term degrees = name.endsWith("_pop") ? count : Arithmetic.subtract(count, ONE);
     Term variance =
-        Terms.onlyIf(
-            Terms.test(Operator.GREATER, degrees, ZERO), Arithmetic.divide(squares, degrees));
+        ratio(squares, degrees);
     Term result = name.startsWith("stddev") ? Terms.compute(Operator.SQRT, variance) : variance;
+    if (name.startsWith("stddev") && value.type().isExact() && value.type().scale() == 0) {
+      Term divisor = Arithmetic.multiply(Terms.cast(count, SqlType.DOUBLE), degrees);
+      result = Terms.choose(hasNoFraction(Arithmetic.multiply(squares, count), divisor), Terms.compute(Operator.ROUND, result), result);
+    }
     return value.type().equals(SqlType.DOUBLE) ? result : Arithmetic.quotient(result);
+  }
+
+  /**
+   * Whether PostgreSQL gives this quotient no digits after the point. It gives a deviation as few as
+   * its variance, which from 10^8 on is coarser than our tolerance. It estimates the quotient's size
+   * from each operand's leading digit in base 10,000, and wants 16 digits in all.
+   */
+  private static Term hasNoFraction(Term dividend, Term divisor) {
+    Term shift = Arithmetic.multiply(leadingUnit(divisor), Constant.floating(1e16));
+    Term sameShift = Terms.compute(Operator.FLOOR, Arithmetic.divide(dividend, shift));
+    return Terms.test(Operator.GREATER, sameShift, Terms.compute(Operator.FLOOR, Arithmetic.divide(divisor, leadingUnit(divisor))));
+  }
+
+  private static Term leadingUnit(Term number) {
+    Term atLeastOne = Terms.choose(Comparisons.compare(Operator.LESS, number, ONE), Constant.floating(1), number);
+    Term digits = Arithmetic.divide(Terms.compute(Operator.LOG10, atLeastOne), Constant.floating(4));
+    return Terms.compute(Operator.POWER, Constant.floating(10_000), Terms.compute(Operator.FLOOR, digits));
   }
 
   /**
@@ -164,11 +189,7 @@ final class Aggregates {
    * that is done in integers, around the mean's whole part; only two positive terms become doubles.
    */
   private Term squaredDeviations(Term value, Term count) {
-    if (distinct) {
-      return Arithmetic.multiply(
-          measure(Kind.VARIANCE, SqlType.DOUBLE, List.of(Terms.cast(value, SqlType.DOUBLE))),
-          count);
-    }
+    
     int scale = value.type().scale();
     Term whole =
         Terms.cast(
@@ -194,6 +215,31 @@ final class Aggregates {
     return scale == 0
         ? total
         : Arithmetic.divide(total, Constant.floating(Math.pow(10, 2.0 * scale)));
+  }
+
+  /** Statistics of two variables, over the rows in which both have a value. */
+  private Term dependence(String name) {
+    if (distinct) {
+      throw new Rejection(name + " does not take DISTINCT");
+    }
+    Term y = Terms.onlyIf(Terms.isNotNull(arguments.number(1)), arguments.number(0));
+    Term x = Terms.onlyIf(Terms.isNotNull(arguments.number(0)), arguments.number(1));
+    Term covariance = covariance(y, x);
+    return switch (name) {
+      case "covar_samp" -> ratio(Arithmetic.multiply(covariance, count(x)), Arithmetic.subtract(count(x), ONE));
+      case "regr_slope" -> ratio(covariance, covariance(x, x));
+      case "corr" -> ratio(covariance, Terms.compute(Operator.SQRT, Arithmetic.multiply(covariance(x, x), covariance(y, y))));
+      default -> covariance;
+    };
+  }
+
+  private Term covariance(Term one, Term other) {
+    return measure(Kind.COVARIANCE, SqlType.DOUBLE, List.of(Terms.cast(one, SqlType.DOUBLE), Terms.cast(other, SqlType.DOUBLE)));
+  }
+
+  /** NULL unless the divisor is positive. */
+  private static Term ratio(Term dividend, Term divisor) {
+    return Terms.onlyIf(Comparisons.compare(Operator.GREATER, divisor, ZERO), Arithmetic.divide(dividend, divisor));
   }
 
   /** Without an order, any is right. Taking the values' own makes the answer repeatable. */

@@ -1,4 +1,5 @@
 package org.muster.sql.bind;
+import java.util.Optional;
 
 import com.google.common.collect.Sets;
 import java.util.List;
@@ -69,26 +70,33 @@ final class Functions {
     if (call.has("filter") || call.flag("distinct") || call.child("order_bys").has("orders")) {
       throw unknown(name);
     }
+    Optional<Term> interval = Intervals.bind(call, binder);
+    if (interval.isPresent()) {
+      return interval.get();
+    }
     if (children.stream().anyMatch(child -> child.has("alias"))) {
       throw new Rejection("arguments cannot be passed by name");
     }
+    
     if (name.equals("network") && children.size() == 1) {
       return AddressFunctions.network(children.getFirst(), binder);
     }
-    if (TimeFunctions.isIntervalWithUnit(call)) {
-      return TimeFunctions.intervalWithUnit(call, binder);
-    }
+    
+    return apply(new Arguments(name, binder.bindAll(children), binder.scope().statement()));
+  }
+
+  static Term apply(Arguments call) {
+    String name = call.function();
     Entry entry = ALL.entries.get(name);
     if (entry == null) {
       throw unknown(name);
     }
-    if (children.size() < entry.fewest || children.size() > entry.most) {
+    if (call.size() < entry.fewest || call.size() > entry.most) {
       String count =
           entry.fewest == entry.most ? "" + entry.most : entry.fewest + " to " + entry.most;
-      throw new Rejection(name + " takes " + count + " arguments, not " + children.size());
+      throw new Rejection(name + " takes " + count + " arguments, not " + call.size());
     }
-    return entry.build.apply(
-        new Arguments(name, binder.bindAll(children), binder.scope().statement()));
+    return entry.build.apply(call);
   }
 
   static Rejection unknown(String name) {

@@ -26,6 +26,7 @@ final class Patterns {
     functions.add("!~~* not_ilike_escape", 2, 3, call -> Terms.not(like(call, true)));
     // The first is the parser's name for the operator ~ between two operands.
     functions.add("regexp_full_match regexp_like", 2, call -> matches(call, ""));
+    functions.add("!~", 2, call -> Terms.not(matches(call, "")));
     functions.add("~*", 2, call -> matches(call, "i"));
     functions.add("!~*", 2, call -> Terms.not(matches(call, "i")));
     functions.add("~", 1, NumberFunctions::complement);

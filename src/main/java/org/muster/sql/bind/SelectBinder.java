@@ -111,7 +111,7 @@ final class SelectBinder {
 
   private void addItems(Syntax item) {
     if (!item.is("class", "STAR")) {
-      items.add(new Item(item, null, item.has("alias") ? item.text("alias") : defaultName(item)));
+      items.add(new Item(item, null, ColumnNames.of(item)));
       return;
     }
     if (item.flag("columns")
@@ -143,24 +143,5 @@ final class SelectBinder {
     }
   }
 
-  /** The name that PostgreSQL gives a column that has no alias. */
-  private static String defaultName(Syntax item) {
-    return switch (item.text("class")) {
-      case "COLUMN_REF" -> item.texts("column_names").getLast();
-      case "CAST" -> defaultName(item.child("child"));
-      case "CASE" -> "case";
-      case "OPERATOR" -> item.is("type", "OPERATOR_COALESCE") ? "coalesce" : "?column?";
-      case "FUNCTION", "WINDOW" -> item.flag("is_operator") ? "?column?" : Functions.nameOf(item);
-      case "SUBQUERY" -> {
-        List<Syntax> results = item.child("subquery").child("node").children("select_list");
-        if (!item.is("subquery_type", "SCALAR") || results.size() != 1) {
-          yield item.is("subquery_type", "EXISTS") ? "exists" : "?column?";
-        }
-        yield results.getFirst().has("alias")
-            ? results.getFirst().text("alias")
-            : defaultName(results.getFirst());
-      }
-      default -> "?column?";
-    };
-  }
+
 }

@@ -1,4 +1,5 @@
 package org.muster.sql.bind;
+import java.util.function.Function;
 
 import static java.util.Objects.requireNonNull;
 
@@ -80,13 +81,13 @@ final class Subqueries {
   /**
    * {@code operands = ANY (query)}, or another comparison: NULL if no row matches but one might.
    */
-  Term any(List<Term> operands, Operator comparison, Bound bound) {
+  Term any(List<Term> operands, Function<List<Term>, Term> test, Bound bound) {
     Query query = bound.close();
     if (query.columns().size() != operands.size()) {
       throw new Rejection(
           "the subquery has " + query.columns().size() + " columns, not " + operands.size());
     }
-    Term matches = Comparisons.compareRows(comparison, operands, List.copyOf(query.columns()));
+    Term matches = test.apply(List.copyOf(query.columns()));
     Term found = mark(query.root(), matches);
 
     Map<Variable, Variable> renamed = new HashMap<>();

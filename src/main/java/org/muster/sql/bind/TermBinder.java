@@ -1,4 +1,7 @@
 package org.muster.sql.bind;
+import java.util.function.Function;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import org.muster.sql.tree.Variable;
 
 import com.google.common.collect.ImmutableMap;
@@ -216,30 +219,33 @@ final class TermBinder {
 
   private Term subquery(Syntax syntax) {
     Syntax query = syntax.child("subquery").child("node");
+    if (!syntax.is("subquery_type", "ANY")) {
+      Subqueries collector = allowed(subqueries, "a subquery");
+      Bound bound = QueryBinder.bindNested(query, scope);
+      return syntax.is("subquery_type", "EXISTS") ? collector.exists(bound) : collector.scalar(bound);
+    }
+    List<Term> sought = row(syntax.child("child"));
+    Function<List<Term>, Term> test = candidate -> quantified(syntax, sought, candidate);
     List<Syntax> results = query.children("select_list");
-    boolean any = syntax.is("subquery_type", "ANY");
     // This is how the parser writes ANY (array).
-    if (any
-        && results.size() == 1
-        && results.getFirst().is("function_name", "unnest")
-        && query.child("from_table").is("type", "EMPTY")) {
-      Term sought = bind(syntax.child("child"));
-      Operator operator = comparisonOf(syntax.text("comparison_type"));
+    if (results.size() == 1 && results.getFirst().is("function_name", "unnest") && results.getFirst().has("children") && query.child("from_table").is("type", "EMPTY")) {
       List<Term> candidates = array(results.getFirst().children("children").getFirst());
-      return operator == Operator.EQUAL
-          ? Comparisons.in(sought, candidates)
-          : Terms.or(
-              candidates.stream()
-                  .map(each -> Comparisons.compare(operator, sought, each))
-                  .toList());
+      return sought.size() == 1 && syntax.is("comparison_type", "COMPARE_EQUAL") && !syntax.has("function_name")
+          ? Comparisons.in(sought.getFirst(), candidates)
+          : Terms.or(candidates.stream().map(List::of).map(test).toList());
     }
-    Subqueries collector = allowed(subqueries, "a subquery");
-    Bound bound = QueryBinder.bindNested(query, scope);
-    if (any) {
-      return collector.any(
-          row(syntax.child("child")), comparisonOf(syntax.text("comparison_type")), bound);
+    return allowed(subqueries, "a subquery").any(sought, test, QueryBinder.bindNested(query, scope));
+  }
+
+  /** One test of an ANY. The parser writes ALL as NOT ANY, with the opposite comparison. */
+  private Term quantified(Syntax any, List<Term> sought, List<Term> candidate) {
+    Operator comparison = comparisonOf(any.text("comparison_type"));
+    if (!any.has("function_name")) {
+      return Comparisons.compareRows(comparison, sought, candidate);
     }
-    return syntax.is("subquery_type", "EXISTS") ? collector.exists(bound) : collector.scalar(bound);
+    List<Term> operands = ImmutableList.copyOf(Iterables.concat(sought, candidate));
+    Term result = Conversions.coerce(Functions.apply(new Arguments(any.text("function_name"), operands, scope.statement())), SqlType.BOOLEAN);
+    return comparison == Operator.EQUAL ? result : Terms.not(result);
   }
 
   private static Operator comparisonOf(String name) {

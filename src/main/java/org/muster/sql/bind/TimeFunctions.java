@@ -21,8 +21,6 @@ import org.muster.sql.tree.TimeText;
 final class TimeFunctions {
   private static final Constant EPOCH = new Constant(SqlType.TIMESTAMP, 0L);
   private static final Constant FIRST_MONDAY = new Constant(SqlType.TIMESTAMP, 4 * TimeText.DAY);
-  private static final Pattern WITH_UNIT =
-      Pattern.compile("to_((?:micro|milli)?seconds|minutes|hours|days|weeks|months|years)");
   private static final Pattern FORMAT_PART =
       Pattern.compile(
           "\\G(?:YYYY|HH24|HH12|MM|DD(?!D)|MI|SS(?!S)|MS|US|Dy|Mon(?!th)|\"[^\"%\\\\]*\"|[-:/., ])");
@@ -77,25 +75,6 @@ final class TimeFunctions {
           }
           return call.as(1, SqlType.TIMESTAMP);
         });
-  }
-
-  static boolean isIntervalWithUnit(Syntax call) {
-    return WITH_UNIT.matcher(call.text("function_name")).matches()
-        && call.children("children").size() == 1;
-  }
-
-  /** The parser writes INTERVAL '15' MINUTE as to_minutes(), around casts and a truncation. */
-  static Term intervalWithUnit(Syntax call, TermBinder binder) {
-    String unit = call.text("function_name").substring("to_".length());
-    Syntax amount = call.children("children").getFirst();
-    while (amount.is("class", "CAST") || amount.is("function_name", "trunc")) {
-      amount = amount.has("child") ? amount.child("child") : amount.children("children").getFirst();
-    }
-    if (!(binder.bind(amount) instanceof Constant written) || written.isNull()) {
-      throw new Rejection("write a computed interval as n * INTERVAL '1 minute'");
-    }
-    long length = Parsing.parse(written.value() + " " + unit, SqlType.INTERVAL).asLong();
-    return interval(unit.endsWith("seconds") ? length : length - length % TimeText.unit(unit));
   }
 
   private static Term truncate(Arguments call) {

@@ -36,7 +36,9 @@ public final class Parser {
     if (sql.indexOf('\0') >= 0) {
       throw new Rejection("the statement holds a NUL character");
     }
-    JsonNode reply = serialize(SourceText.fold(sql));
+    SourceText source = SourceText.of(sql);
+    JsonNode reply = serialize(source.text());
+    source.restoreOperators(reply);
     if (reply.path("error").asBoolean()) {
       throw rejection(sql, reply);
     }
@@ -56,7 +58,7 @@ public final class Parser {
     int characters =
         Math.clamp(reply.path("position").asInt(), 0, sql.codePointCount(0, sql.length()));
     return new Rejection(
-        message, sql.substring(0, sql.offsetByCodePoints(0, characters)).getBytes(UTF_8).length);
+        message, SourceText.offset(sql, sql.offsetByCodePoints(0, characters)));
   }
 
   private static JsonNode serialize(String sql) {

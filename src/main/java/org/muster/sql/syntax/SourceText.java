@@ -1,4 +1,6 @@
 package org.muster.sql.syntax;
+import java.util.HashMap;
+import com.fasterxml.jackson.databind.JsonNode;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,9 +12,9 @@ import java.util.regex.Pattern;
 
 /**
  * Makes up for what DuckDB's tree leaves out: whether a name was quoted, and a few spellings that
- * mean different things in PostgreSQL but give one tree. Positions in the text are preserved.
+ * mean different things in PostgreSQL but give one tree, or none. Positions in the text are preserved.
  */
-final class SourceText {
+record SourceText(String text, Map<Integer, String> operatorsByOffset) {
   private static final Pattern QUOTED =
       Pattern.compile(
           "(?s)--[^\\n]*+|/\\*.*?\\*/|\\b[eE]'(?:[^'\\\\]++|\\\\.|'')*+'|'[^']*+'|\"[^\"]*+\""
@@ -32,14 +34,18 @@ final class SourceText {
                   + "(?:(?:varchar|character\\s++varying)\\s*+\\(|(?:char|character)\\b(?!\\s++varying))"),
           "text types with a length are not supported; cast to text, or use left(text, n)",
           Pattern.compile("\\b(?:numeric|decimal)\\s*+\\(\\s*+18\\s*+,\\s*+3\\s*+\\)"),
-          "numeric(18, 3) is not supported; use round(x, 3), or another precision",
-          Pattern.compile("#"),
-          "the operator # is not supported; write (a | b) - (a & b)");
+          "numeric(18, 3) is not supported; use round(x, 3), or another precision");
 
-  private SourceText() {}
+  /** Operators that the parser refuses. One that it accepts, and that binds alike, stands in. */
+  private static final Pattern UNPARSABLE =
+      Pattern.compile("#|(?:<<=?|>>=?|&&|!?~~?\\*?|\\b(?:not\\s++)?i?like)(?=\\s*+(?:any|all|some)\\s*+\\()");
+
+  private static final Map<String, String> SYMBOLS =
+      ImmutableMap.of("like", "~~", "not like", "!~~", "ilike", "~~*", "not ilike", "!~~*", "~", "regexp_like");
+
 
   /** The text with everything outside quotes in lower case, as PostgreSQL reads it. */
-  static String fold(String sql) {
+  static SourceText of(String sql) {
     char[] folded = sql.toCharArray();
     char[] unquoted = sql.toCharArray();
     Matcher quoted = QUOTED.matcher(sql);
@@ -57,9 +63,34 @@ final class SourceText {
         (pattern, message) -> {
           Matcher found = pattern.matcher(code);
           if (found.find()) {
-            throw new Rejection(message, sql.substring(0, found.start()).getBytes(UTF_8).length);
+            throw new Rejection(message, offset(sql, found.start()));
           }
         });
-    return new String(folded);
+    Map<Integer, String> operators = new HashMap<>();
+    Matcher operator = UNPARSABLE.matcher(code);
+    while (operator.find()) {
+      String written = operator.group().replaceAll("\\s+", " ");
+      operators.put(offset(sql, operator.start()), SYMBOLS.getOrDefault(written, written));
+      Arrays.fill(folded, operator.start(), operator.end(), ' ');
+      folded[operator.start()] = written.equals("#") ? '|' : '=';
+    }
+    return new SourceText(new String(folded), operators);
+  }
+
+  /** Puts the operators that were written in the place of their stand-ins. */
+  void restoreOperators(JsonNode tree) {
+    if (operatorsByOffset.isEmpty()) {
+      return;
+    }
+    String operator = operatorsByOffset.get(tree.path("query_location").asInt(-1));
+    if (operator != null && tree instanceof com.fasterxml.jackson.databind.node.ObjectNode node) {
+      node.put("function_name", operator);
+    }
+    tree.forEach(this::restoreOperators);
+  }
+
+  /** The parser counts bytes. */
+  static int offset(String sql, int index) {
+    return sql.substring(0, index).getBytes(UTF_8).length;
   }
 }

@@ -24,8 +24,8 @@ public record Aggregation(
     BIT_AND,
     BIT_OR,
     STRING_AGG,
-    /** The population variance of doubles. */
-    VARIANCE,
+    /** The population covariance of two doubles. */
+    COVARIANCE,
     /** The first value in the order with at least the given fraction of values up to it. */
     PERCENTILE,
     /** The values on either side of the given fraction, between which percentile_cont lies. */

@@ -85,6 +85,7 @@ final class Expressions {
           ({ADDRESS} <<= {NETWORK}); ip_in({ADDRESS}, '203.0.0.0/16'); ({NETWORK} >> {NETWORK}); ({NETWORK} && {NETWORK})
           ({ADDRESS} = '203.0.113.7'); ({ADDRESS} IN ('9.9.9.9', '2001:db8::1', '203.0.113.7')); ({INTEGER} = ANY (ARRAY[22, 6]))
           (({INTEGER}, {SITE}) < (22, 'site-0002')); ({INTEGER} / 3.0 >= 2); ({BIGINT} > 1e2)
+          ({ADDRESS} BETWEEN '10.0.0.0' AND '203.0.113.7'); ({ADDRESS} <<= ANY (ARRAY[cidr '10.0.0.0/8', '203.0.0.0/16']))
           """,
           Kind.INEXACT,
           """
@@ -112,6 +113,7 @@ final class Expressions {
           """
           avg({INTEGER})#; avg({BIGINT})#; avg(DISTINCT {INTEGER})#; stddev({INTEGER})#; variance({INTEGER})#; var_pop({INTEGER} * 0.5)#
           stddev_pop(extract(epoch FROM {TIME}))#; percentile_cont(0.25) WITHIN GROUP (ORDER BY {BIGINT})#; var_samp({INTEGER}::float8)#
+          stddev({BIGINT} % 10000000000)#; stddev_pop({BIGINT} % 400000000)#
           """);
 
   private final Random random;
