@@ -26,7 +26,8 @@ final class Analysis {
     return plan.getExplanationsCount() > 0;
   }
 
-  static Effort effort(int stage, String site, long millis, List<Bundle> inputs, List<Bundle> outputs) {
+  static Effort effort(
+      int stage, String site, long millis, List<Bundle> inputs, List<Bundle> outputs) {
     return Effort.newBuilder()
         .setStage(stage)
         .setSite(site)
@@ -54,18 +55,27 @@ final class Analysis {
               .toList();
       List<String> lines = new ArrayList<>(plan.getExplanations(stage).lines().toList());
       if (!ofStage.isEmpty()) {
-        lines.addAll(Math.min(1, lines.size()), figures(ofStage, stage == plan.getExplanationsCount() - 1));
+        lines.addAll(
+            Math.min(1, lines.size()), figures(ofStage, stage == plan.getExplanationsCount() - 1));
       }
       lines.forEach(line -> rows.addArray().add(line));
     }
-    rows.addArray().add("Rows in the result: " + reply.getRows().toStringUtf8().replaceAll("\\D", ""));
+    rows.addArray()
+        .add("Rows in the result: " + reply.getRows().toStringUtf8().replaceAll("\\D", ""));
     return ByteString.copyFromUtf8(rows.toString());
   }
 
   private static List<String> figures(List<Effort> slowestFirst, boolean last) {
     boolean atSites = slowestFirst.getFirst().getStage() == 0;
     String received = atSites ? "" : " rows in " + total(slowestFirst, Effort::getRowsIn) + ";";
-    String sent = last ? "" : " rows out " + total(slowestFirst, Effort::getRowsOut) + "; bytes out " + total(slowestFirst, Effort::getBytesOut) + ";";
+    String sent =
+        last
+            ? ""
+            : " rows out "
+                + total(slowestFirst, Effort::getRowsOut)
+                + "; bytes out "
+                + total(slowestFirst, Effort::getBytesOut)
+                + ";";
     String slowest =
         slowestFirst.stream()
             .limit(SLOWEST_SHOWN)
@@ -88,6 +98,9 @@ final class Analysis {
   }
 
   private static long count(List<Bundle> bundles) {
-    return bundles.stream().flatMap(bundle -> bundle.getBatchesList().stream()).mapToLong(Batch::getRows).sum();
+    return bundles.stream()
+        .flatMap(bundle -> bundle.getBatchesList().stream())
+        .mapToLong(Batch::getRows)
+        .sum();
   }
 }

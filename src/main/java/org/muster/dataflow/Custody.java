@@ -109,7 +109,13 @@ final class Custody {
         bundles ->
             responder.reply(
                 partition < bundles.size()
-                    ? SliceReply.newBuilder().setSlice(bundles.get(partition)).addAllEfforts(request.getStage() == 0 ? List.of() : reducer.efforts(request.getRound())).build()
+                    ? SliceReply.newBuilder()
+                        .setSlice(bundles.get(partition))
+                        .addAllEfforts(
+                            request.getStage() == 0
+                                ? List.of()
+                                : reducer.efforts(request.getRound()))
+                        .build()
                     : SliceReply.getDefaultInstance()));
   }
 

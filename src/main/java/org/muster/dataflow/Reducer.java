@@ -111,7 +111,11 @@ final class Reducer {
                     done -> engine.finish(job.query(), slices, done),
                     rows -> {
                       note(round, stage, startedAt, slices, List.of());
-                      reply.set(ReduceReply.newBuilder().setRows(rows).addAllEfforts(efforts(round.getNumber())).build());
+                      reply.set(
+                          ReduceReply.newBuilder()
+                              .setRows(rows)
+                              .addAllEfforts(efforts(round.getNumber()))
+                              .build());
                     });
               } else {
                 job.<List<Bundle>>compute(
@@ -127,7 +131,9 @@ final class Reducer {
   private void note(Round round, int stage, long startedAt, List<Bundle> read, List<Bundle> made) {
     if (Analysis.isWanted(plan)) {
       long millis = job.context().loop().now() - startedAt;
-      efforts.put(round.getNumber(), Analysis.effort(stage, job.context().overlay().self(), millis, read, made));
+      efforts.put(
+          round.getNumber(),
+          Analysis.effort(stage, job.context().overlay().self(), millis, read, made));
     }
   }
 

@@ -1,18 +1,18 @@
 package org.muster.sql;
-import org.muster.sql.explain.Explanation;
-import java.util.List;
-import org.muster.sql.bind.Listings;
-import org.muster.sql.syntax.Request;
 
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
 import org.muster.plan.Plan;
+import org.muster.sql.bind.Listings;
 import org.muster.sql.bind.QueryBinder;
 import org.muster.sql.distribute.Distributor;
+import org.muster.sql.explain.Explanation;
 import org.muster.sql.rewrite.Optimizer;
 import org.muster.sql.syntax.Parser;
 import org.muster.sql.syntax.Rejection;
+import org.muster.sql.syntax.Request;
 
 /** Turns SQL into a distributed plan. Safe to share between threads. */
 public final class Planner {
@@ -30,13 +30,14 @@ public final class Planner {
   public Plan plan(String sql, Instant asOf) {
     try {
       Request request = Request.of(sql);
-      Plan plan = Distributor.distribute(Optimizer.optimize(QueryBinder.bind(Parser.parse(request.query()), asOf)));
+      Plan plan =
+          Distributor.distribute(
+              Optimizer.optimize(QueryBinder.bind(Parser.parse(request.query()), asOf)));
       checkNesting(plan);
       return switch (request.kind()) {
         case RUN -> plan;
         case EXPLAIN -> listing(Explanation.of(plan));
-        case EXPLAIN_ANALYZE ->
-            Explanation.analyzing(plan);
+        case EXPLAIN_ANALYZE -> Explanation.analyzing(plan);
       };
     } catch (Rejection rejection) {
       throw invalid(sql, rejection);
@@ -46,7 +47,10 @@ public final class Planner {
   }
 
   private static Plan listing(List<String> texts) {
-    return Distributor.distribute(Listings.of(List.of(Explanation.COLUMN), texts.stream().flatMap(String::lines).map(List::of).toList()));
+    return Distributor.distribute(
+        Listings.of(
+            List.of(Explanation.COLUMN),
+            texts.stream().flatMap(String::lines).map(List::of).toList()));
   }
 
   private static InvalidQueryException invalid(String sql, Rejection rejection) {

@@ -37,6 +37,8 @@ final class Database implements AutoCloseable {
   private Database(Path file, Limits limits) throws SQLException {
     Properties settings = new Properties();
     settings.setProperty("threads", Integer.toString(limits.threads()));
+    // In DuckDB 1.5.6 this optimizer fails internally on some nested filters of row_number().
+    settings.setProperty("disabled_optimizers", "top_n_window_elimination");
     settings.setProperty("memory_limit", limits.memoryMegabytes() + "MiB");
     // A quarter of the usual: a small store takes less than half the room, and a large one no more.
     settings.setProperty("default_block_size", "65536");

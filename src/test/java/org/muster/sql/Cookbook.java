@@ -1,8 +1,9 @@
 package org.muster.sql;
-import java.nio.file.Files;
+
 import java.io.IOException;
-import java.util.List;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** The questions in docs/cookbook.md. */
@@ -12,6 +13,10 @@ final class Cookbook {
   private Cookbook() {}
 
   static List<String> questions() throws IOException {
-    return BLOCK.matcher(Files.readString(Path.of("docs/cookbook.md"))).results().map(block -> block.group(1)).toList();
+    return BLOCK
+        .matcher(Files.readString(Path.of("docs/cookbook.md")))
+        .results()
+        .map(block -> block.group(1))
+        .toList();
   }
 }

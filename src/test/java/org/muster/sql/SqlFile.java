@@ -1,23 +1,24 @@
 package org.muster.sql;
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import org.junit.jupiter.api.DynamicTest;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.util.Locale;
-import java.nio.file.Path;
-import java.util.function.Predicate;
-import org.muster.sql.reference.Rows;
-import java.util.stream.Stream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.muster.sql.reference.Rows;
 
 /**
- * A file of SQL tests. Each case is a word, a statement, a line of dashes, and what is expected: for
- * "query" and "ordered" the columns and rows, and for "rejected" and "fails" part of the message.
- * Blank lines separate cases, and comments may come before one.
+ * A file of SQL tests. Each case is a word, a statement, a line of dashes, and what is expected:
+ * for "query" and "ordered" the columns and rows, and for "rejected" and "fails" part of the
+ * message. Blank lines separate cases, and comments may come before one.
  */
 record SqlFile(Path path, List<Case> cases) {
   private static final Path FOLDER = Path.of("src/test/resources/org/muster/sql");
@@ -37,7 +38,10 @@ record SqlFile(Path path, List<Case> cases) {
 
     void check(Rows actual) {
       assertThat(hasRows()).as("answered with rows").isTrue();
-      Rows wanted = Rows.parse(Splitter.on(", ").splitToList(expected.getFirst()), "[" + String.join(",", expected.subList(1, expected.size())) + "]");
+      Rows wanted =
+          Rows.parse(
+              Splitter.on(", ").splitToList(expected.getFirst()),
+              "[" + String.join(",", expected.subList(1, expected.size())) + "]");
       assertThat(actual.differenceFrom(wanted, kind == Kind.ORDERED)).isEmpty();
     }
 
@@ -51,7 +55,10 @@ record SqlFile(Path path, List<Case> cases) {
     }
 
     private String text() {
-      return Stream.of(comments, List.of(kind.name().toLowerCase(Locale.ROOT), sql, DIVIDER), expected).flatMap(List::stream).collect(Collectors.joining("\n", "", "\n"));
+      return Stream.of(
+              comments, List.of(kind.name().toLowerCase(Locale.ROOT), sql, DIVIDER), expected)
+          .flatMap(List::stream)
+          .collect(Collectors.joining("\n", "", "\n"));
     }
   }
 
@@ -59,22 +66,40 @@ record SqlFile(Path path, List<Case> cases) {
     List<SqlFile> files = new ArrayList<>();
     try (Stream<Path> paths = Files.list(FOLDER)) {
       for (Path path : paths.sorted().toList()) {
-        files.add(new SqlFile(path, Splitter.on("\n\n").trimResults().omitEmptyStrings().splitToStream(Files.readString(path)).map(SqlFile::parse).toList()));
+        files.add(
+            new SqlFile(
+                path,
+                Splitter.on("\n\n")
+                    .trimResults()
+                    .omitEmptyStrings()
+                    .splitToStream(Files.readString(path))
+                    .map(SqlFile::parse)
+                    .toList()));
       }
     }
     return files;
   }
 
   /** One test for each case, in all files, that the filter passes. */
-  static Stream<DynamicTest> tests(Predicate<Case> filter, org.junit.jupiter.api.function.ThrowingConsumer<Case> test) throws IOException {
+  static Stream<DynamicTest> tests(
+      Predicate<Case> filter, org.junit.jupiter.api.function.ThrowingConsumer<Case> test)
+      throws IOException {
     return all().stream()
-        .flatMap(file -> file.cases.stream().filter(filter).map(each -> DynamicTest.dynamicTest(file.path.getFileName() + ": " + each.sql, () -> {
-          try {
-            test.accept(each);
-          } catch (AssertionError | Exception e) {
-            throw new AssertionError(each.sql + "\n" + e.getMessage(), e);
-          }
-        })));
+        .flatMap(
+            file ->
+                file.cases.stream()
+                    .filter(filter)
+                    .map(
+                        each ->
+                            DynamicTest.dynamicTest(
+                                file.path.getFileName() + ": " + each.sql,
+                                () -> {
+                                  try {
+                                    test.accept(each);
+                                  } catch (AssertionError | Exception e) {
+                                    throw new AssertionError(each.sql + "\n" + e.getMessage(), e);
+                                  }
+                                })));
   }
 
   void write(List<Case> changed) throws IOException {

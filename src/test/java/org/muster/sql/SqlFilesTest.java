@@ -1,23 +1,24 @@
 package org.muster.sql;
-import org.junit.jupiter.api.AfterAll;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.stream.Collectors;
-import org.junit.jupiter.api.DynamicTest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
-import java.util.stream.IntStream;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
+import org.muster.engine.rows.QueryException;
 import org.muster.sql.reference.LoadedPact;
 import org.muster.sql.reference.Postgres;
 import org.muster.sql.reference.Rows;
 import org.muster.sql.reference.SampleLogs;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestFactory;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.sql.SQLException;
-import org.muster.engine.rows.QueryException;
 
 /**
  * Runs the SQL files and the cookbook without a network. With {@code -Dsql.record=true}, PostgreSQL
@@ -81,28 +82,39 @@ final class SqlFilesTest {
 
   @TestFactory
   Stream<DynamicTest> onOneSite() throws IOException {
-    return SqlFile.tests(SqlFile.Case::hasRows, each -> each.expecting(oneSiteReference.ask(each.sql())).check(oneSite.ask(each.sql(), 1)));
+    return SqlFile.tests(
+        SqlFile.Case::hasRows,
+        each -> each.expecting(oneSiteReference.ask(each.sql())).check(oneSite.ask(each.sql(), 1)));
   }
 
   @TestFactory
   Stream<DynamicTest> theCookbookFindsWhatPostgresFinds() throws IOException {
     assertThat(Cookbook.questions()).hasSizeGreaterThanOrEqualTo(20);
     return Cookbook.questions().stream()
-        .map(sql -> DynamicTest.dynamicTest(sql, () -> {
-          Rows expected = reference.ask(sql);
-          assertThat(expected.rows()).as(sql).isNotEmpty();
-          assertThat(pact.ask(sql, 3).differenceFrom(expected, true)).as(sql).isEmpty();
-        }));
+        .map(
+            sql ->
+                DynamicTest.dynamicTest(
+                    sql,
+                    () -> {
+                      Rows expected = reference.ask(sql);
+                      assertThat(expected.rows()).as(sql).isNotEmpty();
+                      assertThat(pact.ask(sql, 3).differenceFrom(expected, true)).as(sql).isEmpty();
+                    }));
   }
 
   @Test
   void joinsWithTenThousandIndicators() throws SQLException {
     String indicators =
-        Stream.concat(SampleLogs.SOURCES.stream().limit(4), IntStream.range(4, 10_000).mapToObj(i -> "2001:db8:ffff:ffff:abcd:ef01:%x:%x".formatted(i, i)))
+        Stream.concat(
+                SampleLogs.SOURCES.stream().limit(4),
+                IntStream.range(4, 10_000)
+                    .mapToObj(i -> "2001:db8:ffff:ffff:abcd:ef01:%x:%x".formatted(i, i)))
             .map(address -> "('" + address + "'::inet, 'campaign')")
             .collect(Collectors.joining(", "));
     for (String join : List.of("JOIN", "LEFT JOIN")) {
-      String sql = "SELECT ip, count(site) FROM (VALUES %s) i(ip, label) %s flows ON src_ip = ip GROUP BY ip".formatted(indicators, join);
+      String sql =
+          "SELECT ip, count(site) FROM (VALUES %s) i(ip, label) %s flows ON src_ip = ip GROUP BY ip"
+              .formatted(indicators, join);
       assertThat(pact.ask(sql, 3).differenceFrom(reference.ask(sql), false)).isEmpty();
     }
   }

@@ -87,6 +87,8 @@ public final class Workspace implements AutoCloseable {
     if (connection == null) {
       Properties settings = new Properties();
       settings.setProperty("threads", "1");
+      // In DuckDB 1.5.6 this optimizer fails internally on some nested filters of row_number().
+      settings.setProperty("disabled_optimizers", "top_n_window_elimination");
       settings.setProperty("memory_limit", MEMORY_LIMIT);
       settings.setProperty("temp_directory", spillDirectory.toString());
       settings.setProperty("max_temp_directory_size", SPILL_LIMIT);

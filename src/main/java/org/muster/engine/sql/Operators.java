@@ -103,7 +103,9 @@ final class Operators {
     int last = left.parts().size() - 1;
     StringBuilder earlier = new StringBuilder();
     for (int i = 0; i < last; i++) {
-      earlier.append(" WHEN %1$s <> %2$s THEN %1$s %3$s %2$s".formatted(left.part(i), right.part(i), operator));
+      earlier.append(
+          " WHEN %1$s <> %2$s THEN %1$s %3$s %2$s"
+              .formatted(left.part(i), right.part(i), operator));
     }
     String byLast = left.part(last) + " " + operator + " " + right.part(last);
     return bracketed(last == 0 ? byLast : "CASE" + earlier + " ELSE " + byLast + " END");

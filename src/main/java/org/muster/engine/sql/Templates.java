@@ -59,9 +59,13 @@ final class Templates {
           .put(Operator.REGEX_REPLACE_ALL, "regexp_replace($1, $2, $3, 'g')")
           .put(Operator.DATE_TRUNC, "date_trunc($1, $2)")
           .put(Operator.ADD_MONTHS, "$1 + to_months($2)")
-          .put(Operator.REPEAT, "CASE WHEN strlen($1) * $2 > 10000 THEN error('repeat() gives at most 10,000 bytes') ELSE repeat($1, $2) END")
+          .put(
+              Operator.REPEAT,
+              "CASE WHEN strlen($1) * $2 > 10000 THEN error('repeat() gives at most 10,000 bytes') ELSE repeat($1, $2) END")
           .put(Operator.CODE_POINT, "ascii($1)")
-          .put(Operator.CHARACTER, "CASE WHEN $1 = 0 THEN error('null character not permitted') ELSE chr($1) END")
+          .put(
+              Operator.CHARACTER,
+              "CASE WHEN $1 = 0 THEN error('null character not permitted') ELSE chr($1) END")
           .put(Operator.BYTE_LENGTH, "strlen($1)")
           .put(Operator.DATE_PART, "date_part($1, $2)")
           .put(Operator.FORMAT_TIME, "strftime($1, $2)")

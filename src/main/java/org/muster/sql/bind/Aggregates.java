@@ -43,7 +43,11 @@ final class Aggregates {
           "stddev_pop",
           "percentile_cont",
           "percentile_disc",
-          "mode", "corr", "covar_pop", "covar_samp", "regr_slope");
+          "mode",
+          "corr",
+          "covar_pop",
+          "covar_samp",
+          "regr_slope");
 
   private static final Constant ZERO = Constant.bigint(0);
   private static final Constant ONE = Constant.bigint(1);
@@ -63,8 +67,7 @@ final class Aggregates {
         name.equals("count") && children.size() == 1 && TermBinder.isRow(children.getFirst());
     List<Term> terms =
         binder.bindAll(countsRows ? children.getFirst().children("children") : children);
-    int most =
-        countsRows ? terms.size() : arity(name);
+    int most = countsRows ? terms.size() : arity(name);
     if (terms.size() > most || (terms.size() < most && !name.equals("count"))) {
       throw new Rejection(name + " takes " + most + " arguments, not " + terms.size());
     }
@@ -155,33 +158,44 @@ final class Aggregates {
     Term value = arguments.number(0);
     Term count = count(value);
     Term squares =
-        value.type().isExact() && !distinct ? squaredDeviations(value, count) : Arithmetic.multiply(covariance(value, value), count);
+        value.type().isExact() && !distinct
+            ? squaredDeviations(value, count)
+            : Arithmetic.multiply(covariance(value, value), count);
     Term degrees = name.endsWith("_pop") ? count : Arithmetic.subtract(count, ONE);
-    Term variance =
-        ratio(squares, degrees);
+    Term variance = ratio(squares, degrees);
     Term result = name.startsWith("stddev") ? Terms.compute(Operator.SQRT, variance) : variance;
     if (name.startsWith("stddev") && value.type().isExact() && value.type().scale() == 0) {
       Term divisor = Arithmetic.multiply(Terms.cast(count, SqlType.DOUBLE), degrees);
-      result = Terms.choose(hasNoFraction(Arithmetic.multiply(squares, count), divisor), Terms.compute(Operator.ROUND, result), result);
+      result =
+          Terms.choose(
+              hasNoFraction(Arithmetic.multiply(squares, count), divisor),
+              Terms.compute(Operator.ROUND, result),
+              result);
     }
     return value.type().equals(SqlType.DOUBLE) ? result : Arithmetic.quotient(result);
   }
 
   /**
-   * Whether PostgreSQL gives this quotient no digits after the point. It gives a deviation as few as
-   * its variance, which from 10^8 on is coarser than our tolerance. It estimates the quotient's size
-   * from each operand's leading digit in base 10,000, and wants 16 digits in all.
+   * Whether PostgreSQL gives this quotient no digits after the point. It gives a deviation as few
+   * as its variance, which from 10^8 on is coarser than our tolerance. It estimates the quotient's
+   * size from each operand's leading digit in base 10,000, and wants 16 digits in all.
    */
   private static Term hasNoFraction(Term dividend, Term divisor) {
     Term shift = Arithmetic.multiply(leadingUnit(divisor), Constant.floating(1e16));
     Term sameShift = Terms.compute(Operator.FLOOR, Arithmetic.divide(dividend, shift));
-    return Terms.test(Operator.GREATER, sameShift, Terms.compute(Operator.FLOOR, Arithmetic.divide(divisor, leadingUnit(divisor))));
+    return Terms.test(
+        Operator.GREATER,
+        sameShift,
+        Terms.compute(Operator.FLOOR, Arithmetic.divide(divisor, leadingUnit(divisor))));
   }
 
   private static Term leadingUnit(Term number) {
-    Term atLeastOne = Terms.choose(Comparisons.compare(Operator.LESS, number, ONE), Constant.floating(1), number);
-    Term digits = Arithmetic.divide(Terms.compute(Operator.LOG10, atLeastOne), Constant.floating(4));
-    return Terms.compute(Operator.POWER, Constant.floating(10_000), Terms.compute(Operator.FLOOR, digits));
+    Term atLeastOne =
+        Terms.choose(Comparisons.compare(Operator.LESS, number, ONE), Constant.floating(1), number);
+    Term digits =
+        Arithmetic.divide(Terms.compute(Operator.LOG10, atLeastOne), Constant.floating(4));
+    return Terms.compute(
+        Operator.POWER, Constant.floating(10_000), Terms.compute(Operator.FLOOR, digits));
   }
 
   /**
@@ -189,7 +203,7 @@ final class Aggregates {
    * that is done in integers, around the mean's whole part; only two positive terms become doubles.
    */
   private Term squaredDeviations(Term value, Term count) {
-    
+
     int scale = value.type().scale();
     Term whole =
         Terms.cast(
@@ -226,20 +240,29 @@ final class Aggregates {
     Term x = Terms.onlyIf(Terms.isNotNull(arguments.number(0)), arguments.number(1));
     Term covariance = covariance(y, x);
     return switch (name) {
-      case "covar_samp" -> ratio(Arithmetic.multiply(covariance, count(x)), Arithmetic.subtract(count(x), ONE));
+      case "covar_samp" ->
+          ratio(Arithmetic.multiply(covariance, count(x)), Arithmetic.subtract(count(x), ONE));
       case "regr_slope" -> ratio(covariance, covariance(x, x));
-      case "corr" -> ratio(covariance, Terms.compute(Operator.SQRT, Arithmetic.multiply(covariance(x, x), covariance(y, y))));
+      case "corr" ->
+          ratio(
+              covariance,
+              Terms.compute(
+                  Operator.SQRT, Arithmetic.multiply(covariance(x, x), covariance(y, y))));
       default -> covariance;
     };
   }
 
   private Term covariance(Term one, Term other) {
-    return measure(Kind.COVARIANCE, SqlType.DOUBLE, List.of(Terms.cast(one, SqlType.DOUBLE), Terms.cast(other, SqlType.DOUBLE)));
+    return measure(
+        Kind.COVARIANCE,
+        SqlType.DOUBLE,
+        List.of(Terms.cast(one, SqlType.DOUBLE), Terms.cast(other, SqlType.DOUBLE)));
   }
 
   /** NULL unless the divisor is positive. */
   private static Term ratio(Term dividend, Term divisor) {
-    return Terms.onlyIf(Comparisons.compare(Operator.GREATER, divisor, ZERO), Arithmetic.divide(dividend, divisor));
+    return Terms.onlyIf(
+        Comparisons.compare(Operator.GREATER, divisor, ZERO), Arithmetic.divide(dividend, divisor));
   }
 
   /** Without an order, any is right. Taking the values' own makes the answer repeatable. */

@@ -1,4 +1,5 @@
 package org.muster.sql.bind;
+
 import com.google.common.collect.ImmutableMap;
 import java.util.Locale;
 import java.util.Map;
@@ -8,7 +9,9 @@ import org.muster.sql.syntax.Syntax;
 /** The names that PostgreSQL gives to result columns. */
 final class ColumnNames {
   private static final Map<String, String> TYPES =
-      ImmutableMap.of("INTEGER", "int4", "BIGINT", "int8", "DECIMAL", "numeric", "DOUBLE", "float8", "VARCHAR", "text", "BOOLEAN", "bool");
+      ImmutableMap.of(
+          "INTEGER", "int4", "BIGINT", "int8", "DECIMAL", "numeric", "DOUBLE", "float8", "VARCHAR",
+          "text", "BOOLEAN", "bool");
 
   private ColumnNames() {}
 
@@ -23,12 +26,18 @@ final class ColumnNames {
       case "CAST", "COLLATE" -> own(item.child("child"));
       case "CASE" -> own(item.child("else_expr"));
       case "OPERATOR" ->
-          Optional.ofNullable(Map.of("OPERATOR_COALESCE", "coalesce", "GROUPING_FUNCTION", "grouping").get(item.text("type")));
-      case "FUNCTION", "WINDOW" -> item.flag("is_operator") ? Optional.empty() : Optional.of(Functions.nameOf(item));
+          Optional.ofNullable(
+              Map.of("OPERATOR_COALESCE", "coalesce", "GROUPING_FUNCTION", "grouping")
+                  .get(item.text("type")));
+      case "FUNCTION", "WINDOW" ->
+          item.flag("is_operator") ? Optional.empty() : Optional.of(Functions.nameOf(item));
       case "SUBQUERY" ->
           switch (item.text("subquery_type")) {
             case "EXISTS" -> Optional.of("exists");
-            case "SCALAR" -> item.child("subquery").child("node").children("select_list").stream().findFirst().map(ColumnNames::of);
+            case "SCALAR" ->
+                item.child("subquery").child("node").children("select_list").stream()
+                    .findFirst()
+                    .map(ColumnNames::of);
             default -> Optional.empty();
           };
       default -> Optional.empty();

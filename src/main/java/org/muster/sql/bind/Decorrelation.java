@@ -51,8 +51,8 @@ final class Decorrelation {
   }
 
   /**
-   * An outer column's value, as a term that is not itself a column. A subquery that selects or groups
-   * by it then makes a new column, rather than seeming to define the outer one.
+   * An outer column's value, as a term that is not itself a column. A subquery that selects or
+   * groups by it then makes a new column, rather than seeming to define the outer one.
    */
   static Term outerReference(Variable column) {
     return Terms.compute(Operator.COALESCE, column);
@@ -65,7 +65,10 @@ final class Decorrelation {
       return written;
     }
     Map<Term, Variable> references = Maps.uniqueIndex(outer, Decorrelation::outerReference);
-    Node.Join join = written.with(written.left(), Nodes.mapAllTerms(written.right(), term -> term.replace(references::get)));
+    Node.Join join =
+        written.with(
+            written.left(),
+            Nodes.mapAllTerms(written.right(), term -> term.replace(references::get)));
     List<Term> conditions = new ArrayList<>(join.conditions());
     Hoisted hoisted = Hoisted.from(join.right(), outer);
     if (join.kind().onlyTests() && hoisted.isFreeOf(outer)) {

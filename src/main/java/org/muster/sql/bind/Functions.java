@@ -1,9 +1,9 @@
 package org.muster.sql.bind;
-import java.util.Optional;
 
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.muster.plan.Call.Operator;
@@ -77,11 +77,11 @@ final class Functions {
     if (children.stream().anyMatch(child -> child.has("alias"))) {
       throw new Rejection("arguments cannot be passed by name");
     }
-    
+
     if (name.equals("network") && children.size() == 1) {
       return AddressFunctions.network(children.getFirst(), binder);
     }
-    
+
     return apply(new Arguments(name, binder.bindAll(children), binder.scope().statement()));
   }
 

@@ -1,22 +1,25 @@
 package org.muster.sql.bind;
-import org.muster.sql.tree.Constant;
+
 import java.util.List;
-import java.util.regex.Matcher;
-import org.muster.plan.Call.Operator;
 import java.util.Optional;
-import org.muster.sql.tree.Parsing;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.muster.plan.Call.Operator;
 import org.muster.sql.syntax.Rejection;
-import org.muster.sql.tree.SqlType;
 import org.muster.sql.syntax.Syntax;
+import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.Parsing;
+import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
 import org.muster.sql.tree.TimeText;
 
 /** The ways to write an interval that are not a plain literal. */
 final class Intervals {
-  private static final Pattern WITH_UNIT = Pattern.compile("to_((?:micro|milli)?seconds|minutes|hours|days|weeks|months|years)");
-  private static final Pattern MONTHS = Pattern.compile("(?i)\\s*(-?\\d{1,4})\\s*(?:(years?)|months?|mons?)\\s*");
+  private static final Pattern WITH_UNIT =
+      Pattern.compile("to_((?:micro|milli)?seconds|minutes|hours|days|weeks|months|years)");
+  private static final Pattern MONTHS =
+      Pattern.compile("(?i)\\s*(-?\\d{1,4})\\s*(?:(years?)|months?|mons?)\\s*");
 
   private Intervals() {}
 
@@ -30,22 +33,35 @@ final class Intervals {
     if ((name.equals("+") || name.equals("-")) && children.size() == 2) {
       return addMonths(children, name.equals("-") ? -1 : 1, binder);
     }
-    return withUnit(call).map(text -> {
-      long length = Parsing.parse(text, SqlType.INTERVAL).asLong();
-      String unit = name.substring("to_".length());
-      return new Constant(SqlType.INTERVAL, unit.endsWith("seconds") ? length : length - length % TimeText.unit(unit));
-    });
+    return withUnit(call)
+        .map(
+            text -> {
+              long length = Parsing.parse(text, SqlType.INTERVAL).asLong();
+              String unit = name.substring("to_".length());
+              return new Constant(
+                  SqlType.INTERVAL,
+                  unit.endsWith("seconds") ? length : length - length % TimeText.unit(unit));
+            });
   }
 
   /** A month has no fixed length, so it has a meaning only beside a timestamp. */
   private static Optional<Term> addMonths(List<Syntax> operands, int sign, TermBinder binder) {
     Syntax interval = operands.getLast();
-    Optional<String> text = interval.child("cast_type").is("id", "INTERVAL") ? Optional.of(interval.child("child").child("value").text("value")) : withUnit(interval);
-    return text.map(MONTHS::matcher).filter(Matcher::matches).map(months ->
-        Terms.compute(
-            Operator.ADD_MONTHS,
-            Conversions.coerce(binder.bind(operands.getFirst()), SqlType.TIMESTAMP),
-            Constant.integer(sign * Long.parseLong(months.group(1)) * (months.group(2) == null ? 1 : 12))));
+    Optional<String> text =
+        interval.child("cast_type").is("id", "INTERVAL")
+            ? Optional.of(interval.child("child").child("value").text("value"))
+            : withUnit(interval);
+    return text.map(MONTHS::matcher)
+        .filter(Matcher::matches)
+        .map(
+            months ->
+                Terms.compute(
+                    Operator.ADD_MONTHS,
+                    Conversions.coerce(binder.bind(operands.getFirst()), SqlType.TIMESTAMP),
+                    Constant.integer(
+                        sign
+                            * Long.parseLong(months.group(1))
+                            * (months.group(2) == null ? 1 : 12))));
   }
 
   /** The parser writes INTERVAL '15' MINUTE as to_minutes(), around casts and a truncation. */
@@ -55,7 +71,8 @@ final class Intervals {
       return Optional.empty();
     }
     Syntax amount = call.children("children").getFirst();
-    while (amount.is("class", "CAST") || (amount.is("function_name", "trunc") && amount.has("children"))) {
+    while (amount.is("class", "CAST")
+        || (amount.is("function_name", "trunc") && amount.has("children"))) {
       amount = amount.has("child") ? amount.child("child") : amount.children("children").getFirst();
     }
     if (!amount.is("class", "CONSTANT")) {
@@ -70,7 +87,12 @@ final class Intervals {
       if (!part.has("alias")) {
         throw new Rejection("name the units, as in make_interval(mins => 5)");
       }
-      total = Arithmetic.add(total, Arithmetic.multiply(new Constant(SqlType.INTERVAL, TimeText.unit(part.text("alias"))), binder.bind(part)));
+      total =
+          Arithmetic.add(
+              total,
+              Arithmetic.multiply(
+                  new Constant(SqlType.INTERVAL, TimeText.unit(part.text("alias"))),
+                  binder.bind(part)));
     }
     return total;
   }

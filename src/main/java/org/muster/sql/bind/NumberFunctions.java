@@ -36,7 +36,11 @@ final class NumberFunctions {
             Terms.compute(Operator.DIVIDE, call.as(0, SqlType.WHOLE), call.as(1, SqlType.WHOLE)));
     functions.add("&", 2, call -> bitwise(Operator.BIT_AND, call));
     functions.add("|", 2, call -> bitwise(Operator.BIT_OR, call));
-    functions.add("#", 2, call -> Arithmetic.subtract(bitwise(Operator.BIT_OR, call), bitwise(Operator.BIT_AND, call)));
+    functions.add(
+        "#",
+        2,
+        call ->
+            Arithmetic.subtract(bitwise(Operator.BIT_OR, call), bitwise(Operator.BIT_AND, call)));
     functions.add("abs @", 1, call -> Terms.compute(Operator.ABS, call.number(0)));
     functions.add("sign", 1, call -> sign(integerAsDouble(call.number(0))));
     functions.add("ceil ceiling", 1, call -> rounding(Operator.CEIL, call));

@@ -142,6 +142,4 @@ final class SelectBinder {
       groupKeys.put(item.syntax, term);
     }
   }
-
-
 }

@@ -1,13 +1,12 @@
 package org.muster.sql.bind;
-import java.util.function.Function;
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
-import org.muster.sql.tree.Variable;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.muster.plan.Call.Operator;
 import org.muster.sql.syntax.Rejection;
@@ -18,6 +17,7 @@ import org.muster.sql.tree.Folding;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
+import org.muster.sql.tree.Variable;
 
 /**
  * Binds expressions. Subqueries, aggregates and windows are allowed where they have a collector.
@@ -222,19 +222,27 @@ final class TermBinder {
     if (!syntax.is("subquery_type", "ANY")) {
       Subqueries collector = allowed(subqueries, "a subquery");
       Bound bound = QueryBinder.bindNested(query, scope);
-      return syntax.is("subquery_type", "EXISTS") ? collector.exists(bound) : collector.scalar(bound);
+      return syntax.is("subquery_type", "EXISTS")
+          ? collector.exists(bound)
+          : collector.scalar(bound);
     }
     List<Term> sought = row(syntax.child("child"));
     Function<List<Term>, Term> test = candidate -> quantified(syntax, sought, candidate);
     List<Syntax> results = query.children("select_list");
     // This is how the parser writes ANY (array).
-    if (results.size() == 1 && results.getFirst().is("function_name", "unnest") && results.getFirst().has("children") && query.child("from_table").is("type", "EMPTY")) {
+    if (results.size() == 1
+        && results.getFirst().is("function_name", "unnest")
+        && results.getFirst().has("children")
+        && query.child("from_table").is("type", "EMPTY")) {
       List<Term> candidates = array(results.getFirst().children("children").getFirst());
-      return sought.size() == 1 && syntax.is("comparison_type", "COMPARE_EQUAL") && !syntax.has("function_name")
+      return sought.size() == 1
+              && syntax.is("comparison_type", "COMPARE_EQUAL")
+              && !syntax.has("function_name")
           ? Comparisons.in(sought.getFirst(), candidates)
           : Terms.or(candidates.stream().map(List::of).map(test).toList());
     }
-    return allowed(subqueries, "a subquery").any(sought, test, QueryBinder.bindNested(query, scope));
+    return allowed(subqueries, "a subquery")
+        .any(sought, test, QueryBinder.bindNested(query, scope));
   }
 
   /** One test of an ANY. The parser writes ALL as NOT ANY, with the opposite comparison. */
@@ -244,7 +252,10 @@ final class TermBinder {
       return Comparisons.compareRows(comparison, sought, candidate);
     }
     List<Term> operands = ImmutableList.copyOf(Iterables.concat(sought, candidate));
-    Term result = Conversions.coerce(Functions.apply(new Arguments(any.text("function_name"), operands, scope.statement())), SqlType.BOOLEAN);
+    Term result =
+        Conversions.coerce(
+            Functions.apply(new Arguments(any.text("function_name"), operands, scope.statement())),
+            SqlType.BOOLEAN);
     return comparison == Operator.EQUAL ? result : Terms.not(result);
   }
 

@@ -34,10 +34,12 @@ final class TextFunctions {
                 call.terms().stream().map(term -> Terms.coalesce(shown(term), EMPTY)).toList()));
     functions.add("concat_ws", 2, 100, TextFunctions::concatWithSeparator);
     functions.add("length char_length character_length", 1, call -> length(call.text(0)));
-    functions.add("octet_length", 1, call -> Apply.of(Operator.BYTE_LENGTH, SqlType.INTEGER, call.text(0)));
+    functions.add(
+        "octet_length", 1, call -> Apply.of(Operator.BYTE_LENGTH, SqlType.INTEGER, call.text(0)));
     functions.add("ascii", 1, call -> Apply.of(Operator.CODE_POINT, SqlType.INTEGER, call.text(0)));
     functions.add("chr", 1, call -> text(Operator.CHARACTER, List.of(call.integer(0))));
-    functions.add("repeat", 2, call -> Terms.compute(Operator.REPEAT, call.text(0), call.integer(1)));
+    functions.add(
+        "repeat", 2, call -> Terms.compute(Operator.REPEAT, call.text(0), call.integer(1)));
     functions.add("format", 1, 100, TextFunctions::format);
     functions.add("lower", 1, call -> lower(call.text(0)));
     functions.add(
@@ -116,8 +118,10 @@ final class TextFunctions {
   }
 
   private static Term format(Arguments call) {
-    List<String> pieces = com.google.common.base.Splitter.on("%s").splitToList(call.constantText(0));
-    if (pieces.size() != call.size() || pieces.stream().anyMatch(piece -> piece.replace("%%", "").contains("%"))) {
+    List<String> pieces =
+        com.google.common.base.Splitter.on("%s").splitToList(call.constantText(0));
+    if (pieces.size() != call.size()
+        || pieces.stream().anyMatch(piece -> piece.replace("%%", "").contains("%"))) {
       throw new Rejection("format supports one %s for each argument, and %%");
     }
     List<Term> parts = new ArrayList<>();

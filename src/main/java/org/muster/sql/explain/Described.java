@@ -1,21 +1,21 @@
 package org.muster.sql.explain;
-import java.math.BigDecimal;
-import java.time.temporal.ChronoUnit;
-import java.util.stream.Collectors;
+
 import com.google.common.collect.ImmutableMap;
+import java.math.BigDecimal;
 import java.time.Instant;
-import org.muster.schema.IpAddress;
-import java.util.List;
 import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.muster.plan.Call.Operator;
 import java.util.Set;
 import java.util.TreeSet;
-
+import java.util.stream.Collectors;
+import org.muster.plan.Call.Operator;
 import org.muster.plan.Expression;
 import org.muster.plan.Literal;
 import org.muster.plan.Type;
+import org.muster.schema.IpAddress;
 
 /** A column as text, with the stored columns that its values are computed from. */
 record Described(String text, Set<String> sources) {
@@ -24,11 +24,23 @@ record Described(String text, Set<String> sources) {
 
   private static final Map<Operator, String> INFIX =
       ImmutableMap.<Operator, String>builder()
-          .put(Operator.AND, " AND ").put(Operator.OR, " OR ").put(Operator.EQUAL, " = ").put(Operator.NOT_EQUAL, " <> ")
-          .put(Operator.LESS, " < ").put(Operator.LESS_OR_EQUAL, " <= ").put(Operator.GREATER, " > ").put(Operator.GREATER_OR_EQUAL, " >= ")
-          .put(Operator.IS_NOT_DISTINCT_FROM, " IS NOT DISTINCT FROM ").put(Operator.ADD, " + ").put(Operator.SUBTRACT, " - ")
-          .put(Operator.MULTIPLY, " * ").put(Operator.DIVIDE, " / ").put(Operator.MODULO, " % ").put(Operator.CONCAT, " || ")
-          .put(Operator.BIT_AND, " & ").put(Operator.BIT_OR, " | ")
+          .put(Operator.AND, " AND ")
+          .put(Operator.OR, " OR ")
+          .put(Operator.EQUAL, " = ")
+          .put(Operator.NOT_EQUAL, " <> ")
+          .put(Operator.LESS, " < ")
+          .put(Operator.LESS_OR_EQUAL, " <= ")
+          .put(Operator.GREATER, " > ")
+          .put(Operator.GREATER_OR_EQUAL, " >= ")
+          .put(Operator.IS_NOT_DISTINCT_FROM, " IS NOT DISTINCT FROM ")
+          .put(Operator.ADD, " + ")
+          .put(Operator.SUBTRACT, " - ")
+          .put(Operator.MULTIPLY, " * ")
+          .put(Operator.DIVIDE, " / ")
+          .put(Operator.MODULO, " % ")
+          .put(Operator.CONCAT, " || ")
+          .put(Operator.BIT_AND, " & ")
+          .put(Operator.BIT_OR, " | ")
           .buildOrThrow();
 
   Described {
@@ -49,7 +61,10 @@ record Described(String text, Set<String> sources) {
       return from(literal(expression.getLiteral(), expression.getType()), List.of());
     }
     Operator operator = expression.getCall().getOperator();
-    List<Described> arguments = expression.getCall().getArgumentsList().stream().map(argument -> of(argument, columns)).toList();
+    List<Described> arguments =
+        expression.getCall().getArgumentsList().stream()
+            .map(argument -> of(argument, columns))
+            .toList();
     String infix = INFIX.get(operator);
     if (infix != null) {
       return from("(" + join(arguments, infix) + ")", arguments);
@@ -59,8 +74,17 @@ record Described(String text, Set<String> sources) {
       // These only say how a value is held.
       case CAST, SIGNIFICANT_DIGITS -> arguments.getFirst();
       default -> {
-        String more = arguments.size() > MAX_ARGUMENTS ? ", and " + (arguments.size() - MAX_ARGUMENTS) + " more" : "";
-        yield from(name(operator) + "(" + join(arguments.subList(0, Math.min(arguments.size(), MAX_ARGUMENTS)), ", ") + more + ")", arguments);
+        String more =
+            arguments.size() > MAX_ARGUMENTS
+                ? ", and " + (arguments.size() - MAX_ARGUMENTS) + " more"
+                : "";
+        yield from(
+            name(operator)
+                + "("
+                + join(arguments.subList(0, Math.min(arguments.size(), MAX_ARGUMENTS)), ", ")
+                + more
+                + ")",
+            arguments);
       }
     };
   }
@@ -81,12 +105,21 @@ record Described(String text, Set<String> sources) {
       case FLOATING -> String.valueOf(literal.getFloating());
       case TEXT -> "'" + literal.getText().replace("'", "''").replace('\n', ' ') + "'";
       case NETWORK ->
-          "'" + IpAddress.of(literal.getNetwork().getAddress().toByteArray()) + (type.getKind() == Type.Kind.CIDR ? "/" + literal.getNetwork().getBits() : "") + "'";
+          "'"
+              + IpAddress.of(literal.getNetwork().getAddress().toByteArray())
+              + (type.getKind() == Type.Kind.CIDR ? "/" + literal.getNetwork().getBits() : "")
+              + "'";
       case INTEGER ->
           switch (type.getKind()) {
-            case TIMESTAMP -> "'" + Instant.EPOCH.plus(literal.getInteger(), ChronoUnit.MICROS) + "'";
+            case TIMESTAMP ->
+                "'" + Instant.EPOCH.plus(literal.getInteger(), ChronoUnit.MICROS) + "'";
             case DATE -> "'" + LocalDate.ofEpochDay(literal.getInteger()) + "'";
-            case INTERVAL -> "'" + BigDecimal.valueOf(literal.getInteger(), 6).stripTrailingZeros().toPlainString() + " seconds'";
+            case INTERVAL ->
+                "'"
+                    + BigDecimal.valueOf(literal.getInteger(), 6)
+                        .stripTrailingZeros()
+                        .toPlainString()
+                    + " seconds'";
             default -> String.valueOf(literal.getInteger());
           };
     };

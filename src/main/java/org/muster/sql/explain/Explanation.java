@@ -1,22 +1,22 @@
 package org.muster.sql.explain;
-import org.muster.plan.Call.Operator;
-import org.muster.sql.tree.SqlType;
+
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
-import org.muster.plan.Plan;
 import java.util.Set;
-import com.google.common.collect.Sets;
 import java.util.TreeSet;
-
-import org.muster.plan.Exchange;
+import java.util.stream.IntStream;
 import org.muster.plan.Call;
+import org.muster.plan.Call.Operator;
+import org.muster.plan.Exchange;
 import org.muster.plan.Measure;
+import org.muster.plan.Plan;
 import org.muster.plan.Relation;
-import org.muster.plan.Type;
 import org.muster.plan.Stage;
+import org.muster.plan.Type;
+import org.muster.sql.tree.SqlType;
 
 /** What EXPLAIN says. */
 public final class Explanation {
@@ -40,10 +40,27 @@ public final class Explanation {
     Type text = SqlType.TEXT.toPlan(false);
     Type number = SqlType.BIGINT.toPlan(false);
     Relation.Builder count = Relation.newBuilder();
-    count.getAggregateBuilder().setInput(plan.getResult()).addMeasuresBuilder().setFunction(Measure.Function.COUNT).setType(number);
-    Plan.Builder analyzing = plan.toBuilder().clearResult().clearColumns().addAllExplanations(of(plan));
-    analyzing.addColumnsBuilder().setName(COLUMN).setTypeName(SqlType.TEXT.toString()).setType(text);
-    Call.Builder cast = analyzing.getResultBuilder().getProjectBuilder().setInput(count).addExpressionsBuilder().setType(text).getCallBuilder();
+    count
+        .getAggregateBuilder()
+        .setInput(plan.getResult())
+        .addMeasuresBuilder()
+        .setFunction(Measure.Function.COUNT)
+        .setType(number);
+    Plan.Builder analyzing =
+        plan.toBuilder().clearResult().clearColumns().addAllExplanations(of(plan));
+    analyzing
+        .addColumnsBuilder()
+        .setName(COLUMN)
+        .setTypeName(SqlType.TEXT.toString())
+        .setType(text);
+    Call.Builder cast =
+        analyzing
+            .getResultBuilder()
+            .getProjectBuilder()
+            .setInput(count)
+            .addExpressionsBuilder()
+            .setType(text)
+            .getCallBuilder();
     cast.setOperator(Operator.CAST).addArgumentsBuilder().setType(number).setColumn(0);
     return analyzing.build();
   }
@@ -55,7 +72,8 @@ public final class Explanation {
     for (int shared = 0; shared < stage.getSharedCount(); shared++) {
       Outline rows = Outline.of(stage.getShared(shared), context);
       context.shared().add(rows.columns());
-      parts.add(Outline.over("Shared rows " + shared + ", computed once", rows.columns(), List.of(rows)));
+      parts.add(
+          Outline.over("Shared rows " + shared + ", computed once", rows.columns(), List.of(rows)));
     }
     List<Described> sent = new ArrayList<>();
     for (int exchange = 0; exchange < plan.getExchangesCount(); exchange++) {
@@ -70,10 +88,15 @@ public final class Explanation {
     if (number == 0) {
       Set<String> leaving = Described.from("", sent).sources();
       parts.add(0, note("Columns that leave a site, in the form shown below", leaving));
-      parts.add(1, note("Columns that only select rows, and stay", Sets.difference(context.read(), leaving)));
+      parts.add(
+          1,
+          note(
+              "Columns that only select rows, and stay", Sets.difference(context.read(), leaving)));
     }
-    String where = number == 0 ? "at every site" : stage.getSingle() ? "on one peer" : "on each partition";
-    return String.join("\n", Outline.over("Stage " + number + ", " + where, List.of(), parts).lines());
+    String where =
+        number == 0 ? "at every site" : stage.getSingle() ? "on one peer" : "on each partition";
+    return String.join(
+        "\n", Outline.over("Stage " + number + ", " + where, List.of(), parts).lines());
   }
 
   private Outline exchange(int number, Outline.Context context) {
@@ -82,17 +105,27 @@ public final class Explanation {
     exchanges.put(number, source.columns());
     String route =
         switch (exchange.getDistribution()) {
-          case HASH -> (exchange.getByPrefix() ? "by the prefix of " : "by ") + Described.join(Outline.at(exchange.getKeysList(), source.columns()), ", ");
+          case HASH ->
+              (exchange.getByPrefix() ? "by the prefix of " : "by ")
+                  + Described.join(Outline.at(exchange.getKeysList(), source.columns()), ", ");
           case BROADCAST -> "to all partitions";
           case GATHER, UNRECOGNIZED -> "to one peer";
         };
     String line =
         "Exchange %d sends [%s] %s%s%s"
-            .formatted(number, Described.join(source.columns(), ", "), route, exchange.hasMerge() ? ", merged on the way" : "", exchange.hasSpreadAgainst() ? ", spreading hot keys" : "");
+            .formatted(
+                number,
+                Described.join(source.columns(), ", "),
+                route,
+                exchange.hasMerge() ? ", merged on the way" : "",
+                exchange.hasSpreadAgainst() ? ", spreading hot keys" : "");
     return Outline.over(line, source.columns(), List.of(source));
   }
 
   private static Outline note(String title, Set<String> columns) {
-    return Outline.over(title + ": " + (columns.isEmpty() ? "none" : String.join(", ", columns)), List.of(), List.of());
+    return Outline.over(
+        title + ": " + (columns.isEmpty() ? "none" : String.join(", ", columns)),
+        List.of(),
+        List.of());
   }
 }

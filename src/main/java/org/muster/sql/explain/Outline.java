@@ -1,52 +1,84 @@
 package org.muster.sql.explain;
-import java.util.ArrayList;
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.ImmutableSet;
-import java.util.stream.IntStream;
-import com.google.common.collect.Iterables;
-import java.util.List;
-import java.util.Map;
-import org.muster.sql.distribute.Relations;
-import org.muster.schema.Schema;
-import java.util.Set;
-import java.util.StringJoiner;
-import org.muster.plan.Table;
+
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.stream.IntStream;
 import org.muster.plan.Aggregate;
 import org.muster.plan.Join;
 import org.muster.plan.Measure;
 import org.muster.plan.Relation;
 import org.muster.plan.Sort;
 import org.muster.plan.SortKey;
+import org.muster.plan.Table;
 import org.muster.plan.WindowCall;
+import org.muster.schema.Schema;
+import org.muster.sql.distribute.Relations;
 
 /** A relation's columns, and one line for each of its operators, with inputs indented below. */
 record Outline(List<Described> columns, List<String> lines) {
-  /** What a stage's relations can refer to, and where the stored columns that they read are noted. */
-  record Context(Map<Integer, List<Described>> exchanges, List<List<Described>> shared, Set<String> read) {}
+  /**
+   * What a stage's relations can refer to, and where the stored columns that they read are noted.
+   */
+  record Context(
+      Map<Integer, List<Described>> exchanges, List<List<Described>> shared, Set<String> read) {}
 
   static Outline of(Relation relation, Context context) {
-    List<Outline> inputs = Relations.inputs(relation).stream().map(input -> of(input, context)).toList();
+    List<Outline> inputs =
+        Relations.inputs(relation).stream().map(input -> of(input, context)).toList();
     List<Described> input = inputs.isEmpty() ? List.of() : inputs.getFirst().columns;
     return switch (relation.getKindCase()) {
-      case SCAN -> scan(relation.getScan().getTable(), relation.getScan().getColumnsList(), context);
-      case RECEIVE -> over("Receive exchange " + relation.getReceive(), requireNonNull(context.exchanges.get(relation.getReceive())), inputs);
-      case SHARED -> over("Shared rows " + relation.getShared(), context.shared.get(relation.getShared()), inputs);
+      case SCAN ->
+          scan(relation.getScan().getTable(), relation.getScan().getColumnsList(), context);
+      case RECEIVE ->
+          over(
+              "Receive exchange " + relation.getReceive(),
+              requireNonNull(context.exchanges.get(relation.getReceive())),
+              inputs);
+      case SHARED ->
+          over(
+              "Shared rows " + relation.getShared(),
+              context.shared.get(relation.getShared()),
+              inputs);
       case VALUES ->
           over(
               "List of " + relation.getValues().getRowsCount(),
-              IntStream.rangeClosed(1, relation.getValues().getTypesCount()).mapToObj(i -> Described.from("listed" + i, List.of())).toList(),
+              IntStream.rangeClosed(1, relation.getValues().getTypesCount())
+                  .mapToObj(i -> Described.from("listed" + i, List.of()))
+                  .toList(),
               inputs);
-      case FILTER -> over("Filter " + Described.of(relation.getFilter().getCondition(), input).text(), input, inputs);
+      case FILTER ->
+          over(
+              "Filter " + Described.of(relation.getFilter().getCondition(), input).text(),
+              input,
+              inputs);
       // A computed column is shown where it is used.
-      case PROJECT -> new Outline(relation.getProject().getExpressionsList().stream().map(each -> Described.of(each, input)).toList(), inputs.getFirst().lines);
+      case PROJECT ->
+          new Outline(
+              relation.getProject().getExpressionsList().stream()
+                  .map(each -> Described.of(each, input))
+                  .toList(),
+              inputs.getFirst().lines);
       case AGGREGATE -> aggregate(relation.getAggregate(), inputs.getFirst());
       case JOIN -> join(relation.getJoin(), inputs);
       case SORT -> over(sort(relation.getSort(), input), input, inputs);
-      case UNION -> over("Union", IntStream.range(0, input.size()).mapToObj(position -> either(inputs, position)).toList(), inputs);
+      case UNION ->
+          over(
+              "Union",
+              IntStream.range(0, input.size())
+                  .mapToObj(position -> either(inputs, position))
+                  .toList(),
+              inputs);
       case WINDOW -> {
-        List<Described> calls = relation.getWindow().getCallsList().stream().map(call -> window(call, input)).toList();
+        List<Described> calls =
+            relation.getWindow().getCallsList().stream().map(call -> window(call, input)).toList();
         yield over("Window " + Described.join(calls, ", "), concat(input, calls), inputs);
       }
       case KIND_NOT_SET -> throw new IllegalArgumentException("an empty relation");
@@ -67,18 +99,26 @@ record Outline(List<Described> columns, List<String> lines) {
     List<Described> columns = new ArrayList<>();
     for (int position : positions) {
       String name = Schema.columns(table).get(position).getName();
-      Set<String> sources = position == 0 ? ImmutableSet.of() : ImmutableSet.of(Schema.name(table) + "." + name);
+      Set<String> sources =
+          position == 0 ? ImmutableSet.of() : ImmutableSet.of(Schema.name(table) + "." + name);
       context.read.addAll(sources);
       columns.add(new Described(name, sources));
     }
-    return over("Scan " + Schema.name(table) + " (" + Described.join(columns, ", ") + ")", columns, List.of());
+    return over(
+        "Scan " + Schema.name(table) + " (" + Described.join(columns, ", ") + ")",
+        columns,
+        List.of());
   }
 
   private static Outline aggregate(Aggregate aggregate, Outline input) {
     List<Described> keys = at(aggregate.getKeysList(), input.columns);
-    List<Described> measures = aggregate.getMeasuresList().stream().map(measure -> measure(measure, input.columns)).toList();
+    List<Described> measures =
+        aggregate.getMeasuresList().stream()
+            .map(measure -> measure(measure, input.columns))
+            .toList();
     String line =
-        (keys.isEmpty() ? "Aggregate" : "Group by " + Described.join(keys, ", ")) + (measures.isEmpty() ? "" : ": " + Described.join(measures, ", "));
+        (keys.isEmpty() ? "Aggregate" : "Group by " + Described.join(keys, ", "))
+            + (measures.isEmpty() ? "" : ": " + Described.join(measures, ", "));
     return over(line, concat(keys, measures), List.of(input));
   }
 
@@ -91,22 +131,37 @@ record Outline(List<Described> columns, List<String> lines) {
     if (merges && !measure.getDistinct() && !measure.hasFilter()) {
       return arguments.getFirst();
     }
-    List<Described> filter = measure.hasFilter() ? List.of(columns.get(measure.getFilter())) : List.of();
-    String text = function + "(" + (measure.getDistinct() ? "DISTINCT " : "") + operands + ")" + (filter.isEmpty() ? "" : " where " + filter.getFirst().text());
-    return Described.from(text, concat(concat(arguments, filter), sortColumns(measure.getOrderByList(), columns)));
+    List<Described> filter =
+        measure.hasFilter() ? List.of(columns.get(measure.getFilter())) : List.of();
+    String text =
+        function
+            + "("
+            + (measure.getDistinct() ? "DISTINCT " : "")
+            + operands
+            + ")"
+            + (filter.isEmpty() ? "" : " where " + filter.getFirst().text());
+    return Described.from(
+        text, concat(concat(arguments, filter), sortColumns(measure.getOrderByList(), columns)));
   }
 
   private static Outline join(Join join, List<Outline> inputs) {
     List<Described> left = inputs.getFirst().columns;
     List<Described> both = concat(left, inputs.getLast().columns);
-    List<Described> conditions = join.getConditionsList().stream().map(condition -> Described.of(condition, both)).toList();
+    List<Described> conditions =
+        join.getConditionsList().stream().map(condition -> Described.of(condition, both)).toList();
     List<Described> columns =
         switch (join.getKind()) {
           case SEMI, ANTI -> left;
           case MARK -> concat(left, List.of(Described.from("matched", conditions)));
           default -> both;
         };
-    return over("Join (" + Described.name(join.getKind()) + ")" + (conditions.isEmpty() ? "" : " on " + Described.join(conditions, " AND ")), columns, inputs);
+    return over(
+        "Join ("
+            + Described.name(join.getKind())
+            + ")"
+            + (conditions.isEmpty() ? "" : " on " + Described.join(conditions, " AND ")),
+        columns,
+        inputs);
   }
 
   private static String sort(Sort sort, List<Described> columns) {
@@ -116,19 +171,28 @@ record Outline(List<Described> columns, List<String> lines) {
   }
 
   private static Described window(WindowCall call, List<Described> columns) {
-    List<Described> arguments = call.getArgumentsList().stream().map(argument -> Described.of(argument, columns)).toList();
+    List<Described> arguments =
+        call.getArgumentsList().stream().map(argument -> Described.of(argument, columns)).toList();
     Described function =
         call.hasMeasure()
             ? measure(call.getMeasure(), columns)
-            : Described.from(Described.name(call.getFunction()) + "(" + Described.join(arguments, ", ") + ")", arguments);
+            : Described.from(
+                Described.name(call.getFunction()) + "(" + Described.join(arguments, ", ") + ")",
+                arguments);
     List<Described> partition = at(call.getPartitionByList(), columns);
-    String over = (partition.isEmpty() ? "" : "each " + Described.join(partition, ", ")) + order(" by ", call.getOrderByList(), columns);
-    return Described.from(function.text() + " over (" + over.strip() + ")", concat(concat(List.of(function), partition), sortColumns(call.getOrderByList(), columns)));
+    String over =
+        (partition.isEmpty() ? "" : "each " + Described.join(partition, ", "))
+            + order(" by ", call.getOrderByList(), columns);
+    return Described.from(
+        function.text() + " over (" + over.strip() + ")",
+        concat(concat(List.of(function), partition), sortColumns(call.getOrderByList(), columns)));
   }
 
   private static String order(String prefix, List<SortKey> keys, List<Described> columns) {
     StringJoiner text = new StringJoiner(", ", prefix, "").setEmptyValue("");
-    keys.forEach(key -> text.add(columns.get(key.getColumn()).text() + (key.getDescending() ? " DESC" : "")));
+    keys.forEach(
+        key ->
+            text.add(columns.get(key.getColumn()).text() + (key.getDescending() ? " DESC" : "")));
     return text.toString();
   }
 
@@ -138,7 +202,12 @@ record Outline(List<Described> columns, List<String> lines) {
 
   private static Described either(List<Outline> inputs, int position) {
     List<Described> options = inputs.stream().map(input -> input.columns.get(position)).toList();
-    List<String> texts = options.stream().map(Described::text).filter(text -> !text.equals("NULL")).distinct().toList();
+    List<String> texts =
+        options.stream()
+            .map(Described::text)
+            .filter(text -> !text.equals("NULL"))
+            .distinct()
+            .toList();
     return Described.from(texts.isEmpty() ? "NULL" : String.join(" or ", texts), options);
   }
 

@@ -140,7 +140,10 @@ final class PushAggregateThroughJoin implements Rule {
 
     boolean isWorthGrouping(Node.Join join) {
       boolean onlySearched = join.kind().onlyTests() && input.equals(join.right());
+      boolean alreadyGrouped =
+          input instanceof Node.Aggregate below && below.step() == Node.Aggregate.Step.PARTIAL;
       return !onlySearched
+          && !alreadyGrouped
           && !Home.isConstant(input)
           && !isBlocklistAtHome(join)
           && !Variety.greatest(keys.keySet()).atLeast(Variety.NEARLY_UNIQUE)

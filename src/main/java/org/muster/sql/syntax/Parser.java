@@ -1,7 +1,5 @@
 package org.muster.sql.syntax;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -57,8 +55,7 @@ public final class Parser {
     // Errors, unlike nodes, are placed by character.
     int characters =
         Math.clamp(reply.path("position").asInt(), 0, sql.codePointCount(0, sql.length()));
-    return new Rejection(
-        message, SourceText.offset(sql, sql.offsetByCodePoints(0, characters)));
+    return new Rejection(message, SourceText.offset(sql, sql.offsetByCodePoints(0, characters)));
   }
 
   private static JsonNode serialize(String sql) {

@@ -1,18 +1,19 @@
 package org.muster.sql.syntax;
-import java.util.HashMap;
-import com.fasterxml.jackson.databind.JsonNode;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableMap;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * Makes up for what DuckDB's tree leaves out: whether a name was quoted, and a few spellings that
- * mean different things in PostgreSQL but give one tree, or none. Positions in the text are preserved.
+ * mean different things in PostgreSQL but give one tree, or none. Positions in the text are
+ * preserved.
  */
 record SourceText(String text, Map<Integer, String> operatorsByOffset) {
   private static final Pattern QUOTED =
@@ -38,11 +39,12 @@ record SourceText(String text, Map<Integer, String> operatorsByOffset) {
 
   /** Operators that the parser refuses. One that it accepts, and that binds alike, stands in. */
   private static final Pattern UNPARSABLE =
-      Pattern.compile("#|(?:<<=?|>>=?|&&|!?~~?\\*?|\\b(?:not\\s++)?i?like)(?=\\s*+(?:any|all|some)\\s*+\\()");
+      Pattern.compile(
+          "#|(?:<<=?|>>=?|&&|!?~~?\\*?|\\b(?:not\\s++)?i?like)(?=\\s*+(?:any|all|some)\\s*+\\()");
 
   private static final Map<String, String> SYMBOLS =
-      ImmutableMap.of("like", "~~", "not like", "!~~", "ilike", "~~*", "not ilike", "!~~*", "~", "regexp_like");
-
+      ImmutableMap.of(
+          "like", "~~", "not like", "!~~", "ilike", "~~*", "not ilike", "!~~*", "~", "regexp_like");
 
   /** The text with everything outside quotes in lower case, as PostgreSQL reads it. */
   static SourceText of(String sql) {

@@ -64,7 +64,12 @@ final class QueryGenerator {
     List<Kind> kinds = kinds();
     if (chance(20)) {
       kinds.add(Kind.INEXACT);
-      return new Generated(with + select(kinds, List.of(), 2), false);
+      String names = String.join(", ", columnNames(kinds.size() - 1));
+      return new Generated(
+          with
+              + "SELECT * FROM (%s) result(%s, inexact)"
+                  .formatted(select(kinds, List.of(), 2), names),
+          false);
     }
     boolean ordered = chance(40);
     return new Generated(
@@ -187,8 +192,7 @@ final class QueryGenerator {
     String window = partition + " ORDER BY " + ordering(names);
     if (chance(30)) {
       String rank = expressions.pick("row_number(); rank(); dense_rank()");
-      String columns =
-          IntStream.range(0, kinds.size()).mapToObj(i -> "c" + i).collect(Collectors.joining(", "));
+      String columns = String.join(", ", columnNames(kinds.size()));
       return chance(25)
           ? "SELECT * FROM (SELECT DISTINCT ON (c0) * FROM %s ORDER BY c0, %s) d"
               .formatted(source.sql, ordering(names))
@@ -441,12 +445,16 @@ final class QueryGenerator {
 
   private Source aliased(String table, List<Kind> kinds) {
     String alias = "t" + aliases++;
-    List<String> names = IntStream.range(0, kinds.size()).mapToObj(i -> "c" + i).toList();
+    List<String> names = columnNames(kinds.size());
     return new Source(
         "%s %s(%s)".formatted(table, alias, String.join(", ", names)),
         IntStream.range(0, kinds.size())
             .mapToObj(i -> new Column(alias + "." + names.get(i), kinds.get(i)))
             .toList());
+  }
+
+  private static List<String> columnNames(int count) {
+    return IntStream.range(0, count).mapToObj(i -> "c" + i).toList();
   }
 
   private static String named(List<String> values) {

@@ -43,7 +43,10 @@ public record Rows(List<String> columns, List<List<JsonNode>> rows) {
     return new Rows(columns, rows.stream().sorted(Rows::compare).toList());
   }
 
-  /** How these rows differ from the reference's. Only numbers with a fraction get any tolerance. */
+  /**
+   * How these rows differ from the reference's. There is a tolerance only for doubles, for numbers
+   * with a fraction, and in a column named "inexact".
+   */
   public Optional<String> differenceFrom(Rows reference, boolean ordered) {
     if (!columns.equals(reference.columns)) {
       return Optional.of("the columns are " + columns + ", not " + reference.columns);
@@ -71,7 +74,8 @@ public record Rows(List<String> columns, List<List<JsonNode>> rows) {
       JsonNode other = expected.get(i);
       if (one.isNumber() && other.isNumber()) {
         BigDecimal wanted = other.decimalValue();
-        boolean inexact = wanted.scale() > 0 || columns.get(i).endsWith("double precision");
+        boolean inexact =
+            wanted.scale() > 0 || columns.get(i).matches("inexact .*|.* double precision");
         if (one.decimalValue()
                 .subtract(wanted)
                 .abs()
