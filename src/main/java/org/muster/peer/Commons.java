@@ -11,7 +11,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -25,7 +24,6 @@ import org.muster.roster.Charter;
 import org.muster.roster.Roster;
 import org.muster.runtime.netty.EventLoops;
 import org.muster.sql.Planner;
-import org.muster.synthetic.Question;
 import org.muster.transport.netty.Tls;
 
 /**
@@ -37,9 +35,6 @@ final class Commons implements Closeable {
 
   /** The planner recurses as deep as a question is nested. */
   private static final long STACK_BYTES = 8 << 20;
-
-  /** Any peer may be asked, and none should load the planner while an analyst waits. */
-  private static final String WARM_UP = new Question.Flagship(900, 40, true, 100).sql();
 
   private final Closer closer = Closer.create();
   private final Map<ByteString, Roster> foundingRosters = new HashMap<>();
@@ -71,7 +66,6 @@ final class Commons implements Closeable {
             1, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
     questionThreads = pool("question", 2);
     ingestThreads = pool("ingest", Math.min(peers, 8));
-    questionThreads.execute(() -> planner.plan(WARM_UP, Instant.EPOCH));
     closer.register(housekeeping::shutdown);
     closer.register(loops::close);
     closer.register(workers::close);

@@ -21,28 +21,23 @@ final class PeerCommandLine {
           "-XX:MetaspaceSize=128m",
           "-XX:TrimNativeHeapInterval=10000");
 
-  /** With little to compute, the optimising compiler costs more than it ever saves. */
-  private static final List<String> LIGHT_WORK = List.of("-XX:TieredStopAtLevel=1");
-
   /**
-   * Twenty times the usual thresholds, so that it is spent on loops over rows and not on starting.
+   * With a fraction of a core, the optimising compiler costs more than it saves in a whole test.
    */
-  private static final List<String> HEAVY_WORK =
-      List.of(
-          "-XX:Tier4InvocationThreshold=100000",
-          "-XX:Tier4MinInvocationThreshold=12000",
-          "-XX:Tier4CompileThreshold=300000",
-          "-XX:Tier4BackEdgeThreshold=800000");
+  private static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
 
   private PeerCommandLine() {}
 
   /** It names this very build, so a later one changes nothing for a pact that is running. */
   static List<String> of(Path configurations, int sites, PactDesign design) {
-    boolean light = sites <= 4 && (design.logs() == null || design.logs().scale() < 0.1);
+    boolean large = design.logs() != null && design.logs().scale() >= 0.1;
+    int youngMegabytes = (large ? 64 : 32) + 2 * sites;
     List<String> command = java();
-    command.addAll(light ? LIGHT_WORK : HEAVY_WORK);
+    command.add(QUICK_COMPILER_ONLY);
     command.add("-XX:ActiveProcessorCount=" + Math.clamp(sites / 8, 2, 4));
-    command.add("-Xms" + (32 + 6 * sites) + "m");
+    // Left to itself the young generation starts tiny, and a query's garbage is kept as old.
+    command.add("-Xmn" + youngMegabytes + "m");
+    command.add("-Xms" + 3 * youngMegabytes + "m");
     command.add("-Xmx" + (1024 + 24 * sites) + "m");
     command.addAll(StartupCache.options());
     command.addAll(design.javaOptions());
