@@ -1,10 +1,12 @@
 package org.muster.dataflow;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -34,6 +36,15 @@ final class CellCollection {
   /** A custodian appointed after the ceiling still has to give its sites a moment. */
   private static final long SHORTEST_COLLECTION_MILLIS = 600;
 
+  /**
+   * A site that has just started runs cold code on a cold cache. With churn there is always one
+   * somewhere, so if they were waited for like the others, they would set the pace of every query.
+   */
+  private static final long WARMING_UP_MILLIS = 20_000;
+
+  /** How much longer than its cell-mates such a site may take. */
+  private static final long WARMING_UP_GRACE_MILLIS = 600;
+
   private final Job job;
   private final BiConsumer<Seal.Builder, Bundle> onSeal;
   private final Map<String, Reason> missing = new LinkedHashMap<>();
@@ -44,6 +55,8 @@ final class CellCollection {
   /** The rows of all in {@link #covered}, but for those that are being merged just now. */
   private final List<Bundle> bundles = new ArrayList<>();
 
+  private final Set<String> warmingUp = new HashSet<>();
+  private boolean graceBegun;
   private boolean news = true;
   private boolean merging;
 
@@ -65,6 +78,11 @@ final class CellCollection {
       missing.put(member.site(), Reason.LATE);
       job.call(member.site(), Procedures.CONTRIBUTE, contribute, new Site(member.site()));
     }
+    missing.keySet().stream().filter(this::isWarmingUp).forEach(warmingUp::add);
+    if (3 * warmingUp.size() > missing.size()) {
+      // Then it is this peer that has just arrived, or the whole pact.
+      warmingUp.clear();
+    }
     job.schedule(
         Math.clamp(
             request.getSealWithinMillis(), SHORTEST_COLLECTION_MILLIS, Timetable.LONGEST_MILLIS),
@@ -79,7 +97,26 @@ final class CellCollection {
   private void sealIfComplete() {
     if (!missing.containsValue(Reason.LATE)) {
       seal();
+    } else if (!graceBegun && awaitsOnlySitesWarmingUp()) {
+      graceBegun = true;
+      job.schedule(WARMING_UP_GRACE_MILLIS, this::endGrace);
     }
+  }
+
+  private void endGrace() {
+    graceBegun = false;
+    if (awaitsOnlySitesWarmingUp()) {
+      seal();
+    }
+  }
+
+  private boolean awaitsOnlySitesWarmingUp() {
+    return missing.entrySet().stream()
+        .allMatch(site -> site.getValue() != Reason.LATE || warmingUp.contains(site.getKey()));
+  }
+
+  private boolean isWarmingUp(String site) {
+    return job.context().overlay().links().hasJustArrived(site, WARMING_UP_MILLIS);
   }
 
   private void seal() {
@@ -138,6 +175,10 @@ final class CellCollection {
     @Override
     public void back() {
       missing.put(name, Reason.LATE);
+      if (isWarmingUp(name)) {
+        warmingUp.add(name);
+      }
+      sealIfComplete();
     }
 
     private void accept(ContributeReply reply) {

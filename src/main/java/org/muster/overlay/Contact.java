@@ -4,15 +4,22 @@ import org.muster.runtime.Cancellable;
 
 /** What this peer believes about one other. */
 final class Contact {
+  static final long NEVER = Long.MIN_VALUE / 2;
+
   private static final long ASSUMED_ROUND_TRIP_MILLIS = 250;
 
   final String site;
   Route route;
   boolean linked;
   boolean suspected;
-  long heardAt = Long.MIN_VALUE / 2;
+  long heardAt = NEVER;
   long wantedAt;
   long dialledAt;
+  long suspectedAt;
+
+  /** When it was first heard, or last came back from a real absence. */
+  long arrivedAt;
+
   int retries;
 
   /** While a probe is unanswered, the verdict; while suspected, the next retry. */

@@ -29,6 +29,9 @@ public final class Links {
   /** A timer this late means that this peer was not running, so it could not have heard. */
   private static final long OWN_STALL_MILLIS = 100;
 
+  /** A shorter silence may have been no more than a busy moment. */
+  private static final long ABSENCE_MILLIS = 3_000;
+
   private static final int DOUBTS_PER_SECOND = 4;
   private static final long UNTIMED = Long.MIN_VALUE;
 
@@ -91,6 +94,14 @@ public final class Links {
   /** About how long rows that are sent now would wait for this site's line. */
   public long backlogMillis() {
     return transport.backlogMillis();
+  }
+
+  /** Whether the site joined, or came back from an absence, within this time. */
+  public boolean hasJustArrived(String site, long millis) {
+    Contact contact = contacts.get(site);
+    return contact != null
+        && contact.heardAt != Contact.NEVER
+        && loop.now() - contact.arrivedAt < millis;
   }
 
   /** Makes sure of a link that will soon be needed, unless the site was heard this recently. */
@@ -193,6 +204,7 @@ public final class Links {
     }
     contact.stopTimer();
     contact.suspected = true;
+    contact.suspectedAt = loop.now();
     contact.route = Route.direct(contact.site);
     contact.dialledAt = loop.now();
     contact.retries = 0;
@@ -331,6 +343,10 @@ public final class Links {
 
     private void alive(Contact contact, boolean newWay) {
       boolean wasSuspected = contact.suspected;
+      if (contact.heardAt == Contact.NEVER
+          || (wasSuspected && loop.now() - contact.suspectedAt > ABSENCE_MILLIS)) {
+        contact.arrivedAt = loop.now();
+      }
       contact.heardAt = loop.now();
       contact.suspected = false;
       contact.stopTimer();
