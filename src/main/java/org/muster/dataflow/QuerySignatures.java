@@ -1,4 +1,5 @@
 package org.muster.dataflow;
+import org.muster.transport.Messages;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -36,7 +37,7 @@ final class QuerySignatures {
   <R> Optional<Query> open(SignedQuery signed, Responder<R> responder, R rejection) {
     Query query;
     try {
-      query = Query.parseFrom(signed.getQuery());
+      query = Messages.parse(Query.parser(), signed.getQuery());
     } catch (InvalidProtocolBufferException malformed) {
       responder.reply(rejection);
       return Optional.empty();

@@ -1,4 +1,5 @@
 package org.muster.overlay;
+import org.muster.transport.Messages;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -74,7 +75,7 @@ final class IncomingCalls {
       Service<Q, R> service, Key key, Route route, Frame.Request request) {
     Q body;
     try {
-      body = service.procedure().request().parseFrom(request.getBody());
+      body = Messages.parse(service.procedure().request(), request.getBody());
     } catch (InvalidProtocolBufferException malformed) {
       LoggerFactory.getLogger(Calls.class)
           .warn("{} sent a malformed {}", route.site(), request.getProcedure());

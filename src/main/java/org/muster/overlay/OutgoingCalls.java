@@ -1,4 +1,5 @@
 package org.muster.overlay;
+import org.muster.transport.Messages;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -169,7 +170,7 @@ final class OutgoingCalls {
 
     private void complete(ByteString body) {
       try {
-        R reply = procedure.reply().parseFrom(body);
+        R reply = Messages.parse(procedure.reply(), body);
         close();
         listener.replied(reply);
       } catch (InvalidProtocolBufferException malformed) {

@@ -1,4 +1,5 @@
 package org.muster.overlay;
+import org.muster.transport.Messages;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Optional;
@@ -53,7 +54,7 @@ final class Router {
 
   static Optional<Frame> unwrap(Frame.Relayed relayed) {
     try {
-      return Optional.of(Frame.parseFrom(relayed.getFrame()));
+      return Optional.of(Messages.parse(Frame.parser(), relayed.getFrame()));
     } catch (InvalidProtocolBufferException malformed) {
       LoggerFactory.getLogger(Router.class)
           .warn("A frame relayed from {} is malformed", relayed.getSite());

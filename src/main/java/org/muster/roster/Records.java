@@ -8,6 +8,7 @@ import org.muster.identity.SigningKey;
 
 /** Writes and signs the records of one pact. */
 public final class Records {
+  private static final int MAX_STATEMENT_BYTES = 32 << 10;
   private static final String PURPOSE = "roster record";
 
   private final ByteString pact;
@@ -66,6 +67,9 @@ public final class Records {
   }
 
   public static Statement statementOf(SignedRecord record) {
+    if (record.getStatement().size() > MAX_STATEMENT_BYTES) {
+      throw new InvalidRecordException("the record is too long");
+    }
     try {
       return Statement.parseFrom(record.getStatement());
     } catch (InvalidProtocolBufferException e) {

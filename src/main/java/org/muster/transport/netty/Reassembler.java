@@ -1,4 +1,6 @@
 package org.muster.transport.netty;
+import com.google.protobuf.ByteString;
+import org.muster.transport.Messages;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
@@ -112,7 +114,9 @@ final class Reassembler {
 
   /** Bodies point into the array instead of being copied out of it. */
   private static Frame parse(byte[] bytes) throws IOException {
-    CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+    ByteString wrapped = UnsafeByteOperations.unsafeWrap(bytes);
+    Messages.checkFields(Frame.getDescriptor(), wrapped);
+    CodedInputStream input = wrapped.newCodedInput();
     input.enableAliasing(true);
     return Frame.parseFrom(input);
   }
