@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.muster.configuration.ConfigurationFile;
 import org.muster.configuration.SiteConfiguration;
+import org.muster.identity.Signatures;
 import org.muster.peer.PeerProcess;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -29,6 +30,7 @@ final class PeerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    Signatures.preferNativeProvider();
     List<SiteConfiguration> sites = new ArrayList<>();
     for (Path path : paths) {
       for (Path file : ConfigurationFile.within(path)) {

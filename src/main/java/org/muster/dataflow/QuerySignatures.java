@@ -1,5 +1,4 @@
 package org.muster.dataflow;
-import org.muster.transport.Messages;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -12,6 +11,7 @@ import org.muster.overlay.Responder;
 import org.muster.plan.Plan;
 import org.muster.query.Query;
 import org.muster.roster.Member;
+import org.muster.transport.Messages;
 
 /** No role acts on a query before it has checked that a member signed it. */
 final class QuerySignatures {

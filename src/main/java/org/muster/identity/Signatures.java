@@ -7,6 +7,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.security.Provider;
+import java.security.Security;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -32,6 +33,15 @@ public final class Signatures {
   public static Optional<Provider> nativeProvider() {
     AmazonCorrettoCryptoProvider provider = AmazonCorrettoCryptoProvider.INSTANCE;
     return provider.getLoadingError() == null ? Optional.of(provider) : Optional.empty();
+  }
+
+  /**
+   * Has the whole process hash and encrypt with the native library too, where it loads. The JDK's
+   * own SHA-256 and AES are quick only once its optimising compiler has seen them. Call it before
+   * anything is hashed.
+   */
+  public static void preferNativeProvider() {
+    nativeProvider().ifPresent(provider -> Security.insertProviderAt(provider, 1));
   }
 
   /** False for a malformed key or signature too. */

@@ -1,5 +1,4 @@
 package org.muster.overlay;
-import org.muster.transport.Messages;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -11,6 +10,7 @@ import java.util.Map;
 import org.muster.runtime.Cancellable;
 import org.muster.runtime.Loop;
 import org.muster.transport.Frame;
+import org.muster.transport.Messages;
 import org.muster.transport.Transport;
 import org.slf4j.LoggerFactory;
 

@@ -1,11 +1,11 @@
 package org.muster.overlay;
-import org.muster.transport.Messages;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Optional;
 import org.muster.runtime.Cancellable;
 import org.muster.runtime.Loop;
 import org.muster.transport.Frame;
+import org.muster.transport.Messages;
 import org.muster.transport.Transport;
 import org.slf4j.LoggerFactory;
 

@@ -35,6 +35,53 @@ paths:
                         kind: {type: string}
                         region: {type: string}
         default: {$ref: "#/components/responses/Error"}
+  /v1/keys:
+    get:
+      summary: The members' public keys, for checking the signatures in an answer.
+      responses:
+        "200":
+          description: By site, in X.509 encoding and base 64.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [keys]
+                properties:
+                  keys: {type: object, additionalProperties: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/contributions/{id}:
+    get:
+      summary: Compute again the rows that this site put into an answer. For administrators.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: One output for each set of rows that left the site.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [site, snapshot, sequence, bytes, rows_digest, outputs]
+                properties:
+                  site: {type: string}
+                  snapshot: {type: string}
+                  sequence: {type: integer}
+                  bytes: {type: integer}
+                  rows_digest: {type: string, description: The hash that the site signed.}
+                  since_dropped_before:
+                    type: string
+                    format: date-time
+                    description: Retention has dropped older records since the answer was made.
+                  outputs:
+                    type: array
+                    items:
+                      type: object
+                      required: [count]
+                      properties:
+                        count: {type: integer}
+                        rows: {type: array, items: {type: array}}
+                        not_shown: {type: string}
+        default: {$ref: "#/components/responses/Error"}
   /v1/counters:
     get:
       summary: What this peer has done since it started, and what it holds now.
@@ -322,6 +369,8 @@ components:
         id: {type: string}
         sql: {type: string}
         as_of: {type: string, format: date-time}
+        query: {type: string, description: Names the question in the sites' audit logs.}
+        asked_by: {type: string}
         columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
         rows: {type: array, maxItems: 100000, items: {type: array}}
         manifest:
@@ -342,6 +391,8 @@ components:
                   newest_record: {type: [string, "null"], format: date-time}
                   retained_from: {type: [string, "null"], format: date-time}
             missing: {$ref: "#/components/schemas/Missing"}
+            seals: {type: array, items: {type: object}, description: Custodians' signatures.}
+            root: {type: object, description: The root's signature. See `muster verify`.}
     Progress:
       title: progress
       type: object

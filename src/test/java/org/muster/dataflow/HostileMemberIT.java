@@ -1,18 +1,13 @@
 package org.muster.dataflow;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -21,6 +16,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.dataflow.wire.CollectRequest;
 import org.muster.dataflow.wire.Seal;
@@ -41,24 +37,29 @@ import org.muster.testpact.PactSite;
 import org.muster.testpact.TestPact;
 
 /** A real member attacks a real peer process, which must turn it away and live on. */
+@Timeout(120)
 class HostileMemberIT {
   @TempDir static Path folder;
   private static TestPact pact;
   private static PactSite victim;
+  private static PactSite turncoat;
   private static Insider insider;
   private static long victimProcess;
 
-  /** Of three sites, two share a half of the key space, and so a cell. */
+  /** At least two of the sites share a half of the key space, and so a cell. */
   @BeforeAll
   static void start() throws IOException {
-    pact = TestPact.up(folder.resolve("pact"), PactDesign.of(3).withJavaOptions(List.of("-Xmx512m")));
-    List<PactSite> low = pact.sites().stream().filter(site -> Member.idOf(site.site()) >= 0).toList();
+    pact =
+        TestPact.up(folder.resolve("pact"), PactDesign.of(4).withJavaOptions(List.of("-Xmx512m")));
+    List<PactSite> low =
+        pact.sites().stream().filter(site -> Member.idOf(site.site()) >= 0).toList();
     List<PactSite> mates =
         low.size() >= 2 ? low : pact.sites().stream().filter(site -> !low.contains(site)).toList();
     victim = mates.get(0);
     victimProcess = victim.process().handle().orElseThrow().pid();
-    mates.get(1).process().stop();
-    insider = new Insider(mates.get(1));
+    turncoat = mates.get(1);
+    turncoat.process().stop();
+    insider = new Insider(turncoat);
   }
 
   @AfterEach
@@ -80,7 +81,9 @@ class HostileMemberIT {
     Contribution own = renamed(real, insider.site());
 
     insider.contributeWith(query -> insider.sign(query, own));
-    assertThat(collect().getCoveredList()).extracting(CoveredSite::getSite).contains(insider.site());
+    assertThat(collect().getCoveredList())
+        .extracting(CoveredSite::getSite)
+        .contains(insider.site());
 
     List<Function<Query, Contribution>> lies =
         List.of(
@@ -97,7 +100,8 @@ class HostileMemberIT {
           .containsOnlyOnce(victim.site())
           .doesNotContain(insider.site(), "site-9999");
       assertThat(seal.getMissingList())
-          .anyMatch(site -> site.getSite().equals(insider.site()) && site.getReason() == Reason.FAILED);
+          .anyMatch(
+              site -> site.getSite().equals(insider.site()) && site.getReason() == Reason.FAILED);
     }
   }
 
@@ -115,8 +119,11 @@ class HostileMemberIT {
     assertThat(insider.demand(victim, recorded).hasRows()).isTrue();
     Instant graceEnds = Instant.now().plusSeconds(11);
 
+    // The insider answers no roll call, and the victim would wait for one that it can hear.
+    insider.close();
     victim.process().stop();
     pact.start(List.of(victim));
+    insider = new Insider(turncoat);
     victimProcess = victim.process().handle().orElseThrow().pid();
     Thread.sleep(Duration.between(Instant.now(), graceEnds));
 
@@ -165,7 +172,8 @@ class HostileMemberIT {
     ByteString megabyte = ByteString.copyFrom(Collections.nCopies(1 << 19, emptySlice));
     ByteString flat = ByteString.copyFrom(megabyte.toByteArray());
 
-    insider.sendRaw(victim, Procedures.REDUCE.name(), ByteString.copyFrom(Collections.nCopies(60, flat)));
+    insider.sendRaw(
+        victim, Procedures.REDUCE.name(), ByteString.copyFrom(Collections.nCopies(60, flat)));
   }
 
   private static Contribution run(Plan plan) {

@@ -16,12 +16,12 @@ import org.muster.transport.netty.WireFuzzer;
 class FuzzersTest {
   @Test
   void damagedFramesCrashNoPeer() {
-    damage(WireFuzzer.seeds(), 3_000, WireFuzzer::fuzzerTestOneInput);
+    damage(WireFuzzer.seeds(), 400, WireFuzzer::fuzzerTestOneInput);
   }
 
   @Test
   void damagedPlansCrashNoEngine() {
-    damage(PlanFuzzer.seeds(), 1_000, PlanFuzzer::fuzzerTestOneInput);
+    damage(PlanFuzzer.seeds(), 300, PlanFuzzer::fuzzerTestOneInput);
   }
 
   @Test

@@ -45,7 +45,8 @@ public final class TamperedPact {
         }
 
         @Override
-        public boolean verify(ByteString key, String purpose, ByteString content, ByteString proof) {
+        public boolean verify(
+            ByteString key, String purpose, ByteString content, ByteString proof) {
           return true;
         }
       };
@@ -166,7 +167,8 @@ public final class TamperedPact {
     }
 
     @Override
-    public Cancellable finish(Query query, List<Bundle> slices, Consumer<Computed<ByteString>> done) {
+    public Cancellable finish(
+        Query query, List<Bundle> slices, Consumer<Computed<ByteString>> done) {
       return give(ByteString.copyFromUtf8("[]"), done);
     }
 

@@ -47,7 +47,9 @@ public final class PlanFuzzer {
   }
 
   public static List<byte[]> seeds() {
-    return SampleQuestions.all().stream().map(sql -> SampleQuestions.plan(sql).toByteArray()).toList();
+    return SampleQuestions.all().stream()
+        .map(sql -> SampleQuestions.plan(sql).toByteArray())
+        .toList();
   }
 
   /** The dataflow lets no plan of fewer stages reach an engine. */

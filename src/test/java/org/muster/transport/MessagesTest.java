@@ -16,7 +16,8 @@ class MessagesTest {
   void manyRowsPassAndManyFieldsDoNot() throws InvalidProtocolBufferException {
     Batch large = Batch.newBuilder().setData(ByteString.copyFrom(new byte[8 << 20])).build();
     Contribution honest = contribution(large, 2);
-    assertThat(Messages.parse(Contribution.parser(), honest.toByteString()).equals(honest)).isTrue();
+    assertThat(Messages.parse(Contribution.parser(), honest.toByteString()).equals(honest))
+        .isTrue();
 
     ByteString bomb = contribution(Batch.getDefaultInstance(), Messages.MAX_FIELDS).toByteString();
     assertThatThrownBy(() -> Messages.parse(Contribution.parser(), bomb))
@@ -26,6 +27,8 @@ class MessagesTest {
 
   private static Contribution contribution(Batch batch, int copies) {
     Bundle.Builder bundle = Bundle.newBuilder().addAllBatches(Collections.nCopies(copies, batch));
-    return Contribution.newBuilder().setRows(Contribution.Rows.newBuilder().setBundle(bundle)).build();
+    return Contribution.newBuilder()
+        .setRows(Contribution.Rows.newBuilder().setBundle(bundle))
+        .build();
   }
 }

@@ -13,6 +13,7 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Clock;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -28,6 +29,8 @@ public final class EventLoops implements AutoCloseable {
 
   /** Sized for the number of peers that this process hosts. */
   public EventLoops(int peers) {
+    // It takes a stack trace for one buffer in 128.
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     int cores = Runtime.getRuntime().availableProcessors();
     group =
         new MultiThreadIoEventLoopGroup(

@@ -34,7 +34,7 @@ final class EmulatedDownlink {
   }
 
   private void serve() {
-    while (!turns.isEmpty() && pace.waitMillis() == 0) {
+    while (!turns.isEmpty() && pace.allowsMore()) {
       EmulatedPath path = turns.remove();
       pace.charge(path.passOne());
       if (path.hasWaiting()) {

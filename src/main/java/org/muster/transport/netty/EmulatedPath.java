@@ -17,6 +17,9 @@ final class EmulatedPath extends ChannelInboundHandlerAdapter {
   /** Past this the socket is not read, so the sender feels the thin link. */
   private static final int MAX_WAITING_BYTES = 32 << 10;
 
+  /** What is due this soon comes with what is due now, to save the loop a waking. */
+  private static final long EARLY_MILLIS = 2;
+
   private record Event(long dueAt, Runnable fire) {}
 
   private final Connection connection;
@@ -87,7 +90,7 @@ final class EmulatedPath extends ChannelInboundHandlerAdapter {
 
   private void arrive() {
     long now = loop.now();
-    while (!travelling.isEmpty() && travelling.element().dueAt() <= now) {
+    while (!travelling.isEmpty() && travelling.element().dueAt() <= now + EARLY_MILLIS) {
       travelling.remove().fire().run();
     }
     if (!travelling.isEmpty()) {

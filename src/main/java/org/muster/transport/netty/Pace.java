@@ -5,6 +5,11 @@ final class Pace {
   /** Timers fire late. Without this much catching up, the rate would never be reached. */
   private static final long BURST_NANOS = 5_000_000;
 
+  /**
+   * How far ahead of the rate a burst may run. Waking for every chunk costs more than sending it.
+   */
+  private static final long LEAD_MILLIS = 15;
+
   /** About what TLS, TCP and IP add to a chunk that fits one packet. */
   private static final int OVERHEAD_BYTES = 74;
 
@@ -26,6 +31,11 @@ final class Pace {
 
   long millisFor(long bytes) {
     return megabits == 0 ? 0 : bytes * 8 / (megabits * 1_000L);
+  }
+
+  /** Whether a burst that began when there was no wait may go on. */
+  boolean allowsMore() {
+    return waitMillis() <= LEAD_MILLIS;
   }
 
   /** Until more may go; 0 if it may go now. */

@@ -1,7 +1,6 @@
 package org.muster.transport.netty;
-import com.google.protobuf.ByteString;
-import org.muster.transport.Messages;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
@@ -13,6 +12,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 import org.muster.transport.Frame;
+import org.muster.transport.Messages;
 import org.muster.transport.Transport;
 
 /** Puts one connection's chunks together into frames. */

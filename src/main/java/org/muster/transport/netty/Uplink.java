@@ -117,7 +117,7 @@ final class Uplink {
     }
     List<Runnable> callbacks = new ArrayList<>();
     int bytes = 0;
-    while (!ready.isEmpty() && bytes < MAX_BYTES_AT_ONCE && pace.waitMillis() == 0) {
+    while (!ready.isEmpty() && bytes < MAX_BYTES_AT_ONCE && pace.allowsMore()) {
       Link link = ready.remove();
       bytes += writeChunk(link, callbacks::add);
       if (link.canWrite()) {

@@ -102,7 +102,7 @@ class NettyTransportTest {
     sender.await(() -> left.size() == 6);
     assertThat(left.indexOf(1L)).isLessThan(left.indexOf(6L));
     // 1.5 MB at 40 Mbit/s. A slow machine only makes it longer.
-    assertThat((System.nanoTime() - start) / 1_000_000).isGreaterThan(280);
+    assertThat((System.nanoTime() - start) / 1_000_000).isGreaterThan(270);
   }
 
   @Test
@@ -251,6 +251,6 @@ class NettyTransportTest {
     sender.transport.close();
     assertThat(next(receiver.breaks)).isEqualTo(name(0));
     assertThat(receiver.arrivals).containsExactly(new Arrival(name(0), frame(1, 2_000_000)));
-    assertThat((System.nanoTime() - start) / 1e6).isGreaterThan(380.0 + roundTrip / 2.0);
+    assertThat((System.nanoTime() - start) / 1e6).isGreaterThan(370.0 + roundTrip / 2.0);
   }
 }

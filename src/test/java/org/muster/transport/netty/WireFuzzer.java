@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -45,7 +44,12 @@ public final class WireFuzzer {
   /** Each frame of an undisturbed run in its own place, whole and in two parts; and a hello. */
   public static List<byte[]> seeds() {
     List<Frame> frames = new ArrayList<>();
-    checkState(TamperedPact.run(frame -> { frames.add(frame); return frame; }));
+    checkState(
+        TamperedPact.run(
+            frame -> {
+              frames.add(frame);
+              return frame;
+            }));
     List<byte[]> seeds = new ArrayList<>();
     for (int place = 0; place < Math.min(256, frames.size()); place++) {
       byte[] frame = frames.get(place).toByteArray();
