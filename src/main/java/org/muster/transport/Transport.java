@@ -36,7 +36,10 @@ public interface Transport {
    */
   default void greet(String address) {}
 
-  /** Closes the link or gives up dialling, and drops what is queued. The next send dials anew. */
+  /**
+   * Closes the link or gives up dialling, and drops what is queued. The next send dials anew,
+   * unless a handshake that the other machine has taken up is still under way.
+   */
   void disconnect(String site);
 
   /** Hears from the links. A site's name has been proved by its key. */

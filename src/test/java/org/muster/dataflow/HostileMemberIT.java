@@ -142,7 +142,14 @@ class HostileMemberIT {
         Contribution text = run(constant(Kind.TEXT, Literal.newBuilder().setText(attack)));
         Contribution digits = run(constant(Kind.DECIMAL, Literal.newBuilder().setDigits(attack)));
 
-        assertThat(text.hasFailure() || text.toByteString().toStringUtf8().contains(attack))
+        assertThat(
+                text.hasFailure()
+                    || text.getRows()
+                        .getBundle()
+                        .getBatches(0)
+                        .getData()
+                        .toStringUtf8()
+                        .contains(attack))
             .as("%s is refused, or comes back as the mere text that it is", attack)
             .isTrue();
         assertThat(digits.hasFailure()).as(attack).isTrue();

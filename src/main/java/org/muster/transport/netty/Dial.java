@@ -53,6 +53,15 @@ final class Dial implements Cancellable {
     loop.schedule(emulatedRoundTrip, () -> resolve(address));
   }
 
+  void failSoon() {
+    loop.execute(() -> end(Optional.empty()));
+  }
+
+  /** Whether the other machine has taken the connection, and its peer has yet to greet. */
+  boolean isGreeting() {
+    return channel != null && channel.isActive();
+  }
+
   @Override
   public void cancel() {
     if (!over && channel != null) {
@@ -104,7 +113,7 @@ final class Dial implements Cancellable {
             (ChannelFutureListener)
                 connected -> {
                   if (!connected.isSuccess()) {
-                    loop.execute(() -> end(Optional.empty()));
+                    failSoon();
                   }
                 });
   }
@@ -114,7 +123,7 @@ final class Dial implements Cancellable {
     SocketOptions.apply(opened, settings.emulation());
     // Otherwise binding takes a port for this connection alone, and a busy machine runs out.
     opened.config().setOption(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true);
-    opened.closeFuture().addListener(_ -> loop.execute(() -> end(Optional.empty())));
+    opened.closeFuture().addListener(_ -> failSoon());
     greeter.greet(
         opened,
         new Greeting.Dialled(site, 2 * emulatedRoundTrip),

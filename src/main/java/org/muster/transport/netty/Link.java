@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.muster.roster.Member;
-import org.muster.runtime.Cancellable;
 import org.muster.transport.Frame;
 
 /**
@@ -38,7 +37,8 @@ final class Link {
   private final Traffic traffic = new Traffic();
   private final List<Connection> connections = new ArrayList<>(1);
   private @Nullable Connection writer;
-  private @Nullable Cancellable dial;
+  private @Nullable Dial dial;
+  private boolean wanted = true;
 
   Link(String self, String site, Owner owner, Uplink uplink) {
     this.site = site;
@@ -75,8 +75,25 @@ final class Link {
     return writer == null && dial == null;
   }
 
-  void dialling(Cancellable attempt) {
+  void dialling(Dial attempt) {
     dial = attempt;
+  }
+
+  void want() {
+    wanted = true;
+  }
+
+  /**
+   * Drops the frames but goes on with a greeting that is under way, if that is all there is. A busy
+   * peer would otherwise work through one abandoned handshake after another, and finish none.
+   */
+  boolean keepOnlyGreeting() {
+    if (dial == null || !dial.isGreeting() || !connections.isEmpty()) {
+      return false;
+    }
+    wanted = false;
+    uplink.dropQueued(this);
+    return true;
   }
 
   void dialSucceeded() {
@@ -86,7 +103,7 @@ final class Link {
   void dialFailed() {
     dial = null;
     if (writer == null) {
-      owner.finished(this, true);
+      owner.finished(this, wanted);
     }
   }
 

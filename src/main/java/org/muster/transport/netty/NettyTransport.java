@@ -79,6 +79,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
       return Cancellable.NOTHING;
     }
     Link link = linkTo(site);
+    link.want();
     if (!uplink.offer(link, frame, order, left)) {
       link.traffic().framesDropped++;
       greeter.warn("No room for " + frame.getSerializedSize() + " more bytes to " + site);
@@ -97,10 +98,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   @Override
   public void disconnect(String site) {
-    Link link = links.remove(site);
-    if (link != null) {
-      link.close();
-      ofClosedLinks.add(link.traffic());
+    Link link = links.get(site);
+    if (link != null && !link.keepOnlyGreeting()) {
+      remove(link);
     }
   }
 
@@ -133,7 +133,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
       listener.close();
       for (Link link : List.copyOf(links.values())) {
         uplink.writeLastWords(link);
-        disconnect(link.site());
+        remove(link);
       }
     } else if (!loop.eventLoop().isShuttingDown()) {
       CompletableFuture.runAsync(this::close, loop.eventLoop())
@@ -151,12 +151,13 @@ public final class NettyTransport implements Transport, AutoCloseable {
     return link;
   }
 
+  private void remove(Link link) {
+    links.remove(link.site());
+    link.close();
+    ofClosedLinks.add(link.traffic());
+  }
+
   private void dial(Link link) {
-    Optional<Member> member = credentials.roster().find(link.site());
-    if (member.isEmpty()) {
-      link.dialling(loop.schedule(0, link::dialFailed));
-      return;
-    }
     Consumer<Optional<Greeted>> done =
         result ->
             result.ifPresentOrElse(
@@ -167,7 +168,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 link::dialFailed);
     Dial dial = new Dial(loop, greeter, settings, link.site(), done);
     link.dialling(dial);
-    dial.start(member.get().address());
+    credentials
+        .roster()
+        .find(link.site())
+        .map(Member::address)
+        .ifPresentOrElse(dial::start, dial::failSoon);
   }
 
   private void accept(Greeted greeted) {
@@ -232,7 +237,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     @Override
     public void finished(Link link, boolean broken) {
       if (isCurrent(link)) {
-        disconnect(link.site());
+        remove(link);
         if (broken) {
           loop.run(() -> requireNonNull(receiver).broken(link.site()));
         }

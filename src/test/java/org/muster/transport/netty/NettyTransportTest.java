@@ -11,6 +11,7 @@ import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -165,6 +166,26 @@ class NettyTransportTest {
     sender.reach(receiver);
     sender.await(() -> sender.left.get() == 2);
     assertThat(sender.breaks).isEmpty();
+  }
+
+  @Test
+  void aBusySiteIsNotBuriedInAbandonedHandshakes() throws Exception {
+    InetSocketAddress target = network.address(1);
+    Endpoint sender = network.start(0);
+    try (ServerSocket busy = new ServerSocket(target.getPort(), 50, target.getAddress())) {
+      sender.send(name(1), frame(1, 1), 0);
+      try (Socket first = busy.accept()) {
+        assertThat(first.getInputStream().read()).isPositive();
+        for (int retry = 0; retry < 5; retry++) {
+          sender.run(() -> sender.transport.disconnect(name(1)));
+          sender.send(name(1), frame(1, 1), 0);
+        }
+        sender.await(() -> sender.left.get() == 5);
+      }
+      assertThat(next(sender.breaks)).isEqualTo(name(1));
+      busy.setSoTimeout(1);
+      assertThatThrownBy(busy::accept).isInstanceOf(SocketTimeoutException.class);
+    }
   }
 
   @Test
