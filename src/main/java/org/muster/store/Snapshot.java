@@ -2,6 +2,8 @@ package org.muster.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.sql.SQLException;
+import java.sql.Statement;
 import org.duckdb.DuckDBConnection;
 import org.muster.plan.Table;
 import org.muster.query.CoveredSite;
@@ -12,6 +14,11 @@ import org.muster.schema.Schema;
  * statements see the same rows until it is closed. For one thread at a time.
  */
 public final class Snapshot implements AutoCloseable {
+  /** Statements that only read. */
+  public interface Reading {
+    void run(DuckDBConnection connection) throws SQLException;
+  }
+
   private final String site;
   private final Head head;
   private final DuckDBConnection connection;
@@ -34,7 +41,26 @@ public final class Snapshot implements AutoCloseable {
     return head;
   }
 
-  /** Lent from a pool: do not close it, and leave no transaction or temporary table behind. */
+  /**
+   * Runs statements over this snapshot's rows, in one transaction.
+   *
+   * <p>DuckDB drops a filter that its statistics show to pass every row, when it prepares a
+   * statement. Without a transaction it then runs the statement in a later one, and a batch that
+   * was committed in between gets past {@link #condition}.
+   */
+  public void read(Reading reading) throws SQLException {
+    execute("BEGIN");
+    try {
+      reading.run(connection);
+    } finally {
+      execute("ROLLBACK");
+    }
+  }
+
+  /**
+   * For what need not be exact: see {@link #read}. Lent from a pool: do not close it, and leave no
+   * transaction or temporary table behind.
+   */
   public DuckDBConnection connection() {
     return connection;
   }
@@ -55,6 +81,12 @@ public final class Snapshot implements AutoCloseable {
     if (!closed) {
       closed = true;
       release.run();
+    }
+  }
+
+  private void execute(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
     }
   }
 }

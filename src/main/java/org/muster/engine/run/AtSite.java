@@ -55,7 +55,7 @@ record AtSite(Site site, Workspace workspace, Interruption interruption) impleme
                 relation, leaf -> !leaf.hasScan() || leaf.getScan().getTable() == Table.SITES))) {
       execution.run(workspace, sql);
     } else {
-      execution.run(site.snapshot().connection(), sql);
+      site.snapshot().read(connection -> execution.run(connection, sql));
     }
   }
 
@@ -115,9 +115,9 @@ record AtSite(Site site, Workspace workspace, Interruption interruption) impleme
             .build();
     List<Target> targets = List.of(new Target(scan, RecentRows.typesOf(table, columns), sink));
     Inputs none = new Inputs(workspace);
-    none.execution(site.name(), targets, interruption)
-        .run(
-            snapshot.connection(),
-            none.statement(List.of(), targets, new Home(site.kind(), site.region(), _ -> rows)));
+    String sql =
+        none.statement(List.of(), targets, new Home(site.kind(), site.region(), _ -> rows));
+    snapshot.read(
+        connection -> none.execution(site.name(), targets, interruption).run(connection, sql));
   }
 }
