@@ -7,12 +7,12 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /** The questions in docs/cookbook.md. */
-final class Cookbook {
+public final class Cookbook {
   private static final Pattern BLOCK = Pattern.compile("(?s)```sql\n(.*?)```");
 
   private Cookbook() {}
 
-  static List<String> questions() throws IOException {
+  public static List<String> questions() throws IOException {
     return BLOCK
         .matcher(Files.readString(Path.of("docs/cookbook.md")))
         .results()
