@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 final class Gossip {
   private static final Logger LOG = LoggerFactory.getLogger(Gossip.class);
   private static final int MEAN_GAP_MILLIS = 5_000;
-  private static final int REMEMBERED_DIGESTS = 32;
+  private static final int REMEMBERED_DIGESTS = 64;
 
   private static final Procedure<RosterDigest, RosterDigest> HINT =
       new Procedure<>(
@@ -71,8 +71,11 @@ final class Gossip {
             });
   }
 
+  /** To tell others. It is remembered, since they may ask for that roster after it has changed. */
   long digest() {
-    return directory.get().digest();
+    long digest = directory.get().digest();
+    remember(digest);
+    return digest;
   }
 
   /** Learns, in the background, whatever the site with that digest knows. */
@@ -97,7 +100,6 @@ final class Gossip {
       done.accept(true);
       return;
     }
-    remember(digest());
     overlay
         .loop()
         .offload(
@@ -122,13 +124,14 @@ final class Gossip {
   }
 
   private void fetch(long digest, Queue<Source> queue) {
-    if (digest == digest() || included.contains(digest)) {
+    if (includes(digest)) {
       sources.remove(digest);
       queue.forEach(source -> source.done().accept(true));
       return;
     }
     reconcile(
         queue.element().site(),
+        digest,
         worked -> {
           Source source = queue.remove();
           if (worked) {
@@ -143,8 +146,8 @@ final class Gossip {
         });
   }
 
-  private void reconcile(String site, Consumer<Boolean> done) {
-    BucketDigests.Builder digests = BucketDigests.newBuilder();
+  private void reconcile(String site, long wanted, Consumer<Boolean> done) {
+    BucketDigests.Builder digests = BucketDigests.newBuilder().setWanted(wanted);
     directory.get().buckets().forEach(bucket -> digests.addDigests(bucket.digest()));
     Runnable failed = () -> done.accept(false);
     Attempt.call(
@@ -153,14 +156,17 @@ final class Gossip {
         COMPARE,
         digests.build(),
         theirs -> {
-          Difference.Builder mine = Difference.newBuilder().addAllRecords(recordsBeyond(theirs));
+          Difference.Builder mine = Difference.newBuilder().setWanted(wanted).addAllRecords(recordsBeyond(theirs));
           validHoldings(theirs).forEach(holding -> mine.addHoldings(holding(holding.getBucket())));
           Attempt.call(
               overlay,
               site,
               SWAP,
               mine.build(),
-              news -> learn(site, news.getRecordsList(), done),
+              news -> {
+                boolean whole = theirs.getKnowsWanted() && news.getKnowsWanted();
+                learn(site, news.getRecordsList(), genuine -> done.accept(genuine && whole));
+              },
               failed);
         },
         failed);
@@ -168,7 +174,7 @@ final class Gossip {
 
   private void compare(BucketDigests theirs, Responder<Difference> responder) {
     List<Bucket> buckets = directory.get().buckets();
-    Difference.Builder difference = Difference.newBuilder();
+    Difference.Builder difference = Difference.newBuilder().setKnowsWanted(includes(theirs.getWanted()));
     for (int index = 0; index < Math.min(Bucket.COUNT, theirs.getDigestsCount()); index++) {
       if (buckets.get(index).digest() != theirs.getDigests(index)) {
         difference.addHoldings(holding(index));
@@ -178,7 +184,7 @@ final class Gossip {
   }
 
   private void swap(Difference theirs, Responder<Difference> responder) {
-    responder.reply(Difference.newBuilder().addAllRecords(recordsBeyond(theirs)).build());
+    responder.reply(Difference.newBuilder().setKnowsWanted(includes(theirs.getWanted())).addAllRecords(recordsBeyond(theirs)).build());
     learn(responder.caller(), theirs.getRecordsList(), _ -> {});
   }
 
@@ -197,6 +203,10 @@ final class Gossip {
       records.addAll(bucket.recordsBeyond(new HashSet<>(holding.getFingerprintsList())));
     }
     return records;
+  }
+
+  private boolean includes(long digest) {
+    return digest == directory.get().digest() || included.contains(digest);
   }
 
   private void remember(long digest) {

@@ -35,13 +35,11 @@ final class Quorum {
     }
   }
 
-  Tally tallyFor(String site) {
+  Tally.Builder tallyFor(String site) {
     var self = roster.find(site);
     return Tally.newBuilder()
         .setAnswered(answered - (self.filter(this::hasAnswered).isPresent() ? 1 : 0))
-        .setSilent(silent - (self.filter(this::isSilent).isPresent() ? 1 : 0))
-        .setDigest(roster.digest())
-        .build();
+        .setSilent(silent - (self.filter(this::isSilent).isPresent() ? 1 : 0));
   }
 
   static boolean isReached(Tally tally) {

@@ -139,7 +139,7 @@ final class RollCalls {
         attendance -> {
           Quorum quorum = new Quorum(overlay.roster(), attendance);
           for (Waiter<Tally> waiter : waiters) {
-            waiter.responder().reply(quorum.tallyFor(waiter.responder().caller()));
+            waiter.responder().reply(quorum.tallyFor(waiter.responder().caller()).setDigest(gossip.digest()).build());
           }
           finished.run();
         };
@@ -218,7 +218,7 @@ final class RollCalls {
   private <R> Summons summonsFor(List<Waiter<R>> waiters) {
     Roster roster = overlay.roster();
     return Summons.newBuilder()
-        .setDigest(roster.digest())
+        .setDigest(gossip.digest())
         .addAllRecords(
             waiters.stream()
                 .flatMap(waiter -> waiter.summons().getRecordsList().stream())

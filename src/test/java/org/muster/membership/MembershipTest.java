@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.muster.membership.RosterKeepers.Keeper;
+import org.muster.overlay.Cells;
 import org.muster.roster.Records;
 import org.muster.roster.SeededPact;
 import org.muster.roster.SiteRecords;
@@ -103,6 +104,39 @@ class MembershipTest {
     cut.cancel();
     assertThat(pact.world.runUntil(60_000, forgetful::isReady)).isTrue();
     assertThat(forgetful.knows(newcomer)).isTrue();
+  }
+
+  /** The asker must not take it that it now has the roster that it was told of. */
+  @Test
+  void aSourceThatLosesItsDiskWhileBeingAskedMisleadsNobody() {
+    RosterKeepers pact = RosterKeepers.founded(10, 5);
+    // Cell-mates, since only neighbours gossip.
+    Cells cells = Cells.of(pact.pact.roster());
+    List<Keeper> mates = pact.all().stream().filter(one -> cells.cellOf(one.site()) == cells.cellOf(siteName(0))).toList();
+    Keeper source = mates.get(0);
+    Keeper behind = mates.get(1);
+    behind.host.crash();
+    assertThat(publish(pact, 0, pact.pact.admit(SeededPact.plainDetails(5)))).isTrue();
+    pact.world.network().partition(List.of(behind.site(), source.site()));
+    behind.restart();
+    boolean[] asked = {false};
+    pact.world
+        .network()
+        .observe(
+            (_, to, frame) -> {
+              if (!asked[0] && to.equals(source.site()) && frame.getRequest().getProcedure().equals("roster.compare")) {
+                asked[0] = true;
+                source.host.crash();
+                source.host.disk().wipe();
+                source.restart();
+              }
+            });
+    assertThat(pact.world.runUntil(60_000, () -> asked[0])).isTrue();
+    pact.world.runFor(10_000);
+    pact.world.network().heal();
+
+    assertThat(pact.eventually(120_000, keeper -> keeper.directory.get().members().size() == 6))
+        .isTrue();
   }
 
   @Test
