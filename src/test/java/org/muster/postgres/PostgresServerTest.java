@@ -171,7 +171,7 @@ class PostgresServerTest {
                 .run(
                     "\\dt",
                     "\\d flows",
-                    "\\dn",
+                    "\\dt+", "\\d+ sites", "\\df", "\\dn",
                     "\\l",
                     "SHOW TABLES",
                     "DESCRIBE sites",

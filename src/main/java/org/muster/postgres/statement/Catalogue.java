@@ -37,7 +37,7 @@ final class Catalogue {
           "pg_publication",
           "pg_inherits",
           "pg_index",
-          "pg_constraint");
+          "pg_constraint", "pg_proc", "pg_roles");
 
   private final Settings settings;
   private final String user;
@@ -68,7 +68,7 @@ final class Catalogue {
   static SqlText expandShorthand(SqlText statement) {
     if (statement.size() == 2 && statement.has(0, "show", "tables")) {
       return new SqlText("SELECT table_name FROM information_schema.tables");
-    } else if (statement.size() == 2 && statement.has(0, "describe")) {
+    } else if (statement.size() == 2 && statement.has(0, "describe") && isTable(statement, 1)) {
       return new SqlText(
           "SELECT column_name, data_type, is_nullable FROM information_schema.columns"
               + (" WHERE table_name = " + quote(statement.value(1)))
@@ -88,11 +88,15 @@ final class Catalogue {
   private static boolean isSurelyEmpty(SqlText statement) {
     // The JDBC driver calls this function only to list keys, of which there are none either.
     return statement.find("_pg_expandarray") >= 0
-        || (statement.find("left", "join") < 0
-            && names(statement)
-                .filter(index -> statement.token(index).depth() == 0)
-                .mapToObj(statement::value)
-                .anyMatch(ALWAYS_EMPTY::contains));
+        || names(statement)
+            .filter(index -> statement.token(index).depth() == 0 && !isOuterJoined(statement, index))
+            .mapToObj(statement::value)
+            .anyMatch(ALWAYS_EMPTY::contains);
+  }
+
+  private static boolean isOuterJoined(SqlText statement, int table) {
+    int start = statement.has(table - 1, ".") ? table - 2 : table;
+    return statement.has(start - 2, "left", "join") || statement.has(start - 2, "outer", "join");
   }
 
   private SqlText translate(SqlText statement) throws SqlError {
@@ -123,15 +127,25 @@ final class Catalogue {
       replacement = quote(settings.show(statement.value(index + 2)));
     } else if (statement.has(index, "(", "select", "case", "when", "trim", "(", "s", "[")) {
       // Grafana's way of listing the search path, with set-returning functions in FROM.
-      int depth = statement.token(index).depth();
-      while (index + length < statement.size()
-          && statement.token(index + length++).depth() > depth) {}
+      length = bracketed(statement, index);
       replacement = "('public')";
+    } else if (statement.has(index, "(", "c", ".", "reloptions", "|", "|")) {
+      // The storage options in psql's \d+.
+      length = bracketed(statement, index);
+      replacement = "([''], '')";
     }
     if (replacement != null) {
       edit.replace(index, index + length, replacement);
     }
     return length;
+  }
+
+  /** The number of tokens from an opening bracket to its partner. */
+  private static int bracketed(SqlText statement, int opening) {
+    int end = opening + 1;
+    int depth = statement.token(opening).depth();
+    while (end < statement.size() && statement.token(end++).depth() > depth) {}
+    return end - opening;
   }
 
   private static IntStream names(SqlText statement) {

@@ -13,7 +13,7 @@ CREATE TYPE regtype AS TEXT;
 CREATE TYPE regproc AS TEXT;
 CREATE TYPE name AS TEXT;
 
--- Nested calls could make a string grow past any memory limit.
+-- One call could otherwise square a string's length.
 CREATE MACRO short(text) AS CASE WHEN length(text::TEXT) > 1000 THEN error('text too long') ELSE text::TEXT END;
 CREATE MACRO replace(text, old, new) AS system.main.replace(short(text), old, short(new));
 
@@ -29,6 +29,8 @@ CREATE MACRO parse_ident(identifier) AS string_split(replace(identifier, '"', ''
 CREATE MACRO format_type(wanted, modifier) AS (SELECT sql_name FROM types WHERE types.oid = wanted);
 CREATE MACRO pg_table_is_visible(relation) AS true;
 CREATE MACRO pg_type_is_visible(type) AS true;
+CREATE MACRO pg_table_size(relation) AS NULL::BIGINT;
+CREATE MACRO pg_size_pretty(bytes) AS NULL::TEXT;
 CREATE MACRO pg_get_userbyid(role) AS 'muster';
 CREATE MACRO pg_encoding_to_char(number) AS 'UTF8';
 CREATE MACRO pg_get_expr(expression, relation, pretty := true) AS NULL::TEXT;
@@ -55,7 +57,8 @@ FROM fields ORDER BY oid;
 CREATE TABLE pg_attribute AS
 SELECT 16384 + relation AS attrelid, name AS attname, number AS attnum, type AS atttypid,
   -1 AS atttypmod, length AS attlen, NOT nullable AS attnotnull, false AS attisdropped,
-  false AS atthasdef, '' AS attidentity, '' AS attgenerated, 0 AS attcollation
+  false AS atthasdef, '' AS attidentity, '' AS attgenerated, 0 AS attcollation,
+  'p' AS attstorage, '' AS attcompression, -1 AS attstattarget
 FROM fields JOIN types ON types.oid = fields.type ORDER BY attrelid, attnum;
 
 CREATE TABLE pg_type AS
