@@ -45,7 +45,14 @@ public final class Checkup {
   /** Call it on the peer's loop. */
   public void start() {
     portCheck.start();
-    stack.membership().whenReady(() -> LOG.info("{} has joined; members: {}", overlay.self(), overlay.roster().members().size()));
+    stack
+        .membership()
+        .whenReady(
+            () ->
+                LOG.info(
+                    "{} has joined; members: {}",
+                    overlay.self(),
+                    overlay.roster().members().size()));
     overlay.loop().schedule(GAP_MILLIS, this::logChanges);
   }
 

@@ -156,7 +156,8 @@ final class Gossip {
         COMPARE,
         digests.build(),
         theirs -> {
-          Difference.Builder mine = Difference.newBuilder().setWanted(wanted).addAllRecords(recordsBeyond(theirs));
+          Difference.Builder mine =
+              Difference.newBuilder().setWanted(wanted).addAllRecords(recordsBeyond(theirs));
           validHoldings(theirs).forEach(holding -> mine.addHoldings(holding(holding.getBucket())));
           Attempt.call(
               overlay,
@@ -174,7 +175,8 @@ final class Gossip {
 
   private void compare(BucketDigests theirs, Responder<Difference> responder) {
     List<Bucket> buckets = directory.get().buckets();
-    Difference.Builder difference = Difference.newBuilder().setKnowsWanted(includes(theirs.getWanted()));
+    Difference.Builder difference =
+        Difference.newBuilder().setKnowsWanted(includes(theirs.getWanted()));
     for (int index = 0; index < Math.min(Bucket.COUNT, theirs.getDigestsCount()); index++) {
       if (buckets.get(index).digest() != theirs.getDigests(index)) {
         difference.addHoldings(holding(index));
@@ -184,7 +186,11 @@ final class Gossip {
   }
 
   private void swap(Difference theirs, Responder<Difference> responder) {
-    responder.reply(Difference.newBuilder().setKnowsWanted(includes(theirs.getWanted())).addAllRecords(recordsBeyond(theirs)).build());
+    responder.reply(
+        Difference.newBuilder()
+            .setKnowsWanted(includes(theirs.getWanted()))
+            .addAllRecords(recordsBeyond(theirs))
+            .build());
     learn(responder.caller(), theirs.getRecordsList(), _ -> {});
   }
 

@@ -139,7 +139,13 @@ final class RollCalls {
         attendance -> {
           Quorum quorum = new Quorum(overlay.roster(), attendance);
           for (Waiter<Tally> waiter : waiters) {
-            waiter.responder().reply(quorum.tallyFor(waiter.responder().caller()).setDigest(gossip.digest()).build());
+            waiter
+                .responder()
+                .reply(
+                    quorum
+                        .tallyFor(waiter.responder().caller())
+                        .setDigest(gossip.digest())
+                        .build());
           }
           finished.run();
         };

@@ -112,7 +112,10 @@ class MembershipTest {
     RosterKeepers pact = RosterKeepers.founded(10, 5);
     // Cell-mates, since only neighbours gossip.
     Cells cells = Cells.of(pact.pact.roster());
-    List<Keeper> mates = pact.all().stream().filter(one -> cells.cellOf(one.site()) == cells.cellOf(siteName(0))).toList();
+    List<Keeper> mates =
+        pact.all().stream()
+            .filter(one -> cells.cellOf(one.site()) == cells.cellOf(siteName(0)))
+            .toList();
     Keeper source = mates.get(0);
     Keeper behind = mates.get(1);
     behind.host.crash();
@@ -124,7 +127,9 @@ class MembershipTest {
         .network()
         .observe(
             (_, to, frame) -> {
-              if (!asked[0] && to.equals(source.site()) && frame.getRequest().getProcedure().equals("roster.compare")) {
+              if (!asked[0]
+                  && to.equals(source.site())
+                  && frame.getRequest().getProcedure().equals("roster.compare")) {
                 asked[0] = true;
                 source.host.crash();
                 source.host.disk().wipe();

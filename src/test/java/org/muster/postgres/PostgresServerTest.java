@@ -171,7 +171,10 @@ class PostgresServerTest {
                 .run(
                     "\\dt",
                     "\\d flows",
-                    "\\dt+", "\\d+ sites", "\\df", "\\dn",
+                    "\\dt+",
+                    "\\d+ sites",
+                    "\\df",
+                    "\\dn",
                     "\\l",
                     "SHOW TABLES",
                     "DESCRIBE sites",

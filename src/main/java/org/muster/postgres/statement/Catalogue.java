@@ -37,7 +37,9 @@ final class Catalogue {
           "pg_publication",
           "pg_inherits",
           "pg_index",
-          "pg_constraint", "pg_proc", "pg_roles");
+          "pg_constraint",
+          "pg_proc",
+          "pg_roles");
 
   private final Settings settings;
   private final String user;
@@ -89,7 +91,8 @@ final class Catalogue {
     // The JDBC driver calls this function only to list keys, of which there are none either.
     return statement.find("_pg_expandarray") >= 0
         || names(statement)
-            .filter(index -> statement.token(index).depth() == 0 && !isOuterJoined(statement, index))
+            .filter(
+                index -> statement.token(index).depth() == 0 && !isOuterJoined(statement, index))
             .mapToObj(statement::value)
             .anyMatch(ALWAYS_EMPTY::contains);
   }

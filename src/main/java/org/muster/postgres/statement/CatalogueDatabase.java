@@ -102,7 +102,8 @@ final class CatalogueDatabase {
       return result.join();
     } catch (CompletionException failure) {
       throw new SqlError(State.UNSUPPORTED, "Muster's catalogue cannot answer this query.")
-          .withDetail(String.valueOf(result.exceptionNow().getMessage()).replaceFirst(".*\nError: ", ""))
+          .withDetail(
+              String.valueOf(result.exceptionNow().getMessage()).replaceFirst(".*\nError: ", ""))
           .withHint("SHOW TABLES and DESCRIBE flows work in every client.");
     }
   }

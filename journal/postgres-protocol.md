@@ -1,0 +1,45 @@
+# Speaking PostgreSQL's protocol
+
+## Why it is our own code
+
+The Java servers that speak it (CrateDB's, H2's) are tied to their engines, and the one free-standing
+library calls itself unfit for production. The protocol is small. Connections are few and mostly wait,
+so each has a virtual thread and blocking reads, which keeps the conversation in reading order.
+
+## Parameters become literals
+
+A plan is typed and holds its constants, and an answer stores the SQL that was asked. So a parameter is
+written into the text, always inside quotes, and the stored answer shows the real question. Text is
+left untyped: JDBC sends every string as `varchar`, and PostgreSQL itself would refuse to compare that
+with an address.
+
+## The catalogue
+
+Clients look around with long queries on `pg_catalog`, which differ between versions. There were three
+choices. Only the third was built.
+
+1. Recognise each client's text, and reply from a script. It breaks with each new version.
+2. Teach the planner the catalogue. Every `\dt` would be a question to the pact, and a stored answer.
+3. Run the query in a throwaway DuckDB that holds a few small tables under PostgreSQL's names.
+
+It takes about 27 ms for a query, and gives `muster_manifest()` its `WHERE` and `GROUP BY` for nothing.
+We hoped for no special cases, and there are four: Grafana's search path, one expression in psql's
+`\d+`, some spellings of operators, and catalogues of things that Muster lacks, which are answered as
+empty without being run. The list of functions grew by running real clients until they stopped asking
+for more: the JDBC driver alone wanted three that we had not foreseen.
+
+This is the one place where a client's text is executed. The database has no files, 64 MB, five
+seconds and a short list of functions. We expected that doubling a string with `||` would get past the
+memory limit, and it did not: the query failed cleanly at 32 MB.
+
+## Coverage in a column
+
+Dashboards drop notices. A setting that adds columns would stick to a pooled connection and surprise
+the next panel. A real SQL function cannot work, since coverage is known only when the answer is. So
+`muster_coverage()` and its two siblings are cut from the end of the select list, and their values
+added to the rows afterwards. Only the end, because anywhere else would shift `GROUP BY 2`.
+
+## Times
+
+Muster's timestamps are UTC, without a zone. Sent so, JDBC and node-postgres would read them in the
+client's local zone, and silently show another instant. They go out as `timestamptz`.
