@@ -57,7 +57,8 @@ final class Templates {
           .put(Operator.REGEX_EXTRACT, "regexp_extract($1, $2, $3)")
           .put(Operator.REGEX_REPLACE, "regexp_replace($1, $2, $3)")
           .put(Operator.REGEX_REPLACE_ALL, "regexp_replace($1, $2, $3, 'g')")
-          .put(Operator.DATE_TRUNC, "date_trunc($1, $2)")
+          // DuckDB rewrites a comparison with a bare date_trunc, and then lets NULLs through.
+          .put(Operator.DATE_TRUNC, "make_timestamp(epoch_us(date_trunc($1, $2)))")
           .put(Operator.ADD_MONTHS, "$1 + to_months($2)")
           .put(
               Operator.REPEAT,

@@ -71,14 +71,12 @@ final class Aggregates {
     if (terms.size() > most || (terms.size() < most && !name.equals("count"))) {
       throw new Rejection(name + " takes " + most + " arguments, not " + terms.size());
     }
-    arguments =
-        new Arguments(
-            name, countsRows && !distinct ? List.of() : terms, binder.scope().statement());
     String filterField = call.has("filter_expr") ? "filter_expr" : "filter";
     filter = call.has(filterField) ? binder.condition(call.child(filterField)) : Constant.TRUE;
-    order =
-        call.child("order_bys").children("orders").stream()
-            .map(key -> Modifiers.order(key, binder.bind(key.child("expression"))))
+    List<Term> guarded = terms.stream().map(this::guard).toList();
+    arguments = new Arguments(name, countsRows && !distinct ? List.of() : guarded, binder.scope().statement());
+    order = call.child("order_bys").children("orders").stream()
+            .map(key -> Modifiers.order(key, guard(binder.bind(key.child("expression")))))
             .toList();
   }
 
@@ -89,6 +87,11 @@ final class Aggregates {
   /** The collector computes an aggregation, and gives the column that holds it. */
   static Term bind(Syntax call, TermBinder binder, Function<Aggregation, Term> collector) {
     return new Aggregates(call, binder, collector).bind();
+  }
+
+  /** Arguments are computed before the filter is applied, which may be there to protect them. */
+  private Term guard(Term term) {
+    return Terms.cannotFail(term) || term.variables().isEmpty() ? term : Terms.onlyIf(filter, term);
   }
 
   private static int arity(String name) {

@@ -35,7 +35,7 @@ public final class Parser {
       throw new Rejection("the statement holds a NUL character");
     }
     SourceText source = SourceText.of(sql);
-    JsonNode reply = serialize(source.text());
+    JsonNode reply = Keywords.parseAllowingNames(source.text(), Parser::serialize);
     source.restoreOperators(reply);
     if (reply.path("error").asBoolean()) {
       throw rejection(sql, reply);
@@ -52,10 +52,7 @@ public final class Parser {
     if (message.startsWith("Only SELECT")) {
       return new Rejection("only a read-only SELECT can be run");
     }
-    // Errors, unlike nodes, are placed by character.
-    int characters =
-        Math.clamp(reply.path("position").asInt(), 0, sql.codePointCount(0, sql.length()));
-    return new Rejection(message, SourceText.offset(sql, sql.offsetByCodePoints(0, characters)));
+    return new Rejection(message, SourceText.offset(sql, Keywords.indexOfError(sql, reply)));
   }
 
   private static JsonNode serialize(String sql) {

@@ -84,7 +84,7 @@ final class Expressions {
           ({TEXT} LIKE '%e%'); ({TEXT} NOT LIKE 'd_ny'); ({TEXT} ILIKE 'geo\\_%'); ({TEXT} ~ '^[a-h].*[yt]$'); ({TEXT} !~* 'GEO|drop')
           ({ADDRESS} <<= {NETWORK}); ip_in({ADDRESS}, '203.0.0.0/16'); ({NETWORK} >> {NETWORK}); ({NETWORK} && {NETWORK})
           ({ADDRESS} = '203.0.113.7'); ({ADDRESS} IN ('9.9.9.9', '2001:db8::1', '203.0.113.7')); ({INTEGER} = ANY (ARRAY[22, 6]))
-          (({INTEGER}, {SITE}) < (22, 'site-0002')); ({INTEGER} / 3.0 >= 2); ({BIGINT} > 1e2)
+          (({INTEGER}, {SITE}) < (22, 'site-0002')); ({INTEGER} / 3.0 >= 2); ({BIGINT} > 1e2); (date_trunc('month', {TIME}) <> {TIME})
           ({ADDRESS} BETWEEN '10.0.0.0' AND '203.0.113.7'); ({ADDRESS} <<= ANY (ARRAY[cidr '10.0.0.0/8', '203.0.0.0/16']))
           """,
           Kind.INEXACT,
