@@ -74,8 +74,11 @@ final class Aggregates {
     String filterField = call.has("filter_expr") ? "filter_expr" : "filter";
     filter = call.has(filterField) ? binder.condition(call.child(filterField)) : Constant.TRUE;
     List<Term> guarded = terms.stream().map(this::guard).toList();
-    arguments = new Arguments(name, countsRows && !distinct ? List.of() : guarded, binder.scope().statement());
-    order = call.child("order_bys").children("orders").stream()
+    arguments =
+        new Arguments(
+            name, countsRows && !distinct ? List.of() : guarded, binder.scope().statement());
+    order =
+        call.child("order_bys").children("orders").stream()
             .map(key -> Modifiers.order(key, guard(binder.bind(key.child("expression")))))
             .toList();
   }

@@ -67,7 +67,7 @@ record JoinPlacer(Shipping shipping, Node.Join join, Placed left, Placed right) 
       return onOnePeer();
     }
     return containment(join)
-        .filter(_ -> !isSmall(right) && !Boolean.getBoolean("without.prefix"))
+        .filter(_ -> !isSmall(right))
         .map(this::byContainment)
         .orElseGet(this::copyingRight);
   }

@@ -36,10 +36,7 @@ final class Placer {
 
   /** The tree with its exchanges, ending on one peer. */
   static Node placeResult(Node root) {
-    Placer placer =
-        new Placer(
-            new Shipping(
-                !Boolean.getBoolean("without.prefix") && root.contains(Placer::gainsFromPrefixes)));
+    Placer placer = new Placer(new Shipping(root.contains(Placer::gainsFromPrefixes)));
     return gatherResult(placer.place(root)).node();
   }
 

@@ -63,9 +63,6 @@ final class SharedScans {
   }
 
   private Node share(Node root) {
-    if (Boolean.getBoolean("without.sharing")) {
-      return root;
-    }
     collect(root);
     return replace(root);
   }

@@ -34,9 +34,9 @@ public final class Optimizer {
     node = once(node, new RestrictToListedRows());
     node = repeat(node, List.of(new PushListTestThroughAggregate(), new MergeProjects()));
     node = once(node, new ExpandOrderStatistics());
-    node = Boolean.getBoolean("without.split") ? node : once(node, new SplitDistinctAggregates());
+    node = once(node, new SplitDistinctAggregates());
     node = once(node, new TestGroupsRatherThanRows());
-    node = Boolean.getBoolean("without.eager") ? node : once(node, new PushAggregateThroughJoin());
+    node = once(node, new PushAggregateThroughJoin());
     return query.withRoot(
         PruneColumns.prune(
             repeat(node, List.of(new SimplifyTerms(), new MergeProjects())), query.columns()));

@@ -1,14 +1,14 @@
 package org.muster.sql.syntax;
-import java.util.function.Function;
-import java.util.HashMap;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Lets a query use, as names, words that DuckDB's grammar keeps for itself and PostgreSQL's does
@@ -54,7 +54,8 @@ final class Keywords {
 
   /** Errors, unlike nodes, are placed by character. */
   static int indexOfError(String sql, JsonNode reply) {
-    return sql.offsetByCodePoints(0, Math.clamp(reply.path("position").asInt(), 0, sql.codePointCount(0, sql.length())));
+    return sql.offsetByCodePoints(
+        0, Math.clamp(reply.path("position").asInt(), 0, sql.codePointCount(0, sql.length())));
   }
 
   private static JsonNode restore(JsonNode tree, Map<String, String> words) {
@@ -65,6 +66,8 @@ final class Keywords {
         array.set(i, restore(array.get(i), words));
       }
     }
-    return tree.isTextual() ? TextNode.valueOf(words.getOrDefault(tree.asText(), tree.asText())) : tree;
+    return tree.isTextual()
+        ? TextNode.valueOf(words.getOrDefault(tree.asText(), tree.asText()))
+        : tree;
   }
 }
