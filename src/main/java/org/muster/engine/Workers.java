@@ -1,5 +1,6 @@
 package org.muster.engine;
 
+import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Ints;
@@ -60,12 +61,12 @@ public final class Workers implements AutoCloseable {
 
   /** Empties the directory: what a killed process spilled there is other sites' data. */
   public Workers(int threads, Path spillDirectory) throws IOException {
-    this(threads, spillDirectory, Runtime.getRuntime().maxMemory() * 2 / 3);
+    this(threads, spillDirectory, Runtime.getRuntime().maxMemory() * 2 / 3, Ticker.systemTicker());
   }
 
   /** With no memory to hold rows in, every query reads the store and DuckDB does all the work. */
-  Workers(int threads, Path spillDirectory, long memoryBytes) throws IOException {
-    memory = new Memory(memoryBytes * 3 / 5);
+  Workers(int threads, Path spillDirectory, long memoryBytes, Ticker ticker) throws IOException {
+    memory = new Memory(memoryBytes * 3 / 5, ticker);
     heapKilobytes = new Semaphore(Ints.saturatedCast(memoryBytes * 2 / 5 / 1024));
     this.maxThreads = threads;
     this.spillDirectory = spillDirectory;

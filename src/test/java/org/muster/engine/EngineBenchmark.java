@@ -1,5 +1,6 @@
 package org.muster.engine;
 
+import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.ByteArrayInputStream;
@@ -75,7 +76,7 @@ public final class EngineBenchmark {
 
   private EngineBenchmark(Scenario scenario, int sites, long memoryBytes, Path directory) {
     this.scenario = scenario;
-    memory = new Memory(memoryBytes);
+    memory = new Memory(memoryBytes, Ticker.systemTicker());
     workspace = new Workspace(directory.resolve("spill"), new Semaphore((int) (memoryBytes >> 10)));
     stores = IntStream.range(0, sites).parallel().mapToObj(site -> load(site, directory)).toList();
   }

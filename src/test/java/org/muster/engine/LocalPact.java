@@ -1,12 +1,15 @@
 package org.muster.engine;
 
+import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.muster.dataflow.Computed;
@@ -23,6 +26,7 @@ import org.muster.store.SiteStore;
 /** Real stores and engines without a network: takes a plan through every step, in order. */
 public final class LocalPact implements AutoCloseable {
   private final EventLoops loops = new EventLoops(1);
+  private final AtomicLong nanos = new AtomicLong();
   private final Workers workers;
   private final List<SiteStore> stores = new ArrayList<>();
   private final List<DuckDbEngine> engines = new ArrayList<>();
@@ -45,7 +49,17 @@ public final class LocalPact implements AutoCloseable {
   }
 
   private LocalPact(Path directory, List<SiteProfile> sites, long memoryBytes) throws IOException {
-    workers = new Workers(2, directory.resolve("spill"), memoryBytes);
+    workers =
+        new Workers(
+            2,
+            directory.resolve("spill"),
+            memoryBytes,
+            new Ticker() {
+              @Override
+              public long read() {
+                return nanos.get();
+              }
+            });
     for (SiteProfile profile : sites) {
       String site = profile.site();
       stores.add(SiteStore.open(directory.resolve(site), site));
@@ -55,6 +69,11 @@ public final class LocalPact implements AutoCloseable {
 
   public SiteStore store(int site) {
     return stores.get(site);
+  }
+
+  /** Moves the clock by which rows leave memory. */
+  void advance(Duration time) {
+    nanos.addAndGet(time.toNanos());
   }
 
   Workers workers() {

@@ -10,6 +10,7 @@ import static org.muster.engine.Plans.join;
 import static org.muster.engine.Plans.literal;
 import static org.muster.engine.Plans.measure;
 import static org.muster.engine.Plans.plan;
+import static org.muster.engine.Plans.project;
 import static org.muster.engine.Plans.receive;
 import static org.muster.engine.Plans.scan;
 import static org.muster.engine.Plans.sort;
@@ -20,6 +21,7 @@ import static org.muster.plan.Type.Kind.CIDR;
 import static org.muster.plan.Type.Kind.HUGEINT;
 import static org.muster.plan.Type.Kind.INET;
 import static org.muster.plan.Type.Kind.INTEGER;
+import static org.muster.plan.Type.Kind.INTERVAL;
 import static org.muster.plan.Type.Kind.TEXT;
 import static org.muster.plan.Type.Kind.TIMESTAMP;
 
@@ -60,7 +62,7 @@ class SharedWorkTest {
 
   /** The smaller memory holds the first windows, and runs out as they grow. */
   @ParameterizedTest
-  @ValueSource(longs = {256 << 20, 10 << 20})
+  @ValueSource(longs = {256 << 20, 5 << 20})
   void contributionsEqualThoseFromTheStoreWhileLogsGrow(long memoryBytes, @TempDir Path directory)
       throws IOException {
     try (LocalPact sharing = new LocalPact(directory.resolve("sharing"), 1, memoryBytes);
@@ -70,7 +72,8 @@ class SharedWorkTest {
       append(both, flows(now, 20 * MINUTE, 60_000));
       for (int round = 0; round < 40; round++) {
         now += random.nextLong(20_000);
-        // Some batches are late, and fall inside what has been summarised.
+        sharing.advance(Duration.ofMinutes(2));
+        // Some batches are late, and fall before or inside what is in memory.
         append(both, flows(now, round % 3 == 0 ? 25 * MINUTE : 10_000, random.nextInt(3000)));
         if (round % 10 == 1) {
           append(both, blocklist());
@@ -82,7 +85,8 @@ class SharedWorkTest {
           }
         }
         long from = (now - 8 * MINUTE - random.nextLong(round * MINUTE / 4 + 1)) * 1000;
-        for (Plan plan : List.of(listedSources(from), totals(from, round), comparison(from))) {
+        for (Plan plan :
+            List.of(listedSources(from), buckets(from), totals(from, round), comparison(from))) {
           // Not just equal rows but equal bytes, since a replay is checked by its digest.
           Query query = Query.newBuilder().setPlan(plan).build();
           Contribution expected = plain.contribute(0, query);
@@ -121,7 +125,8 @@ class SharedWorkTest {
     return call(BOOLEAN, Operator.GREATER_OR_EQUAL, column(0), literal(TIMESTAMP, micros));
   }
 
-  private static Plan listedSources(long from) {
+  private Plan listedSources(long from) {
+    Join.Kind kind = List.of(Join.Kind.SEMI, Join.Kind.ANTI, Join.Kind.MARK).get(random.nextInt(3));
     Relation sources =
         aggregate(
             filter(scan(Table.FLOWS, 1, 3, 9), since(from)),
@@ -130,15 +135,37 @@ class SharedWorkTest {
             measure(BIGINT, Function.COUNT));
     Relation marked =
         join(
-            Join.Kind.MARK,
+            kind,
             sources,
             scan(Table.BLOCKLIST, 1),
             call(BOOLEAN, Operator.IP_IN, column(0), column(3)));
-    List<Type> types = types(INET, HUGEINT, BIGINT, BOOLEAN);
+    List<Type> types =
+        kind == Join.Kind.MARK
+            ? types(INET, HUGEINT, BIGINT, BOOLEAN)
+            : types(INET, HUGEINT, BIGINT);
     return plan(sort(receive(0), 0), types, exchange(0, marked, types));
   }
 
-  /** In turn: a summary with no groups, one of no rows, and the blocklist itself. */
+  private Plan buckets(long from) {
+    Expression bucket =
+        call(TIMESTAMP, Operator.TIME_BUCKET, literal(INTERVAL, 7_000_000), column(0));
+    Expression some =
+        call(BOOLEAN, Operator.LESS, column(2), literal(BIGINT, random.nextLong(1L << 50)));
+    Relation rows =
+        filter(scan(Table.FLOWS, 1, 6, 8), call(BOOLEAN, Operator.AND, some, since(from)));
+    Relation totals =
+        aggregate(
+            project(rows, column(1), bucket, column(0)),
+            List.of(1, 0),
+            measure(BIGINT, Function.COUNT, 0),
+            measure(BIGINT, Function.SUM, 0),
+            measure(TIMESTAMP, Function.MIN, 2),
+            measure(INTEGER, Function.MAX, 0));
+    List<Type> types = types(TIMESTAMP, INTEGER, BIGINT, BIGINT, TIMESTAMP, INTEGER);
+    return plan(receive(0), types, exchange(0, totals, types));
+  }
+
+  /** In turn: totals of some rows, totals of none, and the blocklist itself. */
   private static Plan totals(long from, int round) {
     if (round % 3 == 2) {
       return plan(
@@ -182,7 +209,7 @@ class SharedWorkTest {
     return plan(sort(receive(0), 0, 1), types, exchange(0, rows, types));
   }
 
-  /** Times are whole seconds, so that many rows lie exactly on the edge of a summary. */
+  /** Times are whole seconds, so that many rows lie exactly on the edge of what is in memory. */
   private LogBatch flows(long until, long spanMillis, int count) {
     List<Flow> flows = new ArrayList<>();
     for (int i = 0; i < count; i++) {
@@ -191,7 +218,16 @@ class SharedWorkTest {
       IpAddress source = address(random.nextInt(300));
       flows.add(
           new Flow(
-              time, null, source, source, null, port, 6, 1, random.nextLong(Long.MAX_VALUE), null));
+              time,
+              null,
+              source,
+              source,
+              null,
+              port,
+              6,
+              random.nextLong(1L << 50),
+              random.nextLong(Long.MAX_VALUE),
+              null));
     }
     return LogBatch.of(Table.FLOWS, flows);
   }

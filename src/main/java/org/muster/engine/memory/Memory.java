@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
@@ -10,24 +11,26 @@ import org.muster.store.SiteStore;
 
 /** What all the sites of a process keep, within one limit. Thread-safe. */
 public final class Memory {
-  /** A copy only grows. Starting it again now and then is how rows and columns leave. */
-  private static final Duration LIFETIME = Duration.ofMinutes(10);
+
+  private static final Duration MOST_IDLE = Duration.ofMinutes(10);
 
   private record TableKey(SiteStore store, Table table) {}
 
   private record Derived(Object value, long bytes) {}
 
+  private final Ticker ticker;
   private final long bytesForTables;
   private final Cache<TableKey, TableCopy> tables =
-      CacheBuilder.newBuilder().expireAfterWrite(LIFETIME).build();
+      CacheBuilder.newBuilder().expireAfterAccess(MOST_IDLE).build();
   private final Cache<Record, Derived> derived;
 
-  public Memory(long maxBytes) {
-    bytesForTables = maxBytes * 3 / 4;
+  public Memory(long maxBytes, Ticker ticker) {
+    this.ticker = ticker;
+    bytesForTables = maxBytes * 9 / 10;
     derived =
         CacheBuilder.newBuilder()
             .concurrencyLevel(1)
-            .expireAfterAccess(LIFETIME)
+            .expireAfterAccess(MOST_IDLE)
             .maximumWeight(maxBytes - bytesForTables)
             .<Record, Derived>weigher((_, entry) -> Ints.saturatedCast(4096 + entry.bytes))
             .build();
@@ -40,7 +43,7 @@ public final class Memory {
   public TableCopy table(SiteStore store, Table table) {
     return tables
         .asMap()
-        .computeIfAbsent(new TableKey(store, table), _ -> new TableCopy(table, this::room));
+        .computeIfAbsent(new TableKey(store, table), _ -> new TableCopy(table, this::room, ticker));
   }
 
   /** The key must name all that the value depends on. */

@@ -1,60 +1,65 @@
 package org.muster.engine.memory;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.RowSource;
 import org.muster.engine.rows.Rows;
+import org.muster.plan.Column;
 import org.muster.plan.Table;
 import org.muster.plan.Type;
 import org.muster.schema.Schema;
 
-/**
- * An immutable copy of some columns of a table's later rows. A longer copy is made by appending, so
- * within one lineage a row keeps its position.
- */
+/** An immutable copy of a table's later rows. Copies that follow one another share segments. */
 public final class RecentRows {
-  private static final int SEGMENT_ROWS = Segment.MOST_ROWS;
-
-  private final Object lineage;
-  private final List<Integer> columns;
   private final List<Type> types;
   private final List<Segment> segments;
-  private final long count;
   private final long bytes;
 
-  private RecentRows(
-      Object lineage, List<Integer> columns, List<Type> types, List<Segment> segments) {
-    this.lineage = lineage;
-    this.columns = columns;
+  private RecentRows(List<Type> types, List<Segment> segments) {
     this.types = types;
     this.segments = segments;
-    count = segments.stream().mapToLong(segment -> segment.rows().size()).sum();
-    bytes = segments.stream().mapToLong(segment -> segment.rows().bytes()).sum();
+    bytes = segments.stream().mapToLong(Segment::bytes).sum();
   }
 
-  static RecentRows none(Table table, List<Integer> columns) {
-    return new RecentRows(new Object(), columns, typesOf(table, columns), List.of());
+  static RecentRows none(Table table) {
+    return new RecentRows(
+        Schema.ingestedColumns(table).stream().map(Column::getType).toList(), List.of());
   }
 
-  public static List<Type> typesOf(Table table, List<Integer> columns) {
-    return columns.stream().map(column -> Schema.columns(table).get(column).getType()).toList();
+  public RowSource select(Selection selection) {
+    List<Segment.Test> tests = testsOf(selection);
+    List<Segment> candidates = segments.stream().filter(segment -> segment.mayPass(tests)).toList();
+    int[] fields = fieldsOf(selection.columns());
+    return new RowSource() {
+      @Override
+      public long count() {
+        return candidates.stream().mapToLong(Segment::size).sum();
+      }
+
+      @Override
+      public Iterator<Rows> read() {
+        Segment.Picks picks = new Segment.Picks();
+        Rows page = emptyRows(fields);
+        return Iterators.transform(
+            candidates.iterator(),
+            segment -> {
+              segment.select(tests, picks);
+              page.clear();
+              for (int i = 0; i < fields.length; i++) {
+                segment.vector(fields[i]).appendTo(page.vector(i), picks.rows, picks.count);
+              }
+              return page;
+            });
+      }
+    };
   }
 
-  /** Equal for two copies if one is the other with more rows. */
-  public Object lineage() {
-    return lineage;
-  }
-
-  public long count() {
-    return count;
-  }
-
-  List<Integer> columns() {
-    return columns;
+  List<Segment> segments() {
+    return segments;
   }
 
   long bytes() {
@@ -64,56 +69,63 @@ public final class RecentRows {
   /** Fills up the last segment first, so that many small batches do not make many segments. */
   RecentRows plus(Rows more) {
     List<Segment> longer = new ArrayList<>(segments);
-    int[] numbers = Rows.numbers(0, Math.max(more.size(), SEGMENT_ROWS));
-    for (int next = 0; next < more.size(); ) {
-      Rows open = Rows.empty(more.fields());
-      Rows last = longer.isEmpty() ? open : longer.getLast().rows();
-      int carried = last.size() < SEGMENT_ROWS ? last.size() : 0;
-      int taken = Math.min(SEGMENT_ROWS - carried, more.size() - next);
-      open.vectors().forEach(vector -> vector.reserve(carried + taken));
-      if (carried > 0) {
-        open.append(longer.removeLast().rows(), numbers, 0, carried);
-      }
+    int[] numbers = Rows.numbers(0, more.size());
+    Rows open = Rows.empty(more.fields());
+    if (!longer.isEmpty() && longer.getLast().size() < Segment.MOST_ROWS) {
+      Segment last = longer.removeLast();
+      open = rowsOf(last, Segment.EVERY_ROW, last.size());
+    }
+
+    for (int next = 0; next < more.size(); open.clear()) {
+      int taken = Math.min(Segment.MOST_ROWS - open.size(), more.size() - next);
       open.append(more, numbers, next, next + taken);
       longer.add(new Segment(open));
       next += taken;
     }
-    return new RecentRows(lineage, columns, types, ImmutableList.copyOf(longer));
+    return new RecentRows(types, longer);
   }
 
-  /** The selected rows among those at positions from {@code first} on. */
-  public RowSource select(Selection selection, long first) {
+  /** Without any row from before this time. */
+  RecentRows since(long micros) {
+    List<Segment.Test> later = List.of(new Segment.Test(0, micros, Long.MAX_VALUE));
+    List<Segment> kept = new ArrayList<>();
+    Segment.Picks picks = new Segment.Picks();
+    for (Segment segment : segments) {
+      if (segment.mayPass(later)) {
+        segment.select(later, picks);
+        kept.add(
+            picks.count == segment.size()
+                ? segment
+                : new Segment(rowsOf(segment, picks.rows, picks.count)));
+      }
+    }
+    return new RecentRows(types, kept);
+  }
+
+  private Rows rowsOf(Segment segment, int[] picks, int count) {
+    Rows rows = Rows.empty(Field.of(types));
+    for (int field = 0; field < rows.vectors().size(); field++) {
+      segment.vector(field).appendTo(rows.vector(field), picks, count);
+    }
+    return rows;
+  }
+
+  List<Segment.Test> testsOf(Selection selection) {
     List<Segment.Test> tests = new ArrayList<>();
     for (Range range : selection.allRanges()) {
       int field = fieldsOf(List.of(range.column()))[range.part()];
       tests.add(new Segment.Test(field, range.least(), range.greatest()));
     }
-    List<Part> parts = new ArrayList<>();
-    for (long start = first; start < count; start += SEGMENT_ROWS - start % SEGMENT_ROWS) {
-      Segment segment = segments.get((int) (start / SEGMENT_ROWS));
-      if (segment.mayPass(tests)) {
-        parts.add(new Part(segment, (int) (start % SEGMENT_ROWS)));
-      }
-    }
-    int[] fields = fieldsOf(selection.columns());
-    return new RowSource() {
-      @Override
-      public long count() {
-        return parts.stream().mapToLong(part -> part.segment.rows().size() - part.first).sum();
-      }
-
-      @Override
-      public Iterator<Rows> read() {
-        int[] picks = new int[SEGMENT_ROWS];
-        return Iterators.transform(
-            parts.iterator(), part -> part.segment.select(part.first, tests, fields, picks));
-      }
-    };
+    return tests;
   }
 
-  private record Part(Segment segment, int first) {}
+  /** The copy has every column of the common schema but the first, which is {@code site}. */
+  int[] fieldsOf(List<Integer> columns) {
+    return Field.positions(types, columns.stream().map(column -> column - 1).toList());
+  }
 
-  private int[] fieldsOf(List<Integer> wanted) {
-    return Field.positions(types, wanted.stream().map(columns::indexOf).toList());
+  Rows emptyRows(int[] fields) {
+    List<Field> all = Field.of(types);
+    return Rows.empty(Arrays.stream(fields).mapToObj(all::get).toList());
   }
 }

@@ -2,9 +2,9 @@ package org.muster.engine.memory;
 
 import com.google.common.collect.ImmutableList;
 import java.util.List;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import org.muster.plan.Table;
+import org.muster.plan.Type;
+import org.muster.schema.Schema;
 
 /**
  * Some columns of the rows of a table that are in all the ranges.
@@ -23,17 +23,8 @@ public record Selection(Table table, List<Integer> columns, List<Range> ranges, 
     return new Selection(table, otherColumns, ranges, fromMicros);
   }
 
-  public Selection from(long micros) {
-    return new Selection(table, columns, ranges, micros);
-  }
-
-  public Selection before(long micros) {
-    Range earlier = new Range(TIME, 0, Long.MIN_VALUE, micros - 1);
-    return new Selection(
-        table,
-        columns,
-        ImmutableList.<Range>builder().addAll(ranges).add(earlier).build(),
-        fromMicros);
+  public List<Type> types() {
+    return columns.stream().map(column -> Schema.columns(table).get(column).getType()).toList();
   }
 
   List<Range> allRanges() {
@@ -42,12 +33,5 @@ public record Selection(Table table, List<Integer> columns, List<Range> ranges, 
     }
     Range later = new Range(TIME, 0, fromMicros, Long.MAX_VALUE);
     return ImmutableList.<Range>builder().addAll(ranges).add(later).build();
-  }
-
-  SortedSet<Integer> columnsRead() {
-    SortedSet<Integer> read = new TreeSet<>(columns);
-    ranges.forEach(range -> read.add(range.column()));
-    read.add(TIME);
-    return read;
   }
 }

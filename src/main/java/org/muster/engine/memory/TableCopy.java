@@ -1,26 +1,34 @@
 package org.muster.engine.memory;
 
+import com.google.common.base.Ticker;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.SortedSet;
+import java.util.SequencedMap;
 import java.util.function.LongSupplier;
 import org.muster.engine.rows.RowSink;
 import org.muster.plan.Table;
 import org.muster.store.Head;
 
 /**
- * Keeps the {@link RecentRows} of one table in step with the store. It holds the columns and the
- * span of time that queries have asked for, and reads only the batches that it has not seen.
+ * Keeps the {@link RecentRows} of one table, and their indexes, in step with the store. It holds
+ * the span of time that queries have lately asked for, and reads only the batches that it has not
+ * seen.
  */
 public final class TableCopy {
   /** Windows differ by seconds, and the next query should not have to read a little more. */
   private static final long SPAN_STEP_MICROS = 120_000_000;
 
-  /** Reads the columns of a snapshot's rows that also meet a condition on stored columns. */
+  private static final Duration TRIM_PERIOD = Duration.ofMinutes(5);
+  private static final int MOST_INDEXES = 12;
+  private static final long NOTHING = Long.MAX_VALUE;
+
+  /** Reads those of a snapshot's rows that also meet a condition on stored columns. */
   public interface Reader {
-    void read(List<Integer> columns, String condition, RowSink sink) throws SQLException;
+    void read(String condition, RowSink sink) throws SQLException;
   }
 
   private static final class NoRoom extends RuntimeException {
@@ -29,20 +37,31 @@ public final class TableCopy {
 
   private final Table table;
   private final LongSupplier room;
-  private volatile RecentRows rows;
+  private final Ticker ticker;
+
+  /** The least lately used comes first. Keys with too many values have an empty entry. */
+  private final SequencedMap<List<Key>, Optional<KeyIndex>> indexes = new LinkedHashMap<>();
+
+  private RecentRows rows;
+  private volatile long bytes;
 
   // The rows are all those of this snapshot, from this time on.
   private long sequence;
   private long retainedFromMillis = Long.MIN_VALUE;
-  private long fromMicros = Long.MAX_VALUE;
+  private long fromMicros = NOTHING;
 
-  /** From this time on, there were once too many rows. */
+  private long trimmedAtNanos;
+  private long earliestWanted = NOTHING;
+
+  /** From this time on, there were too many rows. */
   private OptionalLong tooEarly = OptionalLong.empty();
 
-  TableCopy(Table table, LongSupplier room) {
+  TableCopy(Table table, LongSupplier room, Ticker ticker) {
     this.table = table;
     this.room = room;
-    rows = RecentRows.none(table, List.of());
+    this.ticker = ticker;
+    rows = RecentRows.none(table);
+    trimmedAtNanos = ticker.read();
   }
 
   /**
@@ -51,30 +70,17 @@ public final class TableCopy {
    */
   public synchronized Optional<RecentRows> covering(Selection selection, Head head, Reader reader)
       throws SQLException {
-    long wanted = roundDown(selection.fromMicros());
+    trimIfDue();
+    long from = selection.fromMicros();
+    long wanted = from == Selection.ALWAYS ? from : from - Math.floorMod(from, SPAN_STEP_MICROS);
     if (versionOf(head) < sequence
         || head.retainedFromMillis() < retainedFromMillis
         || (tooEarly.isPresent() && wanted <= tooEarly.getAsLong())) {
       return Optional.empty();
     }
-    SortedSet<Integer> columns = selection.columnsRead();
-    boolean hasColumns = rows.columns().containsAll(columns);
-    columns.addAll(rows.columns());
-    if (!hasColumns || hasLostRows(head)) {
-      startAgain(List.copyOf(columns));
-    }
     boolean complete = false;
     try {
-      if (fromMicros != Long.MAX_VALUE && versionOf(head) > sequence) {
-        load(reader, "batch > " + sequence + since(fromMicros));
-      }
-      if (wanted < fromMicros) {
-        String before = fromMicros == Long.MAX_VALUE ? "true" : "ts < " + timestamp(fromMicros);
-        load(reader, before + since(wanted));
-        fromMicros = wanted;
-      }
-      sequence = versionOf(head);
-      retainedFromMillis = head.retainedFromMillis();
+      update(wanted, head, reader);
       complete = true;
       return Optional.of(rows);
     } catch (NoRoom e) {
@@ -82,13 +88,66 @@ public final class TableCopy {
       return Optional.empty();
     } finally {
       if (!complete) {
-        startAgain(rows.columns());
+        startAgain();
       }
     }
   }
 
+  /** The same rows, indexed by the keys. Also empty if the keys have too many values. */
+  public synchronized Optional<KeyIndex> indexed(
+      List<Key> keys, Selection selection, Head head, Reader reader) throws SQLException {
+    if (covering(selection, head, reader).isEmpty()) {
+      return Optional.empty();
+    }
+    Optional<KeyIndex> index =
+        indexes.containsKey(keys)
+            ? indexes.remove(keys)
+            : Optional.of(KeyIndex.empty(keys, RecentRows.none(table)));
+    index = index.flatMap(known -> known.updatedTo(rows));
+    indexes.putLast(keys, index);
+    measure();
+    while (indexes.size() > MOST_INDEXES || (!indexes.isEmpty() && room.getAsLong() < 0)) {
+      indexes.pollFirstEntry();
+      measure();
+    }
+    return index;
+  }
+
   long bytes() {
-    return rows.bytes();
+    return bytes;
+  }
+
+  private void update(long wanted, Head head, Reader reader) throws SQLException {
+    if (hasLostRows(head)) {
+      startAgain();
+    }
+    if (fromMicros != NOTHING && versionOf(head) > sequence) {
+      load(reader, "batch > " + sequence + since(fromMicros));
+    }
+    if (wanted < fromMicros) {
+      load(
+          reader,
+          (fromMicros == NOTHING ? "true" : "ts < " + timestamp(fromMicros)) + since(wanted));
+      fromMicros = wanted;
+    }
+    sequence = versionOf(head);
+    retainedFromMillis = head.retainedFromMillis();
+    earliestWanted = Math.min(earliestWanted, wanted);
+  }
+
+  /** Drops what no query of the last period wanted. */
+  private void trimIfDue() {
+    if (ticker.read() - trimmedAtNanos > TRIM_PERIOD.toNanos()) {
+      if (earliestWanted > fromMicros) {
+        fromMicros = earliestWanted;
+        rows = rows.since(fromMicros);
+        indexes.replaceAll((_, index) -> index.flatMap(known -> known.updatedTo(rows)));
+        measure();
+      }
+      trimmedAtNanos = ticker.read();
+      earliestWanted = NOTHING;
+      tooEarly = OptionalLong.empty();
+    }
   }
 
   private long versionOf(Head head) {
@@ -104,25 +163,29 @@ public final class TableCopy {
         && head.retainedFromMillis() > Math.floorDiv(fromMicros, 1000);
   }
 
-  private void startAgain(List<Integer> columns) {
-    rows = RecentRows.none(table, columns);
-    fromMicros = Long.MAX_VALUE;
+  private void startAgain() {
+    rows = RecentRows.none(table);
+    fromMicros = NOTHING;
+    indexes.clear();
+    measure();
   }
 
   private void load(Reader reader, String condition) throws SQLException {
     reader.read(
-        rows.columns(),
         condition,
         run -> {
-          if (run.bytes() > room.getAsLong()) {
+          rows = rows.plus(run);
+          measure();
+          if (room.getAsLong() < 0) {
             throw new NoRoom();
           }
-          rows = rows.plus(run);
         });
   }
 
-  private static long roundDown(long micros) {
-    return micros == Selection.ALWAYS ? micros : micros - Math.floorMod(micros, SPAN_STEP_MICROS);
+  private void measure() {
+    bytes =
+        rows.bytes()
+            + indexes.values().stream().flatMap(Optional::stream).mapToLong(KeyIndex::bytes).sum();
   }
 
   private static String since(long micros) {

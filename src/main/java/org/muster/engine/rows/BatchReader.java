@@ -3,18 +3,19 @@ package org.muster.engine.rows;
 import com.google.common.collect.AbstractIterator;
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.query.Batch;
 
 /** Reads what {@link BatchWriter} wrote, a page at a time, and trusts none of it. */
 final class BatchReader extends AbstractIterator<Rows> {
-  private final List<Field> fields;
+  private final Rows page;
+  private final NumberPacking packing;
   private final CodedInputStream in;
   private long rowsLeft;
 
-  BatchReader(List<Field> fields, Batch batch) {
-    this.fields = fields;
+  BatchReader(Rows page, NumberPacking packing, Batch batch) {
+    this.page = page;
+    this.packing = packing;
     this.in = CodedInputStream.newInstance(batch.getData().toByteArray());
     this.rowsLeft = batch.getRows();
   }
@@ -29,7 +30,7 @@ final class BatchReader extends AbstractIterator<Rows> {
       int count = in.readUInt32();
       check(count > 0 && count <= Math.min(rowsLeft, BatchWriter.PAGE_ROWS));
       rowsLeft -= count;
-      Rows page = Rows.empty(fields);
+      page.clear();
       for (Vector vector : page.vectors()) {
         read(vector, count);
       }
@@ -45,7 +46,7 @@ final class BatchReader extends AbstractIterator<Rows> {
     int flags = in.readUInt32();
     int present = count;
     if ((flags & BatchWriter.HAS_NULLS) != 0) {
-      NumberPacking.read(in, values, count);
+      packing.read(in, values, count);
       for (int row = 0; row < count; row++) {
         if (values[row] != 0) {
           vector.setNull(row);
@@ -58,7 +59,7 @@ final class BatchReader extends AbstractIterator<Rows> {
         vector.intern(in.readStringRequireUtf8());
       }
     }
-    NumberPacking.read(in, values, present);
+    packing.read(in, values, present);
     checkRange(vector, present);
     if (present < count) {
       for (int row = count - 1; row >= 0; row--) {
@@ -67,7 +68,7 @@ final class BatchReader extends AbstractIterator<Rows> {
     }
     if ((flags & BatchWriter.HAS_CARRIES) != 0) {
       long[] carries = new long[count];
-      NumberPacking.read(in, carries, count);
+      packing.read(in, carries, count);
       for (int row = 0; row < count; row++) {
         vector.setCarry(row, carries[row]);
       }

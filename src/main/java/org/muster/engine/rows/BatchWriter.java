@@ -20,15 +20,25 @@ final class BatchWriter {
   static final int HAS_NULLS = 1;
   static final int HAS_CARRIES = 2;
 
+  private final Rows page;
+  private final NumberPacking packing;
   private final ByteString.Output bytes = ByteString.newOutput();
   private final CodedOutputStream out = CodedOutputStream.newInstance(bytes, 512);
   private long rowCount;
+
+  /**
+   * The writers of one thread may share the page and the packing, which are only room to work in.
+   */
+  BatchWriter(Rows page, NumberPacking packing) {
+    this.page = page;
+    this.packing = packing;
+  }
 
   /** Writes the rows that {@code picks[from..to)} name. */
   void write(Rows rows, int[] picks, int from, int to) {
     try {
       for (int start = from; start < to; start += PAGE_ROWS) {
-        Rows page = Rows.empty(rows.fields());
+        page.clear();
         page.append(rows, picks, start, Math.min(to, start + PAGE_ROWS));
         out.writeUInt32NoTag(page.size());
         for (Vector vector : page.vectors()) {
@@ -78,7 +88,7 @@ final class BatchWriter {
     boolean hasNulls = present < vector.size();
     out.writeUInt32NoTag((hasNulls ? HAS_NULLS : 0) | (carries == null ? 0 : HAS_CARRIES));
     if (hasNulls) {
-      NumberPacking.write(marks, marks.length, out);
+      packing.write(marks, marks.length, out);
     }
 
     if (vector.field() == Field.VARCHAR) {
@@ -87,9 +97,9 @@ final class BatchWriter {
         out.writeStringNoTag(text);
       }
     }
-    NumberPacking.write(values, present, out);
+    packing.write(values, present, out);
     if (carries != null) {
-      NumberPacking.write(carries, vector.size(), out);
+      packing.write(carries, vector.size(), out);
     }
   }
 }

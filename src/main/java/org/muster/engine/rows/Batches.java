@@ -39,8 +39,10 @@ public final class Batches implements RowSource {
 
   @Override
   public Iterator<Rows> read() {
+    Rows page = Rows.empty(fields);
+    NumberPacking packing = new NumberPacking();
     return Iterators.concat(
-        Iterators.transform(batches.iterator(), batch -> new BatchReader(fields, batch)));
+        Iterators.transform(batches.iterator(), batch -> new BatchReader(page, packing, batch)));
   }
 
   /** Hands over the rows in runs of about this many bytes. */

@@ -5,41 +5,32 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import org.muster.plan.Aggregate;
 import org.muster.plan.Measure;
 import org.muster.plan.Type;
 
 /**
- * Aggregates by sorting, for the two cases in which a hash table does badly: partial aggregates,
- * whose keys mostly occur once, and a few thousand rows, for which setting it up costs the most.
- * The rows must be sorted anyway to be sent on. Only counts, sums, extremes and logic over whole
- * numbers are done here; every other aggregate is DuckDB's.
+ * An aggregate that is simple enough for {@link Totals}: counts, sums, extremes and logic over
+ * whole numbers, by keys that are equal when their bits are. Every other aggregate is DuckDB's.
  */
 public final class Combiner {
-
   private static final Set<Field> WHOLE = EnumSet.of(Field.INTEGER, Field.BIGINT, Field.HUGEINT);
   private static final Set<Field> SIGNED =
       EnumSet.of(Field.BOOLEAN, Field.INTEGER, Field.BIGINT, Field.DATE, Field.TIMESTAMP);
 
   private final List<Field> fields;
   private final int[] keys;
-  private final List<Function<Groups, Vector>> results = new ArrayList<>();
+  private final List<Totals.Step> steps = new ArrayList<>();
   private final List<Type> resultTypes = new ArrayList<>();
 
   private Combiner(List<Type> inputTypes, List<Integer> keyColumns) {
     fields = Field.of(inputTypes);
     keys = Field.positions(inputTypes, keyColumns);
     keyColumns.forEach(column -> resultTypes.add(inputTypes.get(column)));
-    for (int key : keys) {
-      results.add(groups -> groups.key(key));
-    }
   }
 
-  /** Empty unless the aggregate is of the simple kind. */
   public static Optional<Combiner> of(Aggregate aggregate, List<Type> inputTypes) {
     Combiner combiner = new Combiner(inputTypes, aggregate.getKeysList());
-    // Equal doubles may have different bits.
     boolean simple =
         aggregate.getKeysCount() > 0
             && !Field.of(combiner.resultTypes).contains(Field.DOUBLE)
@@ -52,24 +43,36 @@ public final class Combiner {
     return resultTypes;
   }
 
+  /** The fields of the input that the measures read. */
+  public int[] measuredFields() {
+    return steps.stream()
+        .mapToInt(Totals.Step::field)
+        .filter(field -> field >= 0)
+        .distinct()
+        .toArray();
+  }
+
   /** About how much of the heap each row takes, as it is read, sorted and given back. */
   public int bytesPerRow() {
-    return 24 + Long.BYTES * (fields.size() + results.size());
+    return 32 + Long.BYTES * (fields.size() + keys.length + 2 * steps.size());
+  }
+
+  public Totals totals(int groups) {
+    return new Totals(steps, groups);
   }
 
   /** Serves every aggregate of these rows that has the same keys. */
   public Groups group(RowSource source) {
-    return new Groups(source, fields, keys);
+    Rows rows = Rows.empty(fields);
+    rows.vectors().forEach(vector -> vector.reserve((int) source.count()));
+    source.read().forEachRemaining(rows::append);
+    return Groups.of(rows, keys);
   }
 
-  /** One row for each key, in the order in which a batch holds them. */
   public HeldRows combine(Groups groups) {
-    Rows combined = new Rows(results.stream().map(result -> result.apply(groups)).toList());
-    HeldRows held = new HeldRows();
-    if (combined.size() > 0) {
-      held.accept(combined);
-    }
-    return held;
+    Totals totals = totals(groups.keys().size());
+    totals.add(groups.groupOfRow(), groups.rows().size(), groups.rows());
+    return totals.result(groups.keys(), Rows.numbers(0, groups.keys().size()));
   }
 
   private boolean add(Measure measure, List<Type> inputTypes) {
@@ -78,23 +81,24 @@ public final class Combiner {
     }
     int[] argument = Field.positions(inputTypes, measure.getArgumentsList());
     int field = argument.length == 0 ? -1 : argument[0];
-    Field type = Field.of(measure.getType()).getFirst();
-    resultTypes.add(measure.getType());
-    if (measure.getFunction() == Measure.Function.COUNT) {
-      return type == Field.BIGINT && results.add(groups -> groups.count(field));
+    Field result = Field.of(measure.getType()).getFirst();
+    boolean adds =
+        field >= 0
+            && WHOLE.contains(fields.get(field))
+            && (result == Field.BIGINT || result == Field.HUGEINT);
+    boolean compares = field >= 0 && fields.get(field) == result && SIGNED.contains(result);
+    Totals.Kind kind =
+        switch (measure.getFunction()) {
+          case COUNT -> result == Field.BIGINT ? Totals.Kind.COUNT : null;
+          case SUM -> adds ? Totals.Kind.SUM : null;
+          case MIN, BOOL_AND -> compares ? Totals.Kind.LEAST : null;
+          case MAX, BOOL_OR -> compares ? Totals.Kind.GREATEST : null;
+          default -> null;
+        };
+    if (kind != null) {
+      steps.add(new Totals.Step(kind, field, result));
+      resultTypes.add(measure.getType());
     }
-    if (field < 0) {
-      return false;
-    }
-    boolean comparable = fields.get(field) == type && SIGNED.contains(type);
-    return switch (measure.getFunction()) {
-      case SUM ->
-          WHOLE.contains(fields.get(field))
-              && (type == Field.BIGINT || type == Field.HUGEINT)
-              && results.add(groups -> groups.sum(field, type));
-      case MIN, BOOL_AND -> comparable && results.add(groups -> groups.extreme(field, true));
-      case MAX, BOOL_OR -> comparable && results.add(groups -> groups.extreme(field, false));
-      default -> false;
-    };
+    return kind != null;
   }
 }

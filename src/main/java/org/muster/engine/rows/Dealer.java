@@ -43,8 +43,10 @@ public final class Dealer implements RowSink {
         spread.stream().noneMatch(copied::contains), "a key is spread on both sides of a join");
     spreadKeys = spread.stream().mapToLong(Long::longValue).sorted().toArray();
     copiedKeys = copied.stream().mapToLong(Long::longValue).sorted().toArray();
+    Rows page = Rows.empty(Field.of(exchange.getTypesList()));
+    NumberPacking packing = new NumberPacking();
     for (int partition = 0; partition < layout.getPartitions(); partition++) {
-      writers.add(new BatchWriter());
+      writers.add(new BatchWriter(page, packing));
     }
   }
 
@@ -90,10 +92,10 @@ public final class Dealer implements RowSink {
   }
 
   private int destination(long hash) {
-    if (Arrays.binarySearch(copiedKeys, hash) >= 0) {
+    if (copiedKeys.length > 0 && Arrays.binarySearch(copiedKeys, hash) >= 0) {
       return EVERY_PARTITION;
     }
-    if (Arrays.binarySearch(spreadKeys, hash) >= 0) {
+    if (spreadKeys.length > 0 && Arrays.binarySearch(spreadKeys, hash) >= 0) {
       nextInTurn = (nextInTurn + 1) % writers.size();
       return nextInTurn;
     }

@@ -10,7 +10,9 @@ public final class HeldRows implements RowSink, RowSource {
 
   @Override
   public void accept(Rows run) {
-    runs.add(run);
+    if (run.size() > 0) {
+      runs.add(run);
+    }
   }
 
   @Override

@@ -18,13 +18,14 @@ public final class Packer implements RowSink {
   private final int number;
   private final KeyHashes keys;
   private final boolean countsKeys;
-  private final BatchWriter writer = new BatchWriter();
+  private final BatchWriter writer;
   private final Map<Long, Long> rowsByHash = new HashMap<>();
 
   public Packer(int number, Exchange exchange, boolean countsKeys) {
     this.number = number;
     this.keys = new KeyHashes(exchange);
     this.countsKeys = countsKeys;
+    writer = new BatchWriter(Rows.empty(Field.of(exchange.getTypesList())), new NumberPacking());
   }
 
   @Override

@@ -105,8 +105,8 @@ final class RowOrder {
     for (int i = from + 1; i < to; i++) {
       long value = values[order[i]];
       inOrder &= value >= greatest;
-      least = Math.min(least, value);
-      greatest = Math.max(greatest, value);
+      least = value < least ? value : least;
+      greatest = value > greatest ? value : greatest;
     }
     if (least == greatest) {
       sort(from, to, lane + 1);

@@ -7,5 +7,6 @@ public interface RowSource {
   /** How many there are at most, which decides the build side of a join. */
   long count();
 
+  /** A page may be overwritten once the next is asked for. */
   Iterator<Rows> read();
 }

@@ -40,7 +40,18 @@ public record Rows(List<Vector> vectors) {
     return bytes;
   }
 
-  void append(Rows source) {
+  public void clear() {
+    vectors.forEach(Vector::clear);
+  }
+
+  /** A copy of the first {@code count} rows named. */
+  public Rows pick(int[] picks, int count) {
+    Rows picked = empty(fields());
+    picked.append(this, picks, 0, count);
+    return picked;
+  }
+
+  public void append(Rows source) {
     for (int i = 0; i < vectors.size(); i++) {
       vectors.get(i).append(source.vector(i));
     }

@@ -116,6 +116,26 @@ public final class Vector {
     return dictionary.size() - 1;
   }
 
+  /** Empties the vector and keeps its room. The next rows must all be given values. */
+  public void clear() {
+    size = 0;
+    carries = null;
+    nulls = null;
+    dictionary.clear();
+    places.clear();
+    textBytes = 0;
+  }
+
+  /** One for each NULL, and zero for each value. */
+  Vector nullMarks() {
+    Vector marks = new Vector(Field.BOOLEAN);
+    marks.grow(size);
+    for (int row = 0; nulls != null && row < size; row++) {
+      marks.values[row] = nulls[row] ? 1 : 0;
+    }
+    return marks;
+  }
+
   void append(Vector source) {
     int first = grow(source.size);
     System.arraycopy(source.values, 0, values, first, source.size);
@@ -126,16 +146,17 @@ public final class Vector {
       System.arraycopy(source.nulls, 0, allNulls(), first, source.size);
     }
     if (field == Field.VARCHAR) {
-      translateTexts(source, first);
+      translateTexts(source.dictionary, first);
     }
   }
 
   /** Appends the rows of {@code source} that {@code picks[from..to)} name. */
   void append(Vector source, int[] picks, int from, int to) {
     int offset = grow(to - from) - from;
-    long[] sourceValues = source.values;
+    long[] theirs = source.values;
+    long[] ours = values;
     for (int i = from; i < to; i++) {
-      values[offset + i] = sourceValues[picks[i]];
+      ours[offset + i] = theirs[picks[i]];
     }
     if (source.carries != null) {
       for (int i = from; i < to; i++) {
@@ -149,7 +170,7 @@ public final class Vector {
       }
     }
     if (field == Field.VARCHAR) {
-      translateTexts(source, offset + from);
+      translateTexts(source.dictionary, offset + from);
     }
   }
 
@@ -160,7 +181,7 @@ public final class Vector {
     return carries;
   }
 
-  private boolean[] allNulls() {
+  boolean[] allNulls() {
     if (nulls == null) {
       nulls = new boolean[values.length];
     }
@@ -168,7 +189,7 @@ public final class Vector {
   }
 
   /** Most columns of text have few values, so a few translations are remembered. */
-  private void translateTexts(Vector source, int firstRow) {
+  void translateTexts(List<String> theirDictionary, int firstRow) {
     long[] theirs = new long[REMEMBERED];
     long[] ours = new long[REMEMBERED];
     Arrays.fill(theirs, -1);
@@ -177,7 +198,7 @@ public final class Vector {
         int slot = (int) (values[row] % REMEMBERED);
         if (theirs[slot] != values[row]) {
           theirs[slot] = values[row];
-          ours[slot] = intern(source.dictionary.get((int) values[row]));
+          ours[slot] = intern(theirDictionary.get((int) values[row]));
         }
         values[row] = ours[slot];
       }

@@ -4,16 +4,19 @@ import com.google.common.collect.Iterables;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.muster.engine.duckdb.Interruption;
 import org.muster.engine.duckdb.Workspace;
-import org.muster.engine.memory.RecentRows;
 import org.muster.engine.memory.Selection;
-import org.muster.engine.rows.RowSink;
+import org.muster.engine.memory.TableCopy;
+import org.muster.engine.rows.Combiner;
 import org.muster.engine.sql.Home;
+import org.muster.plan.Column;
 import org.muster.plan.Exchange;
 import org.muster.plan.Relation;
 import org.muster.plan.Scan;
 import org.muster.plan.Table;
+import org.muster.plan.Type;
 import org.muster.schema.Schema;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
@@ -35,8 +38,9 @@ record AtSite(Site site, Workspace workspace, Interruption interruption) impleme
     Selection selection = scan.get().selection();
     // The relation is given back as it is, or its scan would be tried again without the filter.
     return Optional.of(
-        recentRows(selection)
-            .map(recent -> inputs.add(scan.get().selectedTypes(), recent.select(selection, 0)))
+        copyOf(selection.table())
+            .covering(selection, site.snapshot().head(), readerOf(selection.table()))
+            .map(recent -> inputs.add(selection.types(), recent.select(selection)))
             .map(scan.get()::over)
             .orElse(relation));
   }
@@ -82,42 +86,39 @@ record AtSite(Site site, Workspace workspace, Interruption interruption) impleme
 
   private Optional<Relation> aggregated(ScanAggregate aggregate, Inputs inputs)
       throws SQLException {
-    Optional<RecentRows> recent = recentRows(aggregate.scan().selection());
-    if (recent.isEmpty()) {
-      return Optional.empty();
-    }
-    return new Summaries(this, site.memory(), recent.get(), aggregate)
-        .rewrite(inputs)
-        .or(
-            () ->
-                Optional.of(
-                    aggregate.over(selection -> recent.get().select(selection, 0), inputs)));
+    Selection selection = aggregate.selection();
+    Combiner combiner = aggregate.combiner();
+    return copyOf(selection.table())
+        .indexed(aggregate.keys(), selection, site.snapshot().head(), readerOf(selection.table()))
+        .filter(index -> workspace.reserveHeap(index.keyCount(), combiner.bytesPerRow()))
+        .map(index -> inputs.add(combiner.resultTypes(), index.aggregate(selection, combiner)));
   }
 
-  private Optional<RecentRows> recentRows(Selection selection) throws SQLException {
-    return site.memory()
-        .table(site.store(), selection.table())
-        .covering(
-            selection,
-            site.snapshot().head(),
-            (columns, condition, sink) -> readStored(selection.table(), columns, condition, sink));
+  private TableCopy copyOf(Table table) {
+    return site.memory().table(site.store(), table);
   }
 
-  private void readStored(Table table, List<Integer> columns, String condition, RowSink sink)
-      throws SQLException {
-    Snapshot snapshot = site.snapshot();
-    String rows =
-        "(SELECT * FROM %s WHERE %s AND %s)"
-            .formatted(Schema.name(table), snapshot.condition(table), condition);
-    Relation scan =
-        Relation.newBuilder()
-            .setScan(Scan.newBuilder().setTable(table).addAllColumns(columns))
-            .build();
-    List<Target> targets = List.of(new Target(scan, RecentRows.typesOf(table, columns), sink));
-    Inputs none = new Inputs(workspace);
-    String sql =
-        none.statement(List.of(), targets, new Home(site.kind(), site.region(), _ -> rows));
-    snapshot.read(
-        connection -> none.execution(site.name(), targets, interruption).run(connection, sql));
+  private TableCopy.Reader readerOf(Table table) {
+    return (condition, sink) -> {
+      Snapshot snapshot = site.snapshot();
+      String rows =
+          "(SELECT * FROM "
+              + Schema.name(table)
+              + " WHERE "
+              + snapshot.condition(table)
+              + " AND "
+              + condition
+              + ")";
+      List<Type> types = Schema.ingestedColumns(table).stream().map(Column::getType).toList();
+      Scan.Builder scan = Scan.newBuilder().setTable(table);
+      IntStream.rangeClosed(1, types.size()).forEach(scan::addColumns);
+      List<Target> targets =
+          List.of(new Target(Relation.newBuilder().setScan(scan).build(), types, sink));
+      Inputs none = new Inputs(workspace);
+      String sql =
+          none.statement(List.of(), targets, new Home(site.kind(), site.region(), _ -> rows));
+      snapshot.read(
+          connection -> none.execution(site.name(), targets, interruption).run(connection, sql));
+    };
   }
 }

@@ -47,7 +47,10 @@ final class Evaluation {
       rewritten.add(
           new Target(evaluation.rewrite(target.relation()), target.types(), target.sink()));
     }
-    place.produce(evaluation.inputs, evaluation.shared, rewritten);
+    rewritten.removeIf(evaluation.inputs::handOver);
+    if (!rewritten.isEmpty()) {
+      place.execute(evaluation.inputs, evaluation.shared, rewritten);
+    }
   }
 
   private Relation rewrite(Relation relation) throws SQLException {
@@ -64,15 +67,32 @@ final class Evaluation {
       return shared.get(number);
     }
     checkPlan(!relation.hasReceive(), "a stage reads an exchange that it does not receive");
-    List<Relation> rewritten = new ArrayList<>();
-    for (Relation input : Trees.inputsOf(relation)) {
-      Optional<NetworkSet> networks =
-          relation.hasJoin() && !rewritten.isEmpty()
-              ? networksToSearch(relation.getJoin(), rewritten.getFirst())
-              : Optional.empty();
-      rewritten.add(networks.isPresent() ? inputs.add(networks.get()) : rewrite(input));
+    if (relation.hasJoin()) {
+      return rewriteJoin(relation);
     }
-    return Trees.withInputs(relation, rewritten);
+    List<Relation> below = new ArrayList<>();
+    for (Relation input : Trees.inputsOf(relation)) {
+      below.add(rewrite(input));
+    }
+    Optional<Reshaping> held =
+        relation.hasProject() ? inputs.held(below.getFirst()) : Optional.empty();
+    return held.flatMap(rows -> rows.project(relation.getProject().getExpressionsList()))
+        .orElseGet(() -> Trees.withInputs(relation, below));
+  }
+
+  private Relation rewriteJoin(Relation relation) throws SQLException {
+    Join join = relation.getJoin();
+    Relation left = rewrite(join.getLeft());
+    Optional<NetworkSet> networks = networksToSearch(join, left);
+    if (networks.isEmpty()) {
+      return Trees.withInputs(relation, List.of(left, rewrite(join.getRight())));
+    }
+    Optional<Reshaping> held = inputs.held(left);
+    if (held.isEmpty() || join.getKind() == Join.Kind.MARK) {
+      return Trees.withInputs(relation, List.of(left, inputs.add(networks.get())));
+    }
+    int address = join.getConditions(0).getCall().getArguments(0).getColumn();
+    return held.get().search(address, networks.get(), join.getKind() == Join.Kind.SEMI);
   }
 
   /** A join that only asks whether each address is listed needs no pairs, just a search. */

@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.muster.engine.memory.Range;
-import org.muster.engine.memory.RecentRows;
 import org.muster.engine.memory.Selection;
 import org.muster.plan.Call;
 import org.muster.plan.Expression;
@@ -68,8 +67,8 @@ final class FilteredScan {
     return scan.getColumns(position);
   }
 
-  List<Type> selectedTypes() {
-    return RecentRows.typesOf(scan.getTable(), storedColumns());
+  int width() {
+    return scan.getColumnsCount();
   }
 
   /** The same relation as was matched, given one with the selection's rows. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.muster.engine.duckdb.Execution;
 import org.muster.engine.duckdb.Interruption;
@@ -62,17 +63,25 @@ final class Inputs {
                     .build());
   }
 
+  /** The relation's rows, if it is an input that is on the heap. */
+  Optional<Reshaping> held(Relation relation) {
+    return relation.hasReceive()
+            && inputs.get(relation.getReceive())
+                instanceof Input.OfRows(int number, List<Type> types)
+            && sources.get(number) instanceof HeldRows rows
+        ? Optional.of(new Reshaping(this, types, rows))
+        : Optional.empty();
+  }
+
   /** Gives a target its rows without a statement, if they are an input just as it is. */
   boolean handOver(Target target) {
-    if (target.relation().hasReceive()
-        && inputs.get(target.relation().getReceive())
-            instanceof Input.OfRows(int number, List<Type> types)
-        && sources.get(number) instanceof HeldRows rows
-        && withoutNullability(types).equals(withoutNullability(target.types()))) {
-      rows.read().forEachRemaining(target.sink()::accept);
-      return true;
-    }
-    return false;
+    Optional<Reshaping> held =
+        held(target.relation())
+            .filter(
+                rows ->
+                    withoutNullability(rows.types()).equals(withoutNullability(target.types())));
+    held.ifPresent(input -> input.rows().read().forEachRemaining(target.sink()::accept));
+    return held.isPresent();
   }
 
   Relation add(NetworkSet networks) {

@@ -1,7 +1,6 @@
 package org.muster.engine.run;
 
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.muster.engine.duckdb.Workspace;
@@ -15,17 +14,7 @@ sealed interface Place permits AtSite, AfterExchange {
   /** An equal relation over new inputs, if this place has the rows for it at hand. */
   Optional<Relation> supply(Relation relation, Inputs inputs) throws SQLException;
 
-  /** Fills the targets, whose relations need no more rewriting. */
-  default void produce(Inputs inputs, List<Relation> shared, List<Target> targets)
-      throws SQLException {
-    List<Target> left = new ArrayList<>(targets);
-    left.removeIf(inputs::handOver);
-    if (!left.isEmpty()) {
-      execute(inputs, shared, left);
-    }
-  }
-
-  /** The same, always as one statement. */
+  /** Runs one statement of relations that need no more rewriting. */
   void execute(Inputs inputs, List<Relation> shared, List<Target> targets) throws SQLException;
 
   /** What an earlier query made of an exchange's rows, if they cannot have changed. */

@@ -1,118 +1,77 @@
 package org.muster.engine.run;
 
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
-import org.muster.engine.memory.RecentRows;
+import java.util.stream.IntStream;
+import org.muster.engine.memory.Key;
 import org.muster.engine.memory.Selection;
-import org.muster.engine.rows.HeldRows;
-import org.muster.engine.rows.RowSource;
-import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.Combiner;
 import org.muster.plan.Aggregate;
+import org.muster.plan.Call;
+import org.muster.plan.Expression;
 import org.muster.plan.Measure;
 import org.muster.plan.Relation;
-import org.muster.plan.Type;
+import org.muster.plan.Table;
 
 /**
- * An aggregate over a filtered scan, with nothing but filters and projections between them. So it
- * can be computed over any part of the scan's rows.
- *
- * @param path the aggregate and what lies between, from the top down
+ * An aggregate that an index of a site's logs can answer: a simple one, of stored columns, by
+ * stored columns or buckets of time, with no filter but a selection.
  */
-record ScanAggregate(List<Relation> path, FilteredScan scan) {
-  /** Beyond this many rows, DuckDB's hash table is faster than sorting them. */
-  private static final long MOST_ROWS_SORTED = 32_000;
-
+record ScanAggregate(Selection selection, List<Key> keys, Combiner combiner) {
   static Optional<ScanAggregate> match(Relation relation) {
-    if (!relation.hasAggregate()) {
+    Aggregate aggregate = relation.getAggregate();
+    Relation input = aggregate.getInput();
+    return FilteredScan.match(input.hasProject() ? input.getProject().getInput() : input)
+        .filter(scan -> scan.isOnlySelection() && scan.selection().table() != Table.BLOCKLIST)
+        .flatMap(scan -> of(aggregate, scan, columnsOf(input, scan)));
+  }
+
+  private static Optional<ScanAggregate> of(
+      Aggregate aggregate, FilteredScan scan, List<Optional<Key>> columns) {
+    if (!columns.stream().allMatch(Optional::isPresent)) {
       return Optional.empty();
     }
-    List<Relation> path = new ArrayList<>();
-    Relation current = relation;
-    Optional<FilteredScan> scan;
-    do {
-      path.add(current);
-      current = Trees.inputsOf(current).getFirst();
-      scan = FilteredScan.match(current);
-    } while (scan.isEmpty() && (current.hasProject() || current.hasFilter()));
-    return scan.map(found -> new ScanAggregate(path, found));
+    List<Key> all = columns.stream().flatMap(Optional::stream).toList();
+    Selection selection = scan.selection().of(all.stream().map(Key::column).toList());
+    // This also checks that the aggregate names no column that is not there.
+    Optional<Combiner> combiner = Combiner.of(aggregate, selection.types());
+    return combiner
+        .filter(
+            _ ->
+                aggregate.getMeasuresList().stream().allMatch(measure -> readsStored(measure, all)))
+        .map(
+            simple ->
+                new ScanAggregate(
+                    selection, aggregate.getKeysList().stream().map(all::get).toList(), simple));
   }
 
-  Aggregate aggregate() {
-    return path.getFirst().getAggregate();
+  private static boolean readsStored(Measure measure, List<Key> columns) {
+    return measure.getArgumentsList().stream()
+        .allMatch(column -> columns.get(column).bucketMicros() == 0);
   }
 
-  /** The aggregate, given a relation with the rows of the scan's selection. */
-  Relation over(Relation selected) {
-    Relation rows = scan.over(selected);
-    for (Relation step : path.reversed()) {
-      rows = Trees.withInputs(step, List.of(rows));
-    }
-    return rows;
+  private static List<Optional<Key>> columnsOf(Relation input, FilteredScan scan) {
+    List<Expression> expressions =
+        input.hasProject()
+            ? input.getProject().getExpressionsList()
+            : IntStream.range(0, scan.width()).mapToObj(Trees::column).toList();
+    return expressions.stream().map(expression -> keyOf(expression, scan)).toList();
   }
 
-  /** The aggregate of the rows that {@code part} gives for a selection like the scan's. */
-  Relation over(Function<Selection, RowSource> part, Inputs inputs) {
-    Selection selection = scan.selection();
-    List<Integer> read = new ArrayList<>();
-    Optional<Aggregate> plain = ofStoredColumns(read);
-    if (plain.isPresent()) {
-      Optional<HeldRows> few = ifFew(part.apply(selection.of(read)));
-      if (few.isPresent()) {
-        List<Type> types = RecentRows.typesOf(selection.table(), read);
-        return inputs.addAggregated(plain.get(), types, few.get());
-      }
+  private static Optional<Key> keyOf(Expression expression, FilteredScan scan) {
+    if (expression.hasColumn()) {
+      int column = scan.column(expression.getColumn());
+      return column == 0 ? Optional.empty() : Optional.of(new Key(column, 0));
     }
-    return over(inputs.add(scan.selectedTypes(), part.apply(selection)));
-  }
-
-  /**
-   * The aggregate over just the stored columns that it adds to {@code read}, if it needs no more.
-   */
-  private Optional<Aggregate> ofStoredColumns(List<Integer> read) {
-    Aggregate aggregate = aggregate();
-    if (path.size() > 1
-        || !scan.isOnlySelection()
-        || aggregate.getKeysCount() == 0
-        || aggregate.getMeasuresList().stream().anyMatch(Measure::hasFilter)) {
-      return Optional.empty();
-    }
-    Aggregate.Builder renumbered =
-        Aggregate.newBuilder().addAllKeys(positionsIn(read, aggregate.getKeysList()));
-    for (Measure measure : aggregate.getMeasuresList()) {
-      renumbered.addMeasures(
-          measure.toBuilder()
-              .clearArguments()
-              .addAllArguments(positionsIn(read, measure.getArgumentsList())));
-    }
-    return read.contains(0) ? Optional.empty() : Optional.of(renumbered.build());
-  }
-
-  private List<Integer> positionsIn(List<Integer> read, List<Integer> scanned) {
-    List<Integer> positions = new ArrayList<>();
-    for (int position : scanned) {
-      int column = scan.column(position);
-      if (!read.contains(column)) {
-        read.add(column);
-      }
-      positions.add(read.indexOf(column));
-    }
-    return positions;
-  }
-
-  private static Optional<HeldRows> ifFew(RowSource source) {
-    HeldRows rows = new HeldRows();
-    long count = 0;
-    for (Iterator<Rows> pages = source.read(); pages.hasNext(); ) {
-      Rows page = pages.next();
-      count += page.size();
-      if (count > MOST_ROWS_SORTED) {
-        return Optional.empty();
-      }
-      rows.accept(page);
-    }
-    return Optional.of(rows);
+    Call call = expression.getCall();
+    boolean bucket =
+        call.getOperator() == Call.Operator.TIME_BUCKET
+            && call.getArgumentsCount() == 2
+            && call.getArguments(0).getLiteral().getInteger() > 0
+            && call.getArguments(1).hasColumn()
+            && scan.column(call.getArguments(1).getColumn()) == Selection.TIME;
+    return bucket
+        ? Optional.of(new Key(Selection.TIME, call.getArguments(0).getLiteral().getInteger()))
+        : Optional.empty();
   }
 }

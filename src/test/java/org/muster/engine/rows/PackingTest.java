@@ -18,6 +18,7 @@ class PackingTest {
       Exchange.newBuilder().addTypes(Type.newBuilder().setKind(Type.Kind.INET)).addKeys(0).build();
   private static final List<Field> FIELDS = Field.of(ADDRESSES.getTypesList());
 
+  private final NumberPacking packing = new NumberPacking();
   private final Random random = new Random(1);
 
   @Test
@@ -35,17 +36,17 @@ class PackingTest {
       }
       ByteString.Output bytes = ByteString.newOutput();
       CodedOutputStream out = CodedOutputStream.newInstance(bytes);
-      NumberPacking.write(values, values.length, out);
+      packing.write(values, values.length, out);
       out.flush();
       long[] read = new long[values.length];
-      NumberPacking.read(bytes.toByteString().newCodedInput(), read, read.length);
+      packing.read(bytes.toByteString().newCodedInput(), read, read.length);
       assertThat(read).isEqualTo(values);
     }
   }
 
   @Test
-  void scatteredAddressesTakeUnderThreeBytesEach() {
-    assertThat(addresses(20_000).getData().size()).isLessThan(3 * 20_000);
+  void scatteredAddressesTakeUnderTwentyBitsEach() {
+    assertThat(addresses(20_000).getData().size()).isLessThan(20 * 20_000 / 8);
   }
 
   @Test
