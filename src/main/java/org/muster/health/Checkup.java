@@ -1,5 +1,6 @@
 package org.muster.health;
 
+import org.muster.ingest.sources.SourceStatus;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,12 +29,14 @@ public final class Checkup {
   private final Overlay overlay;
   private final NettyTransport transport;
   private final SiteStore store;
-  private final File stateFolder;
+  private final List<SourceStatus> sources;
+private final File stateFolder;
   private final PortCheck portCheck;
   private Set<Problem.Kind> logged = EnumSet.noneOf(Problem.Kind.class);
 
   /** Call it before the stack starts. */
-  public Checkup(ProtocolStack stack, NettyTransport transport, SiteStore store, Path stateFolder) {
+  public Checkup(ProtocolStack stack, NettyTransport transport, SiteStore store, List<SourceStatus> sources, Path stateFolder) {
+this.sources = sources;
     this.stack = stack;
     this.overlay = stack.overlay();
     this.transport = transport;
@@ -100,7 +103,7 @@ public final class Checkup {
             .newestRecord()
             .map(time -> Duration.ofMillis(overlay.loop().wallClock() - time)),
         stateFolder.getUsableSpace(),
-        stateFolder.getTotalSpace());
+        stateFolder.getTotalSpace(), sources.stream().flatMap(source -> source.trouble().map(why -> source.name() + ": " + why).stream()).toList());
   }
 
   private void logChanges() {

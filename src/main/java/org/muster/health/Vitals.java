@@ -34,8 +34,9 @@ public record Vitals(String site, Standing standing, Network network, Storage st
 
   /**
    * @param newestRecordAge empty if the site holds no log record
+   * @param failingSources the name and the trouble of each log source that is held up
    */
-  public record Storage(Optional<Duration> newestRecordAge, long freeBytes, long totalBytes) {}
+  public record Storage(Optional<Duration> newestRecordAge, long freeBytes, long totalBytes, List<String> failingSources) {}
 
   /** By the median, so that a few wrong clocks elsewhere accuse nobody here. */
   public Duration clockAhead() {
@@ -112,6 +113,9 @@ public record Vitals(String site, Standing standing, Network network, Storage st
               Kind.LOGS_FROM_THE_FUTURE,
               "A log record is dated %s ahead. Check the clocks and time zones of the log sources."
                   .formatted(roughly(age.get().abs()))));
+    }
+    if (!storage.failingSources().isEmpty()) {
+      problems.add(new Problem(Kind.SOURCE_FAILING, "Logs are not coming in from " + String.join("; ", storage.failingSources()) + "."));
     }
     if (storage.freeBytes() < Math.max(LEAST_FREE_BYTES, LEAST_FREE_SHARE * storage.totalBytes())) {
       problems.add(

@@ -170,9 +170,7 @@ public final class SiteStore implements Closeable {
     return exclusively(open -> open.ledger.position(source));
   }
 
-  public long freeDiskBytes() {
-    return folder.freeBytes();
-  }
+  
 
   /** Hides older log records from snapshots that are opened from now on. */
   void retainFrom(long millis) throws StoreException {

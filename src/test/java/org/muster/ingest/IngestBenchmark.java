@@ -34,7 +34,10 @@ class IngestBenchmark {
     8, 4, 12, 4, 7, 2, 11, 2, 4, 1, 6, 1, 1, 4, 2, 4, 22, 4, 21, 4
   };
 
-  private static final int RECORD_BYTES = 30;
+  /** As in `muster peer`. The peers of a test pact otherwise have the quick compiler alone. */
+private static final String ALL_COMPILERS = "-XX:TieredStopAtLevel=4";
+
+private static final int RECORD_BYTES = 30;
   private static final int UPTIME_MILLIS = 1_000_000;
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -43,7 +46,7 @@ class IngestBenchmark {
   void run(@TempDir Path folder) throws Exception {
     int port = LoneSite.freeUdpPort();
     String source = "[[sources]]\nformat = 'netflow'\nlisten = '127.0.0.1:" + port + "'";
-    try (LoneSite peer = new LoneSite(folder, source);
+    try (LoneSite peer = new LoneSite(folder, source, ALL_COMPILERS);
         DatagramChannel exporter = DatagramChannel.open()) {
       exporter.connect(new InetSocketAddress("127.0.0.1", port)).write(template());
       ProcessHandle process = peer.site().process().handle().orElseThrow();

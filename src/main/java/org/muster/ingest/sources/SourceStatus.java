@@ -1,5 +1,7 @@
 package org.muster.ingest.sources;
 
+import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.MalformedException;
@@ -41,10 +43,13 @@ public final class SourceStatus {
   }
 
   void failing(Exception cause) {
+    // The file system's exceptions give only a path, and leave the rest to their names.
+    boolean clear = cause instanceof IOException && !(cause instanceof FileSystemException);
+    String why = clear ? String.valueOf(cause.getMessage()) : cause.toString();
     if (trouble == null) {
-      LOG.warn("{} is held up, and keeps trying: {}", name, cause.toString());
+      LOG.warn("{} is held up, and keeps trying: {}", name, why);
     }
-    trouble = cause.toString();
+    trouble = why;
   }
 
   void working() {
