@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -52,9 +53,8 @@ public final class SampleRows {
   public static List<String> select(Snapshot snapshot, String columns, Table table)
       throws SQLException {
     List<String> rows = new ArrayList<>();
-    try (Statement statement = snapshot.connection().createStatement();
-        ResultSet result =
-            statement.executeQuery("SELECT " + columns + " FROM " + snapshot.relation(table))) {
+snapshot.read(connection -> {
+    try (PreparedStatement statement = connection.prepareStatement("SELECT " + columns + " FROM " + snapshot.relation(table)); ResultSet result = statement.executeQuery()) {
       while (result.next()) {
         List<String> values = new ArrayList<>();
         for (int i = 1; i <= result.getMetaData().getColumnCount(); i++) {
@@ -63,6 +63,7 @@ public final class SampleRows {
         rows.add(String.join(" ", values));
       }
     }
+});
     return rows;
   }
 }

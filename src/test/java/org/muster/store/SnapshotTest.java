@@ -1,5 +1,11 @@
 package org.muster.store;
 
+import java.util.List;
+import java.util.Collections;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,7 +25,10 @@ class SnapshotTest {
       2027-01-04T13:00:00Z,,192.0.2.1,192.0.2.2,,,1,1,100,
       """;
 
-  @TempDir Path folder;
+  private static final int ROUNDS = 300;
+private static final int FLOWS = 1_000;
+
+@TempDir Path folder;
 
   @Test
   void aBatchCommittedBetweenPreparingAndRunningAStatementIsNotRead() throws Exception {
@@ -37,6 +46,48 @@ class SnapshotTest {
               }
             });
       }
+    }
+  }
+
+  @Test
+  void readersSeeExactlyTheirSnapshotsWhileEverythingElseGoesOn() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site");
+        ExecutorService threads = Executors.newFixedThreadPool(3)) {
+      Future<?> writer = threads.submit(() -> writeRounds(store));
+      Callable<Integer> reader =
+          () -> {
+            int reads = 0;
+            for (; !writer.isDone(); reads++) {
+              checkNewest(store);
+            }
+            return reads;
+          };
+      for (Future<Integer> reads : threads.invokeAll(List.of(reader, reader))) {
+        assertThat(reads.get()).isPositive();
+      }
+      writer.get();
+    }
+  }
+
+  /** Round n is the batches 2n + 1 and 2n + 2. Its blocklist has n + 1 networks. */
+  private static SiteStore writeRounds(SiteStore store) throws StoreException {
+    for (int round = 0; round < ROUNDS; round++) {
+      store.append(SampleRows.flows((long) round * FLOWS, FLOWS));
+      store.append(SampleRows.blocklist(Collections.nCopies(round + 1, "::/0").toArray(String[]::new)));
+      if (round % 40 == 39) {
+        store.retainFrom((long) round * FLOWS / 2);
+      }
+      store.deleteHiddenRecords();
+    }
+    return store;
+  }
+
+  private static void checkNewest(SiteStore store) throws Exception {
+    try (Snapshot snapshot = store.pin()) {
+      long sequence = snapshot.covered().getSequence();
+      long dropped = snapshot.covered().getRetainedFromMillis();
+      assertThat(SampleRows.count(snapshot, Table.FLOWS)).isEqualTo((sequence + 1) / 2 * FLOWS - dropped);
+      assertThat(SampleRows.count(snapshot, Table.BLOCKLIST)).isEqualTo(sequence / 2);
     }
   }
 
