@@ -1,6 +1,5 @@
 package org.muster.health;
 
-import org.muster.ingest.sources.SourceStatus;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.muster.ingest.sources.SourceStatus;
 import org.muster.membership.Membership;
 import org.muster.overlay.Overlay;
 import org.muster.protocol.ProtocolStack;
@@ -30,13 +30,18 @@ public final class Checkup {
   private final NettyTransport transport;
   private final SiteStore store;
   private final List<SourceStatus> sources;
-private final File stateFolder;
+  private final File stateFolder;
   private final PortCheck portCheck;
   private Set<Problem.Kind> logged = EnumSet.noneOf(Problem.Kind.class);
 
   /** Call it before the stack starts. */
-  public Checkup(ProtocolStack stack, NettyTransport transport, SiteStore store, List<SourceStatus> sources, Path stateFolder) {
-this.sources = sources;
+  public Checkup(
+      ProtocolStack stack,
+      NettyTransport transport,
+      SiteStore store,
+      List<SourceStatus> sources,
+      Path stateFolder) {
+    this.sources = sources;
     this.stack = stack;
     this.overlay = stack.overlay();
     this.transport = transport;
@@ -103,7 +108,10 @@ this.sources = sources;
             .newestRecord()
             .map(time -> Duration.ofMillis(overlay.loop().wallClock() - time)),
         stateFolder.getUsableSpace(),
-        stateFolder.getTotalSpace(), sources.stream().flatMap(source -> source.trouble().map(why -> source.name() + ": " + why).stream()).toList());
+        stateFolder.getTotalSpace(),
+        sources.stream()
+            .flatMap(source -> source.trouble().map(why -> source.name() + ": " + why).stream())
+            .toList());
   }
 
   private void logChanges() {

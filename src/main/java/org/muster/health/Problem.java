@@ -14,7 +14,7 @@ public record Problem(Kind kind, String message) {
     CLOCK_OFF,
     NO_LOGS,
     LOGS_FROM_THE_FUTURE,
- SOURCE_FAILING,
+    SOURCE_FAILING,
     DISK_NEARLY_FULL;
 
     public String code() {

@@ -36,7 +36,11 @@ public record Vitals(String site, Standing standing, Network network, Storage st
    * @param newestRecordAge empty if the site holds no log record
    * @param failingSources the name and the trouble of each log source that is held up
    */
-  public record Storage(Optional<Duration> newestRecordAge, long freeBytes, long totalBytes, List<String> failingSources) {}
+  public record Storage(
+      Optional<Duration> newestRecordAge,
+      long freeBytes,
+      long totalBytes,
+      List<String> failingSources) {}
 
   /** By the median, so that a few wrong clocks elsewhere accuse nobody here. */
   public Duration clockAhead() {
@@ -115,7 +119,10 @@ public record Vitals(String site, Standing standing, Network network, Storage st
                   .formatted(roughly(age.get().abs()))));
     }
     if (!storage.failingSources().isEmpty()) {
-      problems.add(new Problem(Kind.SOURCE_FAILING, "Logs are not coming in from " + String.join("; ", storage.failingSources()) + "."));
+      problems.add(
+          new Problem(
+              Kind.SOURCE_FAILING,
+              "Logs are not coming in from " + String.join("; ", storage.failingSources()) + "."));
     }
     if (storage.freeBytes() < Math.max(LEAST_FREE_BYTES, LEAST_FREE_SHARE * storage.totalBytes())) {
       problems.add(

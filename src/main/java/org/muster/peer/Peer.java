@@ -79,7 +79,8 @@ final class Peer implements Closeable {
       questions = new PeerQuestions(loop, stack, commons);
       List<String> contacts =
           Objects.requireNonNullElse(configuration.links().contacts(), List.of());
-      Checkup checkup = new Checkup(stack, transport, store, logs.statuses(), configuration.stateDir());
+      Checkup checkup =
+          new Checkup(stack, transport, store, logs.statuses(), configuration.stateDir());
       loop.execute(() -> stack.start(contacts));
       loop.execute(checkup::start);
       Callers callers = new Callers(configuration.api().tokenSha256(), TokenFile.of(configuration));

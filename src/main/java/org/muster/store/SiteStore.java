@@ -170,8 +170,6 @@ public final class SiteStore implements Closeable {
     return exclusively(open -> open.ledger.position(source));
   }
 
-  
-
   /** Hides older log records from snapshots that are opened from now on. */
   void retainFrom(long millis) throws StoreException {
     exclusively(

@@ -59,6 +59,7 @@ class VitalsTest {
   }
 
   private static Storage storage(Duration newestRecordAge, long freeGigabytes) {
-    return new Storage(Optional.of(newestRecordAge), freeGigabytes * GIGABYTE, 100 * GIGABYTE, List.of());
+    return new Storage(
+        Optional.of(newestRecordAge), freeGigabytes * GIGABYTE, 100 * GIGABYTE, List.of());
   }
 }

@@ -35,9 +35,9 @@ class IngestBenchmark {
   };
 
   /** As in `muster peer`. The peers of a test pact otherwise have the quick compiler alone. */
-private static final String ALL_COMPILERS = "-XX:TieredStopAtLevel=4";
+  private static final String ALL_COMPILERS = "-XX:TieredStopAtLevel=4";
 
-private static final int RECORD_BYTES = 30;
+  private static final int RECORD_BYTES = 30;
   private static final int UPTIME_MILLIS = 1_000_000;
 
   private final SplittableRandom random = new SplittableRandom(1);

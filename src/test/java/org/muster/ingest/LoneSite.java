@@ -19,7 +19,9 @@ final class LoneSite implements AutoCloseable {
   private final TestPact pact;
 
   LoneSite(Path folder, String sections, String... javaOptions) throws IOException {
-    pact = TestPact.found(folder.resolve("pact"), PactDesign.of(1).withJavaOptions(List.of(javaOptions)));
+    pact =
+        TestPact.found(
+            folder.resolve("pact"), PactDesign.of(1).withJavaOptions(List.of(javaOptions)));
     Files.writeString(
         Path.of(site().pidFile()).resolveSibling(site().site() + ".toml"), sections, APPEND);
     start();

@@ -48,7 +48,10 @@ class RealLogsIT {
     Path log = folder.resolve("conn.log");
     try (LoneSite peer =
         new LoneSite(folder, "[[sources]]\nformat = 'zeek'\npath = '" + log + "'")) {
-      await().atMost(PATIENCE).until(() -> peer.site().client().get("/v1/health").toString().contains("there is no file"));
+      await()
+          .atMost(PATIENCE)
+          .until(
+              () -> peer.site().client().get("/v1/health").toString().contains("there is no file"));
       Files.writeString(log, ZeekLog.header(0));
       AtomicBoolean writing = new AtomicBoolean(true);
       CompletableFuture<Long> written = CompletableFuture.supplyAsync(() -> write(log, writing));

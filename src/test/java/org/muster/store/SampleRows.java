@@ -3,7 +3,6 @@ package org.muster.store;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -53,17 +52,21 @@ public final class SampleRows {
   public static List<String> select(Snapshot snapshot, String columns, Table table)
       throws SQLException {
     List<String> rows = new ArrayList<>();
-snapshot.read(connection -> {
-    try (PreparedStatement statement = connection.prepareStatement("SELECT " + columns + " FROM " + snapshot.relation(table)); ResultSet result = statement.executeQuery()) {
-      while (result.next()) {
-        List<String> values = new ArrayList<>();
-        for (int i = 1; i <= result.getMetaData().getColumnCount(); i++) {
-          values.add(String.valueOf(result.getString(i)));
-        }
-        rows.add(String.join(" ", values));
-      }
-    }
-});
+    snapshot.read(
+        connection -> {
+          try (PreparedStatement statement =
+                  connection.prepareStatement(
+                      "SELECT " + columns + " FROM " + snapshot.relation(table));
+              ResultSet result = statement.executeQuery()) {
+            while (result.next()) {
+              List<String> values = new ArrayList<>();
+              for (int i = 1; i <= result.getMetaData().getColumnCount(); i++) {
+                values.add(String.valueOf(result.getString(i)));
+              }
+              rows.add(String.join(" ", values));
+            }
+          }
+        });
     return rows;
   }
 }

@@ -1,11 +1,5 @@
 package org.muster.store;
 
-import java.util.List;
-import java.util.Collections;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +8,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.plan.Table;
@@ -26,9 +26,9 @@ class SnapshotTest {
       """;
 
   private static final int ROUNDS = 300;
-private static final int FLOWS = 1_000;
+  private static final int FLOWS = 1_000;
 
-@TempDir Path folder;
+  @TempDir Path folder;
 
   @Test
   void aBatchCommittedBetweenPreparingAndRunningAStatementIsNotRead() throws Exception {
@@ -73,7 +73,8 @@ private static final int FLOWS = 1_000;
   private static SiteStore writeRounds(SiteStore store) throws StoreException {
     for (int round = 0; round < ROUNDS; round++) {
       store.append(SampleRows.flows((long) round * FLOWS, FLOWS));
-      store.append(SampleRows.blocklist(Collections.nCopies(round + 1, "::/0").toArray(String[]::new)));
+      store.append(
+          SampleRows.blocklist(Collections.nCopies(round + 1, "::/0").toArray(String[]::new)));
       if (round % 40 == 39) {
         store.retainFrom((long) round * FLOWS / 2);
       }
@@ -86,7 +87,8 @@ private static final int FLOWS = 1_000;
     try (Snapshot snapshot = store.pin()) {
       long sequence = snapshot.covered().getSequence();
       long dropped = snapshot.covered().getRetainedFromMillis();
-      assertThat(SampleRows.count(snapshot, Table.FLOWS)).isEqualTo((sequence + 1) / 2 * FLOWS - dropped);
+      assertThat(SampleRows.count(snapshot, Table.FLOWS))
+          .isEqualTo((sequence + 1) / 2 * FLOWS - dropped);
       assertThat(SampleRows.count(snapshot, Table.BLOCKLIST)).isEqualTo(sequence / 2);
     }
   }
