@@ -35,7 +35,8 @@ public final class Asking implements Cancellable {
   private final Succession succession;
   private final Scope scope = new Scope();
   private final List<String> liveRoots = new ArrayList<>();
-  private Cancellable progressCall = Cancellable.NOTHING;
+  private boolean oneHasResigned;
+private Cancellable progressCall = Cancellable.NOTHING;
 
   Asking(Context context, Question question, long remainingMillis, Consumer<Outcome> done) {
     Cells cells = Cells.of(context.overlay().roster());
@@ -99,14 +100,19 @@ public final class Asking implements Cancellable {
   private void putAt(String root) {
     liveRoots.add(root);
     var request =
-        RunRequest.newBuilder().setQuery(signed).setRemainingMillis(remainingMillis()).build();
+        RunRequest.newBuilder().setQuery(signed).setRemainingMillis(remainingMillis()).setMayResign(!oneHasResigned).build();
     var listener =
         new ReplyListener<Outcome>() {
           @Override
           public void replied(Outcome outcome) {
             liveRoots.remove(root);
-            // A root that was paused refuses on waking, while its successor may yet answer.
-            if (!outcome.hasRefusal() || liveRoots.isEmpty()) {
+            if (outcome.getRefusal().getResigned() && liveRoots.isEmpty()) {
+// If the next is cut off too then so is this peer, and that root's refusal will say so.
+oneHasResigned = true;
+context.counters().add(Counter.ROOT_FAILOVERS, 1);
+putAt(succession.next().orElse(context.overlay().self()));
+} else if (!outcome.hasRefusal() || liveRoots.isEmpty()) {
+// A root that was paused refuses on waking, while its successor may yet answer.
               finish(outcome);
             }
           }

@@ -77,7 +77,9 @@ final class CellSeat implements Cancellable {
     return custodians.stream().anyMatch(custodian -> custodian.live);
   }
 
-  /** The widest seal of a live custodian. */
+  boolean hasMetSilence() { return custodians.stream().anyMatch(custodian -> custodian.wasSilent); }
+
+/** The widest seal of a live custodian. */
   Optional<Sealed> sealed() {
     return custodians.stream()
         .filter(custodian -> custodian.live)
@@ -100,8 +102,7 @@ final class CellSeat implements Cancellable {
   void dismiss(String site) {
     for (Custodian custodian : List.copyOf(custodians)) {
       if (custodian.site.equals(site)) {
-        custodian.dismissed = true;
-        custodian.silent();
+        custodian.dismissed = true; custodian.lose();
       }
     }
   }
@@ -124,6 +125,7 @@ final class CellSeat implements Cancellable {
     private final String site;
     private boolean live = true;
     private boolean dismissed;
+private boolean wasSilent;
     private @Nullable Seal seal;
     private Cancellable call = Cancellable.NOTHING;
 
@@ -135,8 +137,7 @@ final class CellSeat implements Cancellable {
     public void replied(CollectReply reply) {
       switch (reply.getKindCase()) {
         case SEAL -> {
-          if (!context.attestations().isSealedBy(site, query, reply.getSeal())) {
-            silent();
+          if (!context.attestations().isSealedBy(site, query, reply.getSeal())) { lose();
             return;
           }
           live = !dismissed;
@@ -145,13 +146,14 @@ final class CellSeat implements Cancellable {
           listener.changed();
         }
         case FAILURE -> listener.failed(reply.getFailure());
-        case RESIGNED, KIND_NOT_SET -> silent();
+        case RESIGNED, KIND_NOT_SET -> lose();
       }
     }
 
     @Override
-    public void silent() {
-      live = false;
+    public void silent() { wasSilent = true; lose(); }
+
+private void lose() { live = false;
       fill();
       listener.changed();
     }

@@ -18,8 +18,8 @@ import org.muster.transport.Frame;
 
 /**
  * Strikes the root, or a custodian that is also a reducer, at every step of the protocol: it is
- * killed, loses power, or is paused until it is replaced and then comes back. A custodian is also
- * cut off from the other cells while the root still hears it. Each question must still be answered,
+ * killed, loses power, or is paused until it is replaced and then comes back. It is also cut off
+ * from the other cells while the peer that appointed it still hears it. Each question must still be answered,
  * over all the other sites.
  *
  * <p>The steps are not listed here. A rehearsal notes each kind of frame that the role gets or
@@ -80,9 +80,7 @@ final class FanInCollapse {
     Tally tally = new Tally(trial);
     for (Step step : steps) {
       for (Blow blow : Blow.values()) {
-        if (blow == Blow.PARTIAL_CUT && role == Role.ROOT) {
-          continue;
-        }
+        
         // Cells differ in size, so this query's victim may see fewer frames than the rehearsal's.
         Step target = step;
         for (int tries = 1; !ask(target, blow).struck; tries++) {
