@@ -36,7 +36,7 @@ public final class Asking implements Cancellable {
   private final Scope scope = new Scope();
   private final List<String> liveRoots = new ArrayList<>();
   private boolean oneHasResigned;
-private Cancellable progressCall = Cancellable.NOTHING;
+  private Cancellable progressCall = Cancellable.NOTHING;
 
   Asking(Context context, Question question, long remainingMillis, Consumer<Outcome> done) {
     Cells cells = Cells.of(context.overlay().roster());
@@ -100,19 +100,24 @@ private Cancellable progressCall = Cancellable.NOTHING;
   private void putAt(String root) {
     liveRoots.add(root);
     var request =
-        RunRequest.newBuilder().setQuery(signed).setRemainingMillis(remainingMillis()).setMayResign(!oneHasResigned).build();
+        RunRequest.newBuilder()
+            .setQuery(signed)
+            .setRemainingMillis(remainingMillis())
+            .setMayResign(!oneHasResigned)
+            .build();
     var listener =
         new ReplyListener<Outcome>() {
           @Override
           public void replied(Outcome outcome) {
             liveRoots.remove(root);
             if (outcome.getRefusal().getResigned() && liveRoots.isEmpty()) {
-// If the next is cut off too then so is this peer, and that root's refusal will say so.
-oneHasResigned = true;
-context.counters().add(Counter.ROOT_FAILOVERS, 1);
-putAt(succession.next().orElse(context.overlay().self()));
-} else if (!outcome.hasRefusal() || liveRoots.isEmpty()) {
-// A root that was paused refuses on waking, while its successor may yet answer.
+              // If the next is cut off too then so is this peer, and that root's refusal will say
+              // so.
+              oneHasResigned = true;
+              context.counters().add(Counter.ROOT_FAILOVERS, 1);
+              putAt(succession.next().orElse(context.overlay().self()));
+            } else if (!outcome.hasRefusal() || liveRoots.isEmpty()) {
+              // A root that was paused refuses on waking, while its successor may yet answer.
               finish(outcome);
             }
           }

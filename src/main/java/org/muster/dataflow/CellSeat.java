@@ -77,9 +77,11 @@ final class CellSeat implements Cancellable {
     return custodians.stream().anyMatch(custodian -> custodian.live);
   }
 
-  boolean hasMetSilence() { return custodians.stream().anyMatch(custodian -> custodian.wasSilent); }
+  boolean hasMetSilence() {
+    return custodians.stream().anyMatch(custodian -> custodian.wasSilent);
+  }
 
-/** The widest seal of a live custodian. */
+  /** The widest seal of a live custodian. */
   Optional<Sealed> sealed() {
     return custodians.stream()
         .filter(custodian -> custodian.live)
@@ -102,7 +104,8 @@ final class CellSeat implements Cancellable {
   void dismiss(String site) {
     for (Custodian custodian : List.copyOf(custodians)) {
       if (custodian.site.equals(site)) {
-        custodian.dismissed = true; custodian.lose();
+        custodian.dismissed = true;
+        custodian.lose();
       }
     }
   }
@@ -125,7 +128,7 @@ final class CellSeat implements Cancellable {
     private final String site;
     private boolean live = true;
     private boolean dismissed;
-private boolean wasSilent;
+    private boolean wasSilent;
     private @Nullable Seal seal;
     private Cancellable call = Cancellable.NOTHING;
 
@@ -137,7 +140,8 @@ private boolean wasSilent;
     public void replied(CollectReply reply) {
       switch (reply.getKindCase()) {
         case SEAL -> {
-          if (!context.attestations().isSealedBy(site, query, reply.getSeal())) { lose();
+          if (!context.attestations().isSealedBy(site, query, reply.getSeal())) {
+            lose();
             return;
           }
           live = !dismissed;
@@ -151,9 +155,13 @@ private boolean wasSilent;
     }
 
     @Override
-    public void silent() { wasSilent = true; lose(); }
+    public void silent() {
+      wasSilent = true;
+      lose();
+    }
 
-private void lose() { live = false;
+    private void lose() {
+      live = false;
       fill();
       listener.changed();
     }

@@ -40,9 +40,9 @@ final class Root implements CellSeat.Listener, Cancellable {
   private static final long HEALING_MILLIS = 5_000;
 
   /** When this share of the other cells has gone silent, the fault is more likely here. */
-private static final double CUT_OFF_SHARE = 0.75;
+  private static final double CUT_OFF_SHARE = 0.75;
 
-/** A round, and the seals whose custodians it cannot finish without. */
+  /** A round, and the seals whose custodians it cannot finish without. */
   private record Started(Layout layout, List<Sealed> needed) {}
 
   private final Context context;
@@ -54,7 +54,7 @@ private static final double CUT_OFF_SHARE = 0.75;
   private final long attempt;
   private final List<Long> rosterSummary;
   private final int home;
-private final boolean mayResign;
+  private final boolean mayResign;
   private final List<CellSeat> seats = new ArrayList<>();
   private final List<Started> rounds = new ArrayList<>();
   private final Scope computing = new Scope();
@@ -69,7 +69,7 @@ private final boolean mayResign;
     this.signed = request.getQuery();
     this.timetable = Timetable.of(context.loop().now(), request.getRemainingMillis());
     this.done = done;
-this.mayResign = request.getMayResign();
+    this.mayResign = request.getMayResign();
     this.attempt = context.loop().random().nextLong();
     Cells cells = new Cells(context.overlay().roster(), query.getCellBits());
     this.rosterSummary = cells.roster().summary();
@@ -104,10 +104,12 @@ this.mayResign = request.getMayResign();
       return;
     }
     if (mayResign && isCutOff()) {
-var resignation = Outcome.Refusal.newBuilder().setResigned(true);
-finish(Outcome.newBuilder().setRefusal(resignation).build());
-return; }
-long now = context.loop().now(); boolean awaited = seats.stream().anyMatch(seat -> seat.isFilled() && seat.sealed().isEmpty());
+      var resignation = Outcome.Refusal.newBuilder().setResigned(true);
+      finish(Outcome.newBuilder().setRefusal(resignation).build());
+      return;
+    }
+    long now = context.loop().now();
+    boolean awaited = seats.stream().anyMatch(seat -> seat.isFilled() && seat.sealed().isEmpty());
     if (awaited && now < timetable.chooseBy()) {
       return;
     }
@@ -160,11 +162,11 @@ long now = context.loop().now(); boolean awaited = seats.stream().anyMatch(seat 
   }
 
   private boolean isCutOff() {
-long silent = seats.stream().filter(CellSeat::hasMetSilence).count();
-return silent > 2 && silent >= CUT_OFF_SHARE * (seats.size() - 1);
-}
+    long silent = seats.stream().filter(CellSeat::hasMetSilence).count();
+    return silent > 2 && silent >= CUT_OFF_SHARE * (seats.size() - 1);
+  }
 
-private boolean canFinish(Started round) {
+  private boolean canFinish(Started round) {
     return round.needed().stream().allMatch(held -> seats.get(held.cell()).stillHolds(held));
   }
 

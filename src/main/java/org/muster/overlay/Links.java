@@ -320,9 +320,13 @@ public final class Links {
       Contact contact = contacts.get(route.site());
       if (contact != null && frame.hasProbeReply()) {
         answered(contact, route, frame.getProbeReply().getProbeSentAt());
-      } else if (contact != null && route.relay() != null && route.equals(contact.route)) { alive(contact, false); } else if (contact != null && route.relay() != null && contact.suspected) {
-// It has found a relay, which may be the only one that there is.
-sendProbe(route, UNTIMED, List.of()); } listener.received(route, frame);
+      } else if (contact != null && route.relay() != null && route.equals(contact.route)) {
+        alive(contact, false);
+      } else if (contact != null && route.relay() != null && contact.suspected) {
+        // It has found a relay, which may be the only one that there is.
+        sendProbe(route, UNTIMED, List.of());
+      }
+      listener.received(route, frame);
     }
 
     /** A probe's reply proves its route in both directions. */

@@ -19,8 +19,8 @@ import org.muster.transport.Frame;
 /**
  * Strikes the root, or a custodian that is also a reducer, at every step of the protocol: it is
  * killed, loses power, or is paused until it is replaced and then comes back. It is also cut off
- * from the other cells while the peer that appointed it still hears it. Each question must still be answered,
- * over all the other sites.
+ * from the other cells while the peer that appointed it still hears it. Each question must still be
+ * answered, over all the other sites.
  *
  * <p>The steps are not listed here. A rehearsal notes each kind of frame that the role gets or
  * sends, and the fault then falls on the first, the middle and the last of each kind.
@@ -80,7 +80,7 @@ final class FanInCollapse {
     Tally tally = new Tally(trial);
     for (Step step : steps) {
       for (Blow blow : Blow.values()) {
-        
+
         // Cells differ in size, so this query's victim may see fewer frames than the rehearsal's.
         Step target = step;
         for (int tries = 1; !ask(target, blow).struck; tries++) {

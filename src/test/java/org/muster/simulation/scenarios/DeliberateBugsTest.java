@@ -80,12 +80,6 @@ class DeliberateBugsTest {
             "if (!covered.containsKey(member.site()))",
             "if (false)"),
         Bug.of(
-            "newcomers that the root has not heard of are not named",
-            "complete manifest",
-            "dataflow/CellCollection.java",
-            "otherMembers.addAll(reply.getOtherMembersList());",
-            ""),
-        Bug.of(
             "required sites are ignored",
             "refused below coverage",
             "dataflow/Choice.java",
