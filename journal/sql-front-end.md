@@ -47,7 +47,7 @@ takes all 30. No whole planner was built on Calcite, so nothing here compares pl
 
 ## What it costs
 
-The binder is some 3,000 lines that Calcite would partly have supplied. DuckDB's tree is not a stable
+The binder is some 4,000 lines that Calcite would partly have supplied. DuckDB's tree is not a stable
 interface: an upgrade must pass the SQL tests. The tree also forgets things. It does not say whether a
 name was quoted or `LATERAL` written, and it gives one node for `~` and `SIMILAR TO`, for `real` and
 `float`, and for `numeric` and `numeric(18, 3)`. `SourceText` looks at the text for these, and rejects

@@ -115,8 +115,8 @@ final class Aggregates {
               arguments.terms().stream().map(Conversions::settle).toList());
       case "sum" -> sum(summand());
       case "avg" -> average(summand());
-      case "min" -> same(Kind.MIN, Conversions.settle(arguments.get(0)));
-      case "max" -> same(Kind.MAX, Conversions.settle(arguments.get(0)));
+      case "min" -> same(Kind.MIN, comparand());
+      case "max" -> same(Kind.MAX, comparand());
       case "bool_and", "every" -> same(Kind.BOOL_AND, arguments.as(0, SqlType.BOOLEAN));
       case "bool_or" -> same(Kind.BOOL_OR, arguments.as(0, SqlType.BOOLEAN));
       case "bit_and", "bit_or" ->
@@ -130,6 +130,12 @@ final class Aggregates {
       case "corr", "covar_pop", "covar_samp", "regr_slope" -> dependence(name);
       default -> spread(name);
     };
+  }
+
+  /** PostgreSQL compares networks as inets, and gives the least or greatest as one. */
+  private Term comparand() {
+    Term value = Conversions.settle(arguments.get(0));
+    return value.type().equals(SqlType.CIDR) ? Conversions.cast(value, SqlType.PREFIXED) : value;
   }
 
   private Term summand() {

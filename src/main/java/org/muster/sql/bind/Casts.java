@@ -74,9 +74,11 @@ final class Casts {
   static Term cast(Term written, SqlType to) {
     Term term = Conversions.read(written, to);
     SqlType from = term.type();
-    // An inet with a prefix length is held as the network that it is.
-    if (from.equals(to) || (from.equals(SqlType.CIDR) && to.equals(SqlType.INET))) {
+    if (from.equals(to)) {
       return term;
+    }
+    if (to.equals(SqlType.INET) && (from.isAddress() || from.equals(SqlType.TEXT))) {
+      return Conversions.cast(term, SqlType.PREFIXED);
     }
     if (from.equals(SqlType.QUOTIENT) && to.equals(SqlType.TEXT)) {
       throw new Rejection("a quotient has no fixed number of digits; write round(x, 2)::text");
@@ -89,7 +91,7 @@ final class Casts {
         || both.contains(SqlType.TEXT)
         || both.equals(Set.of(SqlType.BOOLEAN, SqlType.INTEGER))
         || both.equals(Set.of(SqlType.DATE, SqlType.TIMESTAMP))
-        || both.equals(Set.of(SqlType.INET, SqlType.CIDR))) {
+        || (from.isAddress() && to.isAddress())) {
       return Conversions.cast(term, to);
     }
     throw new Rejection(from + " cannot be cast to " + to);

@@ -30,7 +30,9 @@ final class ColumnNames {
               Map.of("OPERATOR_COALESCE", "coalesce", "GROUPING_FUNCTION", "grouping")
                   .get(item.text("type")));
       case "FUNCTION", "WINDOW" ->
-          item.flag("is_operator") ? Optional.empty() : Optional.of(Functions.nameOf(item));
+          item.flag("is_operator") || item.is("function_name", "regexp_full_match")
+              ? Optional.empty()
+              : Optional.of(Functions.nameOf(item));
       case "SUBQUERY" ->
           switch (item.text("subquery_type")) {
             case "EXISTS" -> Optional.of("exists");

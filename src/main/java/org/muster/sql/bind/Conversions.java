@@ -43,7 +43,10 @@ final class Conversions {
         .map(Term::type)
         .collect(Collectors.toSet())
         .containsAll(List.of(SqlType.INET, SqlType.CIDR))) {
-      throw new Rejection("addresses and networks cannot share a column; cast the address to cidr");
+      return convertAll(
+          terms.stream()
+              .map(term -> term.type().isAddress() ? cast(term, SqlType.PREFIXED) : term)
+              .toList());
     }
     return convertAll(terms);
   }

@@ -137,7 +137,7 @@ final class TextFunctions {
   /** As PostgreSQL prints the value, which for two types is not what a cast gives. */
   private static Term shown(Term term) {
     return switch (term.type().kind()) {
-      case INET -> Apply.of(Operator.HOST, SqlType.TEXT, term);
+      case INET, PREFIXED -> Terms.inetText(term);
       case BOOLEAN -> Terms.compute(Operator.LEFT, Terms.cast(term, SqlType.TEXT), ONE);
       default -> Casts.cast(term, SqlType.TEXT);
     };

@@ -17,6 +17,9 @@ import org.muster.sql.tree.Home;
 import org.muster.sql.tree.Node;
 import org.muster.sql.tree.Nulls;
 import org.muster.sql.tree.Query;
+import org.muster.sql.tree.SqlType;
+import org.muster.sql.tree.Term;
+import org.muster.sql.tree.Terms;
 import org.muster.sql.tree.Variable;
 
 /** Cuts a placed tree at its exchanges, and runs each piece in the earliest stage that it can. */
@@ -94,7 +97,11 @@ final class Stages {
 
   private Plan build(Query query) {
     Lowering lowering = new Lowering(this);
-    Relation result = lowering.lower(query.root()).only(query.columns());
+    List<Term> shown =
+        query.columns().stream()
+            .map(column -> column.type().equals(SqlType.PREFIXED) ? Terms.inetText(column) : column)
+            .toList();
+    Relation result = lowering.lower(query.root()).only(shown);
     Plan.Builder plan = Plan.newBuilder();
     pieces.forEach(piece -> plan.addExchanges(piece.exchange));
     Set<Step> steps =
@@ -117,7 +124,7 @@ final class Stages {
           Column.newBuilder()
               .setName(query.names().get(i))
               .setTypeName(column.type().toString())
-              .setType(column.type().toPlan(!notNull.contains(column))));
+              .setType(shown.get(i).type().toPlan(!notNull.contains(column))));
     }
     return plan.build();
   }

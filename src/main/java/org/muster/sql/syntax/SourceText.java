@@ -42,6 +42,9 @@ record SourceText(String text, Map<Integer, String> operatorsByOffset) {
       Pattern.compile(
           "#|(?:<<=?|>>=?|&&|!?~~?\\*?|\\b(?:not\\s++)?i?like)(?=\\s*+(?:any|all|some)\\s*+\\()");
 
+  private static final Pattern EMPTY_SELECT =
+      Pattern.compile("\\bexists\\s*+\\(\\s*+select(\\s)\\s*+from\\b");
+
   private static final Map<String, String> SYMBOLS =
       ImmutableMap.of(
           "like", "~~", "not like", "!~~", "ilike", "~~*", "not ilike", "!~~*", "~", "regexp_like");
@@ -68,6 +71,7 @@ record SourceText(String text, Map<Integer, String> operatorsByOffset) {
             throw new Rejection(message, offset(sql, found.start()));
           }
         });
+    EMPTY_SELECT.matcher(code).results().forEach(empty -> folded[empty.start(1)] = '*');
     Map<Integer, String> operators = new HashMap<>();
     Matcher operator = UNPARSABLE.matcher(code);
     while (operator.find()) {

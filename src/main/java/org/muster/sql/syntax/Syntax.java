@@ -66,7 +66,16 @@ public final class Syntax {
   }
 
   public Rejection reject(String message) {
-    return new Rejection(message, offset);
+    // Some expressions, such as COALESCE, are placed only by their parts.
+    int place =
+        json.has("class") && !json.path("query_location").isInt()
+            ? json.findValues("query_location").stream()
+                .filter(JsonNode::isInt)
+                .mapToInt(JsonNode::intValue)
+                .min()
+                .orElse(offset)
+            : offset;
+    return new Rejection(message, place);
   }
 
   private static boolean same(JsonNode one, JsonNode other) {

@@ -54,8 +54,12 @@ public final class Folding {
       Constant parsed = Parsing.parse(constant.asText(), type);
       return parsed.type().equals(type) ? parsed : null;
     }
-    if (constant.value() instanceof IpAddress address && type.equals(SqlType.CIDR)) {
-      return new Constant(type, new IpNetwork(address, address.width()));
+    if (from.isAddress() && type.isAddress() && !type.equals(SqlType.INET)) {
+      return new Constant(
+          type,
+          constant.value() instanceof IpAddress address
+              ? new IpNetwork(address, address.width())
+              : constant.value());
     }
     if (from.equals(SqlType.DATE) && type.equals(SqlType.TIMESTAMP)) {
       return new Constant(type, Math.multiplyExact(constant.asLong(), TimeText.DAY));

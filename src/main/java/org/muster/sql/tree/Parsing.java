@@ -9,7 +9,7 @@ import org.muster.sql.syntax.Rejection;
 public final class Parsing {
   private Parsing() {}
 
-  /** A numeric gets the scale that it was written with, and an inet with a prefix is a cidr. */
+  /** A numeric gets the scale that it was written with, and an inet may turn out to be PREFIXED. */
   public static Constant parse(String text, SqlType type) {
     String trimmed = text.strip();
     try {
@@ -24,7 +24,7 @@ public final class Parsing {
         case TIMESTAMP -> new Constant(type, TimeText.timestamp(trimmed));
         case INTERVAL -> new Constant(type, TimeText.interval(trimmed));
         case INET -> address(trimmed);
-        case CIDR -> new Constant(type, IpNetwork.parse(trimmed));
+        case CIDR, PREFIXED -> new Constant(type, IpNetwork.parse(trimmed));
       };
     } catch (IllegalArgumentException | ArithmeticException e) {
       throw invalid(text, type);
@@ -56,7 +56,7 @@ public final class Parsing {
     IpNetwork network = IpNetwork.parse(text);
     return network.bits() == network.address().width()
         ? new Constant(SqlType.INET, network.address())
-        : new Constant(SqlType.CIDR, network);
+        : new Constant(SqlType.PREFIXED, network);
   }
 
   private static boolean truth(String text) {

@@ -20,7 +20,9 @@ public record SqlType(Kind kind, int scale) {
     TIMESTAMP("timestamp", Type.Kind.TIMESTAMP),
     INTERVAL("interval", Type.Kind.INTERVAL),
     INET("inet", Type.Kind.INET),
-    CIDR("cidr", Type.Kind.CIDR);
+    CIDR("cidr", Type.Kind.CIDR),
+    /** An inet that may have a prefix length, as in a list of both addresses and networks. */
+    PREFIXED("inet", Type.Kind.CIDR);
 
     private final String sqlName;
     private final Type.Kind heldAs;
@@ -44,6 +46,7 @@ public record SqlType(Kind kind, int scale) {
   public static final SqlType INTERVAL = new SqlType(Kind.INTERVAL, 0);
   public static final SqlType INET = new SqlType(Kind.INET, 0);
   public static final SqlType CIDR = new SqlType(Kind.CIDR, 0);
+  public static final SqlType PREFIXED = new SqlType(Kind.PREFIXED, 0);
 
   /** Of 38 digits, this leaves 20 before the point, which is room for any bigint. */
   public static final int MAX_SCALE = 18;
@@ -78,7 +81,7 @@ public record SqlType(Kind kind, int scale) {
   }
 
   public boolean isAddress() {
-    return kind == Kind.INET || kind == Kind.CIDR;
+    return kind == Kind.INET || kind == Kind.CIDR || kind == Kind.PREFIXED;
   }
 
   @Override

@@ -75,6 +75,19 @@ public final class Terms {
     return term.type().equals(type) ? term : Apply.of(Operator.CAST, type, term);
   }
 
+  /** The text of an inet, which shows a prefix length only if it is not the whole address's. */
+  public static Term inetText(Term inet) {
+    Term host = Apply.of(Operator.HOST, SqlType.TEXT, inet);
+    if (inet.type().equals(SqlType.INET)) {
+      return host;
+    }
+    Term whole = Apply.of(Operator.MASKLEN, SqlType.INTEGER, cast(inet, SqlType.INET));
+    return choose(
+        test(Operator.EQUAL, Apply.of(Operator.MASKLEN, SqlType.INTEGER, inet), whole),
+        host,
+        cast(inet, SqlType.TEXT));
+  }
+
   public static List<Term> conjuncts(Term term) {
     if (term.is(Operator.AND)) {
       return term.argumentsOf(Operator.AND).stream()
@@ -150,8 +163,9 @@ public final class Terms {
           case DIVIDE, MODULO -> apply.argument(1) instanceof Constant;
           case ADD, SUBTRACT, MULTIPLY, NEGATE -> !apply.type().equals(SqlType.INTEGER);
           case CAST ->
-              apply.argument(0).type().isNumber()
-                  && apply.type().kind().compareTo(apply.argument(0).type().kind()) >= 0;
+              apply.argument(0).type().isAddress()
+                  || (apply.argument(0).type().isNumber()
+                      && apply.type().kind().compareTo(apply.argument(0).type().kind()) >= 0);
           default -> false;
         };
     return safe && apply.arguments().stream().allMatch(Terms::cannotFail);

@@ -28,7 +28,7 @@ import org.muster.sql.reference.SampleLogs;
  */
 final class DifferentialTest {
   private static final int FIRST = Integer.getInteger("fuzz.first", 0);
-  private static final int COUNT = Integer.getInteger("fuzz.count", 300);
+  private static final int COUNT = Integer.getInteger("fuzz.count", 500);
   private static final int THREADS = Integer.getInteger("fuzz.threads", 2);
   private static final int QUERIES_PER_PACT = 50;
 

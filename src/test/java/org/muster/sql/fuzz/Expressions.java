@@ -73,7 +73,7 @@ final class Expressions {
           date_bin('7 minutes', {TIME}, TIMESTAMP '2077-01-01 00:01:00')
           """,
           Kind.ADDRESS,
-          "host({NETWORK})::inet; coalesce({ADDRESS}, '0.0.0.0')",
+          "host({NETWORK})::inet; {NETWORK}::inet; coalesce({ADDRESS}, '0.0.0.0')",
           Kind.NETWORK,
           "subnet({ADDRESS}, 24); subnet({ADDRESS}, 24); subnet({ADDRESS}, 16, 32); {ADDRESS}::cidr; network(set_masklen({ADDRESS}, 20))",
           Kind.BOOLEAN,
