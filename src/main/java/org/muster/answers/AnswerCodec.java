@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -86,7 +87,7 @@ public final class AnswerCodec {
       byte[] compressed =
           cipher(Cipher.DECRYPT_MODE, answer.getId()).doFinal(answer.getCiphertext().toByteArray());
       try (InputStream text = new InflaterInputStream(new ByteArrayInputStream(compressed))) {
-        return Optional.of(ByteString.copyFrom(text.readNBytes(MOST_TEXT_BYTES)))
+        return Optional.of(UnsafeByteOperations.unsafeWrap(text.readNBytes(MOST_TEXT_BYTES)))
             .filter(opened -> provenId(opened).equals(Optional.of(answer.getId())));
       }
     } catch (GeneralSecurityException | IOException damaged) {

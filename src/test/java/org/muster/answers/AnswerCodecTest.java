@@ -3,6 +3,7 @@ package org.muster.answers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.muster.query.PackedAnswer;
 
@@ -25,6 +26,16 @@ class AnswerCodecTest {
   @Test
   void theSaltPutsTheAnswerWhereItIsWanted() {
     assertThat(AnswerCodec.locator(answer.getId())).startsWith("a");
+  }
+
+  @Test
+  void aCopyThatInflatesPastTheLimitDoesNotOpen() {
+    ByteString megabyte = ByteString.copyFrom(new byte[1 << 20]);
+    ByteString endless = OBJECT.concat(ByteString.copyFrom(Collections.nCopies(129, megabyte)));
+    PackedAnswer bomb = AnswerCodec.pack(endless, 1, 2, _ -> true);
+
+    assertThat(bomb.getSerializedSize()).isLessThan(1 << 20);
+    assertThat(AnswerCodec.tryOpen(bomb).isPresent()).isFalse();
   }
 
   @Test

@@ -6,15 +6,19 @@ import static org.muster.store.SampleRows.flows;
 import com.google.common.base.Suppliers;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.muster.engine.LocalPact;
 import org.muster.engine.rows.QueryException;
+import org.muster.fuzz.Edits;
 import org.muster.plan.Plan;
 import org.muster.schema.IpNetwork;
 
@@ -29,13 +33,16 @@ public final class PlanFuzzer {
           .with("firewall.ts", "1m")
           .with(new OwnHosts(List.of(IpNetwork.parse("10.0.0.0/8")), OwnHosts.NONE.finest()));
 
+  private static final List<ByteString> SOUND =
+      SampleQuestions.all().stream().map(sql -> SampleQuestions.plan(sql).toByteString()).toList();
+
   private static final Supplier<LocalPact> SITE = Suppliers.memoize(PlanFuzzer::openSite);
 
   private PlanFuzzer() {}
 
   public static void fuzzerTestOneInput(byte[] input) {
     try {
-      Plan plan = Plan.parseFrom(input);
+      Plan plan = Plan.parseFrom(bytesOf(input));
       Tracer.outputs(plan, Policy.STANDARD);
       if (isSound(plan)) {
         SITE.get().run(plan, 1);
@@ -47,9 +54,21 @@ public final class PlanFuzzer {
   }
 
   public static List<byte[]> seeds() {
-    return SampleQuestions.all().stream()
-        .map(sql -> SampleQuestions.plan(sql).toByteArray())
-        .toList();
+    List<byte[]> seeds = new ArrayList<>();
+    for (int number = 0; number < SOUND.size(); number++) {
+      seeds.add(SOUND.get(number).toByteArray());
+      seeds.add(new byte[] {0, (byte) number, 0, 1, 0, 0, 0, 0, 0, 0, 5, 1});
+    }
+    return seeds;
+  }
+
+  /** No message begins with a zero. Such an input names a sound plan, and edits it. */
+  private static ByteString bytesOf(byte[] input) {
+    if (input.length < 2 || input[0] != 0) {
+      return ByteString.copyFrom(input);
+    }
+    ByteString sound = SOUND.get(Math.floorMod(input[1], SOUND.size()));
+    return Edits.apply(sound, ByteBuffer.wrap(input, 2, input.length - 2));
   }
 
   /** The dataflow lets no plan of fewer stages reach an engine. */

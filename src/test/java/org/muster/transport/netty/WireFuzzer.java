@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import org.muster.fuzz.Edits;
 import org.muster.fuzz.TamperedPact;
 import org.muster.identity.Notary;
 import org.muster.roster.Directory;
@@ -22,21 +23,28 @@ import org.muster.transport.Frame;
  * All that a member can send, from the bytes inside TLS to the handlers of its messages.
  *
  * <p>An input is one byte, then a stream of chunks. The frames in it replace those that a simulated
- * pact would have sent, from the place that the byte names.
+ * pact would have sent, from the place that the byte names. If the second byte is {@link #EDIT},
+ * which begins no chunk this short, the rest edits the frame at that place instead.
  */
 public final class WireFuzzer {
+  private static final byte EDIT = -1;
   private static final String SELF = SeededPact.siteName(0);
   private static final Notary NOTARY = TamperedPact.PACT.key(SELF).notary();
 
   private WireFuzzer() {}
 
   public static void fuzzerTestOneInput(byte[] input) {
-    if (input.length == 0) {
+    if (input.length < 2) {
+      return;
+    }
+    int[] untouched = {Byte.toUnsignedInt(input[0])};
+    if (input[1] == EDIT) {
+      ByteBuffer script = ByteBuffer.wrap(input, 2, input.length - 2);
+      TamperedPact.run(frame -> untouched[0]-- == 0 ? edited(frame, script) : frame);
       return;
     }
     Queue<Frame> forged = decode(Unpooled.wrappedBuffer(input, 1, input.length - 1));
     if (!forged.isEmpty()) {
-      int[] untouched = {Byte.toUnsignedInt(input[0])};
       TamperedPact.run(frame -> untouched[0]-- > 0 || forged.isEmpty() ? frame : forged.remove());
     }
   }
@@ -58,6 +66,7 @@ public final class WireFuzzer {
       parts.putShort((short) 5).put((byte) Chunks.BEGIN).putInt(frame.length);
       parts.putShort((short) (1 + frame.length)).put((byte) Chunks.MORE).put(frame);
       seeds.add(parts.array());
+      seeds.add(new byte[] {(byte) place, EDIT, 0, 0, 0, 1, 0, 0, 5, 1});
     }
     Hello hello =
         Hello.newBuilder()
@@ -66,6 +75,14 @@ public final class WireFuzzer {
             .build();
     seeds.add(chunk(0, Chunks.HELLO, hello.toByteArray()).array());
     return seeds;
+  }
+
+  private static Frame edited(Frame frame, ByteBuffer script) {
+    try {
+      return Frame.parseFrom(Edits.apply(frame.toByteString(), script));
+    } catch (IOException linkWouldClose) {
+      return frame;
+    }
   }
 
   private static ByteBuffer chunk(int place, int kind, byte[] content) {
