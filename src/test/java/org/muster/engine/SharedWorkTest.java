@@ -121,6 +121,27 @@ class SharedWorkTest {
     }
   }
 
+  @Test
+  void aWindowThatDoesNotFitLeavesTheRowsThatDo(@TempDir Path directory) throws IOException {
+    try (LocalPact pact = new LocalPact(directory, 1, 1 << 20)) {
+      append(List.of(pact), flows(START, 60 * MINUTE, 60_000));
+      Query recent = Query.newBuilder().setPlan(buckets((START - MINUTE) * 1000)).build();
+      Contribution before = pact.contribute(0, recent);
+      long held = pact.workers().memory().copiedBytes();
+      assertThat(pact.contribute(0, Query.newBuilder().setPlan(buckets(0)).build()).hasRows())
+          .isTrue();
+      assertThat(pact.workers().memory().copiedBytes()).isPositive().isEqualTo(held);
+      assertThat(pact.contribute(0, recent)).isEqualTo(before);
+
+      for (int period = 0; period < 2; period++) {
+        pact.advance(Duration.ofMinutes(6));
+        pact.contribute(
+            0, Query.newBuilder().setPlan(buckets((START + 2 * MINUTE) * 1000)).build());
+      }
+      assertThat(pact.workers().memory().copiedBytes()).isLessThan(held / 4);
+    }
+  }
+
   private static Expression since(long micros) {
     return call(BOOLEAN, Operator.GREATER_OR_EQUAL, column(0), literal(TIMESTAMP, micros));
   }

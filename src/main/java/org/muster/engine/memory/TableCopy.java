@@ -39,7 +39,7 @@ public final class TableCopy {
   private final LongSupplier room;
   private final Ticker ticker;
 
-  /** The least lately used comes first. Keys with too many values have an empty entry. */
+  /** The least lately used comes first. Keys whose index is too large have an empty entry. */
   private final SequencedMap<List<Key>, Optional<KeyIndex>> indexes = new LinkedHashMap<>();
 
   private RecentRows rows;
@@ -78,19 +78,22 @@ public final class TableCopy {
         || (tooEarly.isPresent() && wanted <= tooEarly.getAsLong())) {
       return Optional.empty();
     }
-    boolean complete = false;
-    try {
-      update(wanted, head, reader);
-      complete = true;
-      return Optional.of(rows);
-    } catch (NoRoom e) {
-      tooEarly = OptionalLong.of(Math.min(wanted, fromMicros));
-      return Optional.empty();
-    } finally {
-      if (!complete) {
-        startAgain();
-      }
+    if (hasLostRows(head) || (versionOf(head) > sequence && !loadNewBatches(reader))) {
+      startAgain();
     }
+    sequence = versionOf(head);
+    retainedFromMillis = head.retainedFromMillis();
+    if (wanted < fromMicros) {
+      if (!load(
+          reader,
+          (fromMicros == NOTHING ? "true" : "ts < " + timestamp(fromMicros)) + since(wanted))) {
+        tooEarly = OptionalLong.of(wanted);
+        return Optional.empty();
+      }
+      fromMicros = wanted;
+    }
+    earliestWanted = Math.min(earliestWanted, wanted);
+    return Optional.of(rows);
   }
 
   /** The same rows, indexed by the keys. Also empty if the keys have too many values. */
@@ -105,34 +108,21 @@ public final class TableCopy {
             : Optional.of(KeyIndex.empty(keys, RecentRows.none(table)));
     index = index.flatMap(known -> known.updatedTo(rows));
     indexes.putLast(keys, index);
-    measure();
-    while (indexes.size() > MOST_INDEXES || (!indexes.isEmpty() && room.getAsLong() < 0)) {
+    if (indexes.size() > MOST_INDEXES) {
       indexes.pollFirstEntry();
+    }
+    measure();
+    if (room.getAsLong() < 0) {
+      // Building it anew for every query would cost more than going without.
+      indexes.put(keys, Optional.empty());
       measure();
     }
+
     return index;
   }
 
   long bytes() {
     return bytes;
-  }
-
-  private void update(long wanted, Head head, Reader reader) throws SQLException {
-    if (hasLostRows(head)) {
-      startAgain();
-    }
-    if (fromMicros != NOTHING && versionOf(head) > sequence) {
-      load(reader, "batch > " + sequence + since(fromMicros));
-    }
-    if (wanted < fromMicros) {
-      load(
-          reader,
-          (fromMicros == NOTHING ? "true" : "ts < " + timestamp(fromMicros)) + since(wanted));
-      fromMicros = wanted;
-    }
-    sequence = versionOf(head);
-    retainedFromMillis = head.retainedFromMillis();
-    earliestWanted = Math.min(earliestWanted, wanted);
   }
 
   /** Drops what no query of the last period wanted. */
@@ -144,6 +134,7 @@ public final class TableCopy {
         indexes.replaceAll((_, index) -> index.flatMap(known -> known.updatedTo(rows)));
         measure();
       }
+      indexes.values().removeIf(Optional::isEmpty);
       trimmedAtNanos = ticker.read();
       earliestWanted = NOTHING;
       tooEarly = OptionalLong.empty();
@@ -170,16 +161,31 @@ public final class TableCopy {
     measure();
   }
 
-  private void load(Reader reader, String condition) throws SQLException {
-    reader.read(
-        condition,
-        run -> {
-          rows = rows.plus(run);
-          measure();
-          if (room.getAsLong() < 0) {
-            throw new NoRoom();
-          }
-        });
+  private boolean loadNewBatches(Reader reader) throws SQLException {
+    return fromMicros == NOTHING || load(reader, "batch > " + sequence + since(fromMicros));
+  }
+
+  /** Adds all the rows or none, and says whether there was room for them. */
+  private boolean load(Reader reader, String condition) throws SQLException {
+    RecentRows outcome = rows;
+    try {
+      reader.read(
+          condition,
+          run -> {
+            rows = rows.plus(run);
+            measure();
+            if (room.getAsLong() < 0) {
+              throw new NoRoom();
+            }
+          });
+      outcome = rows;
+      return true;
+    } catch (NoRoom e) {
+      return false;
+    } finally {
+      rows = outcome;
+      measure();
+    }
   }
 
   private void measure() {

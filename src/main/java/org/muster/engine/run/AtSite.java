@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.muster.engine.duckdb.Execution;
 import org.muster.engine.duckdb.Interruption;
 import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.memory.Selection;
@@ -51,7 +52,7 @@ record AtSite(Site site, Workspace workspace, Interruption interruption) impleme
     String sql =
         inputs.statement(
             shared, targets, new Home(site.kind(), site.region(), site.snapshot()::relation));
-    var execution = inputs.execution(site.name(), targets, interruption);
+    Execution execution = inputs.execution(site.name(), targets, interruption);
     if (Iterables.all(
         Iterables.concat(shared, Iterables.transform(targets, Target::relation)),
         relation ->
@@ -117,8 +118,9 @@ record AtSite(Site site, Workspace workspace, Interruption interruption) impleme
       Inputs none = new Inputs(workspace);
       String sql =
           none.statement(List.of(), targets, new Home(site.kind(), site.region(), _ -> rows));
-      snapshot.read(
-          connection -> none.execution(site.name(), targets, interruption).run(connection, sql));
+      // The rows serve the next query even if this one is cancelled, so the read goes on.
+      Execution execution = none.execution(site.name(), targets, new Interruption());
+      snapshot.read(connection -> execution.run(connection, sql));
     };
   }
 }
