@@ -21,6 +21,17 @@ import org.muster.roster.Member;
  */
 final class Admission {
   private static final double SHARE_OF_DEADLINE = 0.75;
+
+  /**
+   * A long queue spares a surge its 429s. In a flood most get one anyway, and a long queue only
+   * brings the rest so near their deadlines that any slowing loses them all.
+   */
+  private static final double SHARE_IN_A_FLOOD = 0.4;
+
+  /** A flood is when this many more queries have lately been turned away than taken on. */
+  private static final double FLOOD = 3;
+
+  private static final double EXCESS_HALF_LIFE_MILLIS = 10_000;
   private static final long WORTH_REPORTING_MILLIS = 2_000;
   private static final long REPORT_GAP_MILLIS = 1_000;
 
@@ -43,11 +54,15 @@ final class Admission {
   private final Overlay overlay;
   private final Engine engine;
   private final Map<String, Report> reports = new LinkedHashMap<>();
+  private final Turnover turnover;
+  private double excessRefusals;
+  private long decidedAt = Long.MIN_VALUE / 2;
   private long reportedAt = Long.MIN_VALUE / 2;
 
   Admission(Overlay overlay, Engine engine) {
     this.overlay = overlay;
     this.engine = engine;
+    this.turnover = new Turnover(overlay.loop());
   }
 
   /** Call it when work arrives. Costs nothing unless this site is behind. */
@@ -69,7 +84,20 @@ final class Admission {
 
   boolean admits(Terms terms, long remainingMillis) {
     long now = overlay.loop().now();
-    double limit = Math.max(0, remainingMillis) * SHARE_OF_DEADLINE;
+    excessRefusals *= StrictMath.pow(0.5, (now - decidedAt) / EXCESS_HALF_LIFE_MILLIS);
+    decidedAt = now;
+    double share = excessRefusals >= FLOOD ? SHARE_IN_A_FLOOD : SHARE_OF_DEADLINE;
+    boolean admitted = finishesWithin(Math.max(0, remainingMillis) * share, terms);
+    excessRefusals = Math.max(0, excessRefusals + (admitted ? -1 : 1));
+    return admitted;
+  }
+
+  Turnover turnover() {
+    return turnover;
+  }
+
+  private boolean finishesWithin(double limit, Terms terms) {
+    long now = overlay.loop().now();
     reports.values().removeIf(report -> now - report.heardAt() > REPORT_LIFETIME_MILLIS);
     long behind =
         reports.values().stream()
@@ -77,7 +105,11 @@ final class Admission {
             .count();
     double slack = 1 - Math.max(LEAST_COVERAGE, terms.getMinCoverage());
     long tolerated = Math.round(SHARE_OF_SLACK * slack * (sample().size() + 1));
-    return behind <= Math.max(0, tolerated) && ownBacklogMillis() <= limit;
+    // Queries also pile up behind a cut, and there a refusal that names the missing says more.
+    boolean busy = !reports.isEmpty() || ownBacklogMillis() >= WORTH_REPORTING_MILLIS;
+    return behind <= Math.max(0, tolerated)
+        && ownBacklogMillis() <= limit
+        && !(busy && turnover.expectedMillis() > limit);
   }
 
   private List<String> sample() {

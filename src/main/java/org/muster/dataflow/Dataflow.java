@@ -154,12 +154,18 @@ public final class Dataflow {
           .ifPresent(
               query -> {
                 Custody custody =
-                    new Custody(context, query, attempt, () -> custodiesByAttempt.remove(attempt));
+                    new Custody(context, query, attempt, () -> custodyEnded(attempt));
+                context.admission().turnover().opened(attempt);
                 custodiesByAttempt.put(attempt, custody);
                 custody.collect(request, responder);
                 custody.start(request);
               });
     }
+  }
+
+  private void custodyEnded(long attempt) {
+    custodiesByAttempt.remove(attempt);
+    context.admission().turnover().ended(attempt);
   }
 
   private void reduce(ReduceRequest request, Responder<ReduceReply> responder) {
