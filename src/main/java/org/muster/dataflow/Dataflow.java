@@ -153,8 +153,7 @@ public final class Dataflow {
           .open(request.getQuery(), responder, RESIGNED)
           .ifPresent(
               query -> {
-                Custody custody =
-                    new Custody(context, query, attempt, () -> custodyEnded(attempt));
+                Custody custody = new Custody(context, query, attempt, () -> custodyEnded(attempt));
                 context.admission().turnover().opened(attempt);
                 custodiesByAttempt.put(attempt, custody);
                 custody.collect(request, responder);

@@ -67,7 +67,7 @@ public final class Compare {
       throw new IOException(
           "So that one site can be stalled alone, --per-process must divide " + (sites - 1) + ".");
     }
-    Contest contest = Contest.of(sites, scale);
+    Contest contest = Contest.frozen(sites, scale);
     pact("muster", THIS_CHECKOUT, contest, sitesPerProcess);
     contenders.add(new PostgresFederation(contest, clients, programs, folder));
     if (baseline != null) {
@@ -104,7 +104,7 @@ public final class Compare {
       @Option(names = "--scale", defaultValue = "1") double scale,
       @Option(names = "--rounds", defaultValue = "3") int rounds)
       throws Exception {
-    Contest contest = Contest.of(sites, scale);
+    Contest contest = Contest.frozen(sites, scale);
     MusterPact pact = pact("muster", THIS_CHECKOUT, contest, 1);
     pact.start();
     try (Session pool = new PooledDuckDb(contest, folder.resolve("pooled.duckdb"));
@@ -132,7 +132,7 @@ public final class Compare {
       @Option(names = "--gigabytes", defaultValue = "1,50", split = ",") List<Double> sizes,
       @Option(names = "--rounds", defaultValue = "3") int rounds)
       throws Exception {
-    Contest contest = Contest.of(sites, 1);
+    Contest contest = Contest.live(sites, 1);
     MusterPact pact = pact("muster", THIS_CHECKOUT, contest, 1);
     pact.start();
     for (double size : sizes) {
@@ -142,7 +142,7 @@ public final class Compare {
       pact.start();
       Heat.answersPerSecond(pact, 4, Duration.ofSeconds(20));
       try (Session session = pact.open()) {
-        Heat.checkRows(session, contest);
+        pact.checkAnswer();
         List<String> waits = new ArrayList<>();
         for (int round = 0; round < rounds; round++) {
           waits.add("%.3f s".formatted(Heat.medianSeconds(session, QUESTIONS_TIMED)));

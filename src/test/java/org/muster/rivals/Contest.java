@@ -2,7 +2,6 @@ package org.muster.rivals;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -13,17 +12,26 @@ import org.muster.synthetic.Batch;
 import org.muster.synthetic.Question;
 import org.muster.synthetic.Scenario;
 
-/** The data that every contender gets. Its history ends tomorrow, so no site ingests more. */
+/** The data that every contender gets. */
 record Contest(int sites, Scenario scenario) {
   static final int WINDOW_SECONDS = 900;
 
-  static Contest of(int sites, double scale) {
-    Instant end = Instant.now().plus(Duration.ofDays(1)).truncatedTo(ChronoUnit.SECONDS);
-    return new Contest(sites, new Scenario(1, scale, end.toEpochMilli(), 30));
+  /** Its history ends tomorrow, so no site ingests more. */
+  static Contest frozen(int sites, double scale) {
+    return endingAt(Instant.now().plus(Duration.ofDays(1)), sites, scale);
+  }
+
+  /** For Muster alone. Its sites keep ingesting, so each question has to read their stores. */
+  static Contest live(int sites, double scale) {
+    return endingAt(Instant.now(), sites, scale);
+  }
+
+  private static Contest endingAt(Instant end, int sites, double scale) {
+    return new Contest(sites, new Scenario(1, scale, end.getEpochSecond() * 1000, 30));
   }
 
   Instant asOf() {
-    return Instant.ofEpochMilli(scenario.originMillis());
+    return Instant.ofEpochMilli(Math.max(scenario.originMillis(), System.currentTimeMillis()));
   }
 
   long sequence() {

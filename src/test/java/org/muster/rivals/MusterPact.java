@@ -5,8 +5,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.muster.client.Answer;
@@ -14,6 +17,8 @@ import org.muster.client.Question;
 import org.muster.fleet.Counters;
 import org.muster.fleet.Fleet;
 import org.muster.fleet.Hosts;
+import org.muster.reference.Reference;
+import org.muster.reference.RowComparison;
 import org.muster.roster.SeededPact;
 
 /** Muster as some checkout builds it, with the machine's own links, since the rivals have those. */
@@ -77,6 +82,21 @@ final class MusterPact implements Contender {
     Programs.signal(signal, Long.parseLong(Files.readString(pidFile).strip()));
   }
 
+  /** Holds one answer against the snapshots that its manifest names. */
+  void checkAnswer() throws IOException {
+    Answer answer = answer(0, Contest.WINDOW_SECONDS);
+    SortedMap<String, Long> sequences = new TreeMap<>();
+    answer.manifest().covered().forEach(site -> sequences.put(site.site(), site.sequence()));
+    var expected =
+        new Reference(contest.scenario())
+            .rows(contest.flagship(), Instant.parse(answer.asOf()), sequences);
+    RowComparison.difference(expected, answer.rows())
+        .ifPresent(
+            difference -> {
+              throw new IllegalStateException("Wrong answer: " + difference);
+            });
+  }
+
   double cpuSeconds() throws InterruptedException {
     Counters counters = Counters.read(fleet, fleet.founderSites());
     return counters
@@ -115,7 +135,7 @@ final class MusterPact implements Contender {
                 "--sites=" + contest.sites(),
                 "--per-process=" + fleet.sitesPerProcess(),
                 "--scale=" + contest.scenario().scale(),
-                "--founded=" + contest.asOf().getEpochSecond()));
+                "--founded=" + contest.scenario().originMillis() / 1000));
     command.addAll(more);
     Programs.run(command);
   }

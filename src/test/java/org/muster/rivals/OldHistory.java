@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * of gigabytes would take an hour; this writes the same table directly.
  */
 final class OldHistory {
-  private static final int COPIES_AT_ONCE = 24;
+  private static final int COPIES_AT_ONCE = 4;
 
   /** Copies stay clear of the question's window, and within the seven days that a site retains. */
   private static final int SPAN_HOURS = 144;
