@@ -69,6 +69,11 @@ No random test hit that window; it was found by reading, and then shown by
 `aSourceThatLosesItsDiskWhileBeingAskedMisleadsNobody`. Both replies now say whether their sender still
 has the roster that is wanted.
 
+**A sole founder with an empty disk took itself for the pact.** The argument above needs another
+member to ask, and its charter names none. The random test began at two founders, so this too was found
+by reading. Nothing on the disk can tell a first start from a lost disk, so there is no full cure. Such
+a site now waits five seconds, in which its neighbours dial it, and the guide advises three founders.
+
 **A resignation cannot be acknowledged**, because whoever stores it closes the link. The site hands it
 to another member, who replies first and publishes half a second later.
 

@@ -21,6 +21,7 @@ public final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final long RETRY_STEP_MILLIS = 200;
   private static final long LONGEST_RETRY_GAP_MILLIS = 1_500;
+  private static final long SOLITUDE_MILLIS = 5_000;
 
   /** About ten seconds' worth; a record that is not confirmed by then still spreads by gossip. */
   private static final int PUBLISHING_ATTEMPTS = 10;
@@ -32,6 +33,7 @@ public final class Membership {
   private final RollCalls rollCalls;
   private final Resignations resignations;
   private final List<Runnable> awaitingReady = new ArrayList<>();
+  private long startedAt;
   private volatile boolean caughtUp;
   private volatile Tally lastTally = Tally.getDefaultInstance();
 
@@ -59,6 +61,7 @@ public final class Membership {
    */
   public void start(Runnable seekContacts) {
     directory.onChange(() -> overlay.loop().execute(() -> files.flush(_ -> {})));
+    startedAt = overlay.loop().now();
     gossip.start();
     catchUp(0, seekContacts);
   }
@@ -138,7 +141,7 @@ public final class Membership {
         news,
         tally -> {
           tally.ifPresent(counted -> lastTally = counted);
-          if (tally.filter(Quorum::isReached).isPresent()) {
+          if (tally.filter(Quorum::isReached).filter(this::isCredible).isPresent()) {
             files.keep(standing);
             becomeReady();
           } else {
@@ -146,6 +149,14 @@ public final class Membership {
             retry(attempt, () -> catchUp(attempt + 1, seekContacts));
           }
         });
+  }
+
+  /**
+   * A sole founder that has lost its disk knows nobody to ask. It waits for long enough that any
+   * neighbours will have dialled it, before it believes that it is the whole pact.
+   */
+  private boolean isCredible(Tally tally) {
+    return tally.getAnswered() > 0 || overlay.loop().now() - startedAt >= SOLITUDE_MILLIS;
   }
 
   private void becomeReady() {

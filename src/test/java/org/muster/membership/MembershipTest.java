@@ -145,6 +145,21 @@ class MembershipTest {
   }
 
   @Test
+  void aSoleFounderThatLostItsDiskDoesNotTakeItselfForThePact() {
+    RosterKeepers pact = RosterKeepers.founded(11, 1);
+    List<Keeper> admitted = List.of(pact.join(), pact.join(), pact.join(), pact.join());
+    assertThat(pact.eventually(30_000, Keeper::isReady)).isTrue();
+    Keeper founder = pact.get(0);
+    founder.host.crash();
+    founder.host.disk().wipe();
+    pact.world.runFor(200_000);
+    founder.restart();
+
+    assertThat(pact.world.runUntil(60_000, founder::isReady)).isTrue();
+    assertThat(admitted).allMatch(founder::knows);
+  }
+
+  @Test
   void aDamagedFileIsRefilled() {
     RosterKeepers pact = RosterKeepers.founded(7, 5);
     Keeper newcomer = pact.join();
