@@ -147,6 +147,7 @@ class MembershipTest {
   @Test
   void aSoleFounderThatLostItsDiskDoesNotTakeItselfForThePact() {
     RosterKeepers pact = RosterKeepers.founded(11, 1);
+    pact.useHellos();
     List<Keeper> admitted = List.of(pact.join(), pact.join(), pact.join(), pact.join());
     assertThat(pact.eventually(30_000, Keeper::isReady)).isTrue();
     Keeper founder = pact.get(0);

@@ -22,6 +22,7 @@ final class RosterKeepers {
   final World world;
   final SeededPact pact;
   private final List<Keeper> keepers = new ArrayList<>();
+  private boolean hellos;
 
   RosterKeepers(long seed, SeededPact pact) {
     this.world = new World(seed);
@@ -72,6 +73,23 @@ final class RosterKeepers {
     return false;
   }
 
+  /**
+   * From now on a site that dials shows its records, as on a real link. Other tests do without, so
+   * that a newcomer's own hello cannot make up for a record that a roll call failed to bring.
+   */
+  void useHellos() {
+    hellos = true;
+  }
+
+  private boolean accepts(Directory listener, String site) {
+    if (hellos) {
+      keepers.stream()
+          .filter(keeper -> keeper.site().equals(site))
+          .forEach(keeper -> listener.introduced(keeper.directory.introduction()));
+    }
+    return !listener.get().hasDeparted(site);
+  }
+
   final class Keeper {
     final Host host;
     private final List<SiteRecords> configured;
@@ -105,10 +123,8 @@ final class RosterKeepers {
       Directory fresh = new Directory(site(), pact.roster());
       fresh.learn(configured);
       directory = fresh;
-      // A stranger's hello would introduce it; the simulated links have none, and take it on trust.
       host.transport()
-          .restrict(
-              site -> fresh.get().find(site).isPresent(), site -> !fresh.get().hasDeparted(site));
+          .restrict(site -> fresh.get().find(site).isPresent(), site -> accepts(fresh, site));
       Overlay overlay = new Overlay(site(), host.loop(), host.transport(), fresh);
       try {
         membership = Membership.open(overlay, fresh, host.disk());
