@@ -1,0 +1,97 @@
+# What a peer's JVM costs, and which options it gets
+
+A test runs 48 to 3,000 peers on one machine, and the target gives each site a third of a core. So
+whatever the JVM spends on itself is multiplied, and is taken from the queries. The options are in
+`testpact.PeerCommandLine`.
+
+All figures are from one 32-core machine that other work kept at a load of 40 to 150. CPU time is
+more telling than wall time there. Each figure is from a single run.
+
+## The problem
+
+Three things showed it.
+
+- A peer spent 5.5 s of CPU on starting.
+- The first question to a fresh pact took 990 ms, and later ones 44. Under churn some site is always
+  fresh, and a question waits for its slowest site.
+- A rehearsal with 300 full-size sites found the optimising compiler (C2) still taking 9 to 11 ms of
+  each site's CPU for each query after four minutes, and 1.1 GB resident in each peer.
+
+## Starting, and the first question
+
+Eight processes with a hundredth of the data; then 300 flagship questions, one after another.
+
+| options | CPU to start | first question | CPU per site and question | private memory when idle |
+| --- | --- | --- | --- | --- |
+| serial collector, compact headers | 5.5 s | 986 ms | 30.1 ms | 144 MB |
+| quick compiler (C1) only | 2.9 s | 680 ms | 17.5 ms | 111 MB |
+| ahead-of-time cache | 4.3 s | 244 ms | 24.3 ms | 116 MB |
+| cache, without its recorded profiles | 3.3 s | 368 ms | 27.2 ms | 114 MB |
+| cache, C2 at 20 times its thresholds | 3.2 s | 254 ms | 19.3 ms | 115 MB |
+| **cache, C1 only** | **2.2 s** | **256 ms** | **15.8 ms** | **93 MB** |
+
+The cache is the JDK's own, recorded from a three-site pact that answers a few questions. Making it
+takes 10 s or more, once for each build, so a pact of fewer than ten processes does not make one.
+
+**A wrong guess.** I expected the cache to save memory, as one file mapped by all. At first it saved
+almost none: 130 MB private against 134. The JVM maps it at a random address and patches it, which
+copies its pages. With `ArchiveRelocationMode=0` that became 109. This gives up address randomisation
+for the cache, which is why a real site's peer does not use it.
+
+## Full-size sites
+
+I guessed that C1 alone would lose once there were rows to crunch, and first landed a rule that gave
+large sites C2 at raised thresholds (`df9c5ab`). Then I ran five pacts side by side, so that all had
+the same noise: four full-size sites each, the benchmark's mix at 7 questions a second, ingest on.
+
+CPU of the whole process, in ms for each site and question:
+
+| options | questions 1-280 | 281-560 | 561-840 | of the last: engine, loop, C2 | resident |
+| --- | --- | --- | --- | --- | --- |
+| both compilers, heap from 28 MB | 50.0 | 38.2 | 38.8 | 17.9, 6.4, 9.5 | 1,372 MB |
+| **C1 only** | **37.6** | **29.7** | **29.3** | 18.9, 5.8, 0 | **516 MB** |
+| C2 at 20 times its thresholds | 42.8 | 32.2 | 31.2 | 18.4, 7.1, 0.4 | 567 MB |
+| the same, less inlining, two malloc arenas | 42.7 | 32.7 | 31.9 | 19.2, 7.2, 0.2 | 569 MB |
+| C2 for code that handles rows, C1 for the rest | 45.4 | 32.7 | 35.3 | 17.3, 6.8, 5.7 | 582 MB |
+
+All but the first had a young generation of 64 MB, in a heap from 192 MB.
+
+C2 made the engine's threads at most 1.6 ms quicker, and cost more than that. Raising its thresholds
+is worse than turning it off, most likely because code that waits for C2 keeps counting its own
+branches. So C1 alone replaced the rule (`5a92f00`).
+
+That holds for a test, which lasts minutes. A real peer runs for months, so `./muster peer` keeps
+both compilers. The price in tests is that ingesting CSV is about three times slower, and that the
+JDK's SHA-256 loses its fast form; peers now hash with a native library instead. The comparison was
+made while DuckDB did most of the engine's work, and is worth repeating when that moves into Java.
+
+**The memory was not C2's.** I had put 800 MB resident down to the compiler and to malloc, and
+limiting malloc's arenas changed nothing. It was the heap. Starting it small had made the young
+generation about 12 MB, so a query's garbage lived through a collection and was kept as old: the heap
+had grown to 1,009 MB to hold 76. With a 64 MB young generation it stayed at 185 MB, with a quarter as
+many collections.
+
+A peer also answers the flagship question to itself before it listens (`peer.WarmUp`). At full size,
+the first question then took 705 ms rather than 964; the rest is roles that a peer cannot play alone.
+
+## 3,000 peers on one machine
+
+The first try, at 50 to a process with a hundredth of the data, was not ready after 200 s. Each
+process had used 74 s of CPU, 7 of them collecting garbage, and five ran out of their 20,000
+descriptors.
+
+Three things changed before the second try, so I cannot say how much each gave:
+
+- the options above;
+- a process loads all its sites' logs before any of them dials. Before, its sites came up over 66 s,
+  and the early ones kept dialling the late;
+- the links no longer abandon a handshake that is under way when the overlay dials again.
+
+```
+./muster cluster up --dir /tmp/wide --sites 3000 --per-process 50
+```
+
+was then ready in 77 s, with 25 s of CPU and 790 MB in each process. Half of that CPU is on the loops,
+and a profile of them is led by TLS handshakes, sockets and signatures. The median peer has 116 links,
+but a few have nearly 700, and the worst process held 10,441 descriptors. I did not find out why, and
+did not try 100 to a process.
