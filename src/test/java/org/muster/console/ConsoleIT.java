@@ -125,7 +125,7 @@ class ConsoleIT {
     see("#view tbody tr", "site-0003");
 
     find("#explain").click();
-    see("#plan", "site");
+    see("#plan", "Stage 0, at every site");
   }
 
   private void ask(String sql) {
