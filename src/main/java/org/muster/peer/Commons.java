@@ -45,10 +45,13 @@ final class Commons implements Closeable {
   final EventLoopGroup httpThreads;
   final Workers workers;
 
-  /** Plans questions and unpacks answers. Throws when too much is waiting. */
+  /** Plans questions. Throws when too much is waiting, as the next two do. */
   final Executor questionThreads;
 
-  /** Waits for the stores' disks. Throws when too much is waiting. */
+  /** Unpacks answers, which must not miss their deadline behind a question that is hard to plan. */
+  final Executor answerThreads;
+
+  /** Waits for the stores' disks. */
   final Executor ingestThreads;
 
   /** For what is done now and then, and may wait its turn. */
@@ -65,6 +68,7 @@ final class Commons implements Closeable {
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
     questionThreads = pool("question", 2);
+    answerThreads = pool("answer", 2);
     ingestThreads = pool("ingest", Math.min(peers, 8));
     closer.register(housekeeping::shutdown);
     closer.register(loops::close);

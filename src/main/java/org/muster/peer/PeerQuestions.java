@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +61,7 @@ final class PeerQuestions implements Questions {
   public CompletableFuture<Optional<ByteString>> fetch(String id) {
     CompletableFuture<Optional<PackedAnswer>> packed = new CompletableFuture<>();
     loop.execute(() -> stack.fetch(id, packed::complete));
-    return packed.thenApplyAsync(found -> found.map(AnswerCodec::open), commons.questionThreads);
+    return packed.thenApplyAsync(found -> found.map(AnswerCodec::open), commons.answerThreads);
   }
 
   /** Takes no more questions. Completes when those that were taken have ended. */
@@ -102,7 +103,7 @@ final class PeerQuestions implements Questions {
                 open.remove(verdict);
                 loop.execute(this::stop);
               });
-      offTheLoop(this::plan);
+      offTheLoop(commons.questionThreads, this::plan);
       return verdict;
     }
 
@@ -153,6 +154,7 @@ final class PeerQuestions implements Questions {
       switch (outcome.getKindCase()) {
         case ANSWER ->
             offTheLoop(
+                commons.answerThreads,
                 () ->
                     verdict.complete(new Verdict.Answered(AnswerCodec.open(outcome.getAnswer()))));
         case REFUSAL -> verdict.complete(new Verdict.Refused(outcome.getRefusal()));
@@ -161,9 +163,9 @@ final class PeerQuestions implements Questions {
       }
     }
 
-    private void offTheLoop(Runnable step) {
+    private void offTheLoop(Executor threads, Runnable step) {
       try {
-        commons.questionThreads.execute(
+        threads.execute(
             () -> {
               try {
                 if (!verdict.isDone()) {

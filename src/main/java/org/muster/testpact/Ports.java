@@ -30,10 +30,8 @@ public final class Ports {
   /** The first port of each block. The file {@code holder} is made if need be. */
   public static synchronized List<Integer> lease(int count, Path holder) throws IOException {
     Files.write(holder, new byte[0]);
-    Path leases =
-        Path.of(
-            System.getProperty("java.io.tmpdir"),
-            "muster-ports-" + System.getProperty("user.name"));
+    // Not java.io.tmpdir, which can differ between pacts that share the ports.
+    Path leases = Path.of("/tmp", "muster-ports-" + System.getProperty("user.name"));
     Files.createDirectories(leases);
     List<Integer> taken = new ArrayList<>();
     try (FileChannel lock = FileChannel.open(leases.resolve("lock"), CREATE, WRITE)) {
