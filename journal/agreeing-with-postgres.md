@@ -1,0 +1,60 @@
+# Agreeing with PostgreSQL
+
+## The problem
+
+"PostgreSQL's rows" has to hold through a binder, a dozen rewrites, exchanges, and DuckDB, whose SQL
+only looks the same. Reading the code would not find where it does not.
+
+## Numbers
+
+PostgreSQL's `numeric` has any number of digits; DuckDB's has 38, and its division gives a double.
+These options were reasoned about, not measured.
+
+| for a quotient | trouble |
+| --- | --- |
+| a fixed `DECIMAL(38, 16)` | loses the promised 1e-9 below 1e-7, and overflows when multiplied |
+| a plain double | `round(2675 / 1000.0, 2)` is 2.67, and `3 / 10.0 * 100 > 30` is true |
+| **a double, cut to 15 digits after each step** | one formatting call a value; inexact from 10^15 on |
+
+Variance is computed from exact 128-bit sums, around the whole part of the mean, so it merges in any
+order, and timestamps of 10^15 microseconds do not cancel.
+
+## The random queries
+
+`DifferentialTest` draws logs and a query from a seed, and asks both PostgreSQL and real stores and
+engines, in two cells with one to four partitions. A query's rows are fully determined: a limit or a
+window is ordered by every column. Column names and types are compared too.
+
+While the faults below were being fixed, the runs had 600, 4,000, 10,000, another 10,000, and 12,000
+queries; the last found nothing. Then, with inets that have a prefix added to the planner and the
+generator, seeds 0 to 19,999 gave **no difference and no rejection; 12,541 returned rows**. That took
+six minutes on four threads of a shared machine. The test suite runs the first 500.
+
+Each cause is kept in `src/test/resources/org/muster/sql/regressions.test`.
+
+| first seen in | cause | whose |
+| --- | --- | --- |
+| 600 queries | `count(DISTINCT (a, b))` skipped rows with a NULL | engine |
+| 600 | `ROLLUP` lost its grand total | parsing |
+| 4,000 | a subquery that selected an outer column seemed to define it, and was rejected | binder |
+| 4,000 | `EXISTS` around a semi join cannot be flattened | DuckDB |
+| 4,000 | `string_agg(DISTINCT site ...)` at a site is ordered by a constant, which DuckDB refuses | planner |
+| 4,000 | one filter of `row_number()` above another: an internal error. That optimizer is now off | DuckDB |
+| 10,000 | an average above 10^16, which PostgreSQL shows as a whole number. Within the tolerance; the comparison was changed, not the system | test |
+| 20,000 | `date_trunc('month', x) <> constant` was true for NULL | DuckDB |
+
+## What they missed
+
+Queries written by hand found four faults that the generator could not, because it never wrote such SQL.
+
+- `ip BETWEEN a AND b` failed inside DuckDB.
+- PostgreSQL gives a standard deviation as few decimals as its variance. For byte counts in the
+  billions that is none, so its answer is up to 5e-9 from the true value, and the more exact answer
+  is the "wrong" one. The binder now repeats PostgreSQL's choice of digits.
+- `sum(a / b) FILTER (WHERE b > 0)` would have divided before it filtered. This one came from reading
+  the code; the generator guards every division with `nullif`.
+- `min(network)` is an `inet` to PostgreSQL, shown without `/32`. The generator had hidden this: it
+  cast the result back to `cidr`.
+
+The first two are in the generator now. It still writes no query that fails in PostgreSQL, so errors
+are tested only by the files.
