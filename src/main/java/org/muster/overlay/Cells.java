@@ -55,29 +55,76 @@ public record Cells(Roster roster, int bits) {
 
   /** The first of {@link #ranked} that is usable. */
   public Optional<Member> owner(int track, int cell, Predicate<String> usable) {
-    Member best = null;
-    for (Member member : members(cell)) {
-      if ((best == null || rank(track, member) > rank(track, best)) && usable.test(member.site())) {
-        best = member;
-      }
-    }
-    return Optional.ofNullable(best);
+    return firstOwner(track, members(cell))
+        .filter(first -> usable.test(first.site()))
+        .or(
+            () ->
+                ranked(track, cell).stream()
+                    .filter(member -> usable.test(member.site()))
+                    .findFirst());
   }
 
   /** The cell's members in the order in which they take over the track. */
   public List<Member> ranked(int track, int cell) {
     List<Member> members = new ArrayList<>(members(cell));
     members.sort(Comparator.comparingLong((Member member) -> rank(track, member)).reversed());
+    firstOwner(track, members(cell))
+        .ifPresent(
+            first -> {
+              members.remove(first);
+              members.addFirst(first);
+            });
     return members;
   }
 
-  /** A rendezvous hash, so that a site that joins or leaves moves only its own tracks. */
+  /**
+   * Each track in turn takes its favourite among the members with the fewest tracks so far. By rank
+   * alone some would own five and most none, and the queue at the busiest would set every wait.
+   */
+  private static Optional<Member> firstOwner(int track, List<Member> members) {
+    long[] ids = fastest(members).stream().mapToLong(Member::id).toArray();
+    if (ids.length == 0) {
+      return Optional.empty();
+    }
+    // Each pass deals one track to every member, so earlier passes do not matter.
+    int left = ids.length;
+    long taken = 0;
+    for (int turn = track - track % ids.length; turn <= track; turn++) {
+      int best = 0;
+      long bestLiking = -1;
+      for (int index = 0; index < left; index++) {
+        long liking = liking(turn, ids[index]);
+        if (liking > bestLiking) {
+          best = index;
+          bestLiking = liking;
+        }
+      }
+      taken = ids[best];
+      ids[best] = ids[--left];
+    }
+    long owner = taken;
+    return members.stream().filter(member -> member.id() == owner).findFirst();
+  }
+
+  private static List<Member> fastest(List<Member> members) {
+    List<Member> fast = members.stream().filter(Cells::isFast).toList();
+    return fast.isEmpty() ? members : fast;
+  }
+
+  private static boolean isFast(Member member) {
+    return member.linkMegabits() >= FAST_MEGABITS;
+  }
+
   private static long rank(int track, Member member) {
-    long hash = member.id() + (track + 1) * 0x9e3779b97f4a7c15L;
+    return (isFast(member) ? 1L << 62 : 0) | liking(track, member.id());
+  }
+
+  /** A rendezvous hash, so that a site that joins or leaves moves few tracks. */
+  private static long liking(int track, long id) {
+    long hash = id + (track + 1) * 0x9e3779b97f4a7c15L;
     hash = (hash ^ (hash >>> 30)) * 0xbf58476d1ce4e5b9L;
     hash = (hash ^ (hash >>> 27)) * 0x94d049bb133111ebL;
-    long tier = member.linkMegabits() >= FAST_MEGABITS ? 1L << 62 : 0;
-    return tier | (hash ^ (hash >>> 31)) >>> 2;
+    return (hash ^ (hash >>> 31)) >>> 2;
   }
 
   private int firstIndex(int cell) {

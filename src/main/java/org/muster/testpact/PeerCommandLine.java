@@ -1,6 +1,8 @@
 package org.muster.testpact;
 
+import java.io.IOException;
 import java.net.URISyntaxException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,23 +28,48 @@ final class PeerCommandLine {
    */
   private static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
 
+  private static final String OPTIMISE_ONLY_ROW_LOOPS =
+      """
+      [{match: ["org/muster/engine/rows/*.*", "org/muster/engine/memory/*.*"], c2: {Exclude: false}},
+       {match: "*.*", c2: {Exclude: true}}]
+      """;
+
   private PeerCommandLine() {}
 
   /** It names this very build, so a later one changes nothing for a pact that is running. */
-  static List<String> of(Path configurations, int sites, PactDesign design) {
-    boolean large = design.logs() != null && design.logs().scale() >= 0.1;
-    int youngMegabytes = (large ? 64 : 32) + 2 * sites;
+  static List<String> of(Path configurations, int sites, PactDesign design) throws IOException {
+    boolean fullSize = design.logs() != null && design.logs().scale() >= 0.5;
     List<String> command = java();
-    command.add(QUICK_COMPILER_ONLY);
     command.add("-XX:ActiveProcessorCount=" + Math.clamp(sites / 8, 2, 4));
-    // Left to itself the young generation starts tiny, and a query's garbage is kept as old.
-    command.add("-Xmn" + youngMegabytes + "m");
-    command.add("-Xms" + 3 * youngMegabytes + "m");
-    command.add("-Xmx" + (1024 + 24 * sites) + "m");
+    command.addAll(fullSize ? forFullSize(configurations, sites) : forLittleData(sites));
     command.addAll(StartupCache.options());
     command.addAll(design.javaOptions());
     command.addAll(List.of("-jar", jar().toString(), "peer", configurations.toString()));
     return command;
+  }
+
+  private static List<String> forLittleData(int sites) {
+    // Left to itself the young generation starts tiny, and a query's garbage is kept as old.
+    int youngMegabytes = 32 + 2 * sites;
+    return List.of(
+        QUICK_COMPILER_ONLY,
+        "-Xmn" + youngMegabytes + "m",
+        "-Xms" + 3 * youngMegabytes + "m",
+        "-Xmx" + (1024 + 24 * sites) + "m");
+  }
+
+  /** In a virtual machine, a heap that grows spends most of each collection on page faults. */
+  private static List<String> forFullSize(Path configurations, int sites) throws IOException {
+    Path directives =
+        Files.writeString(configurations.resolve("compiler.json"), OPTIMISE_ONLY_ROW_LOOPS);
+    return List.of(
+        "-XX:+UnlockDiagnosticVMOptions",
+        "-XX:CompilerDirectivesFile=" + directives,
+        "-XX:+UseTransparentHugePages",
+        "-XX:+AlwaysPreTouch",
+        "-Xmn300m",
+        "-Xms" + (650 + 200 * sites) + "m",
+        "-Xmx" + (650 + 200 * sites) + "m");
   }
 
   static List<String> java() {

@@ -50,7 +50,7 @@ class CellsTest {
             .mapToInt(member -> overlay(member.site()).neighbours().size())
             .summaryStatistics();
     assertThat(links.getAverage()).isLessThan(100);
-    assertThat(links.getMax()).isLessThan(450);
+    assertThat(links.getMax()).isLessThan(170);
   }
 
   @Test
