@@ -85,6 +85,18 @@ eight, old and new, ran at the same moment; one run each:
 
 So 1 ms was missed by far. What is left is the number of frames, not their cost.
 
+## An idle peer
+
+One peer with a process of its own, added to an empty pact of 1,000 (`muster cluster up --sites 1000
+--per-process 50 --empty`, then `cluster add`), measured once for 40 s, from 27 s after it was ready:
+
+| links | CPU | frames | bytes, before TLS and TCP | memory |
+| --- | --- | --- | --- | --- |
+| 96 | 0.64% of a core | 5 a second each way | 120 a second | 197 MB resident, 117 MB proportional |
+
+At about 150 bytes of headers and acknowledgement for each frame, that is under 2 kB/s. The target is
+1%, 10 kB/s and 250 MB in a pact of 3,000. This was not measured at 3,000, nor with logs coming in.
+
 ## Emulation
 
 The kernel had no netem, so the receiver holds chunks back itself: first for their turn on a thin

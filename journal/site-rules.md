@@ -75,5 +75,15 @@ Jazzer 0.30.0, through `scripts/fuzz`:
 | plan | the policy, then a real engine | 1,000,000 | 7,331 | none |
 | netflow | v5, v9 and IPFIX, with saved templates | 1,000,000 | 583 | none |
 
-The fuzzer changes bytes, so most inputs die in the parser, and none is over 16 kB. It could not have
-found the bomb.
+Finding nothing proved little, so we planted a bug: a custodian that does not check the version of a
+seal. The wire fuzzer missed it in 400,000 inputs. The field is absent from sound messages, and adding
+it means changing every length around it. Inputs can now also be *edits* to a sound message, field by
+field (`Edits`). That found the planted bug within its seeds, at input 28. Run again on the real code:
+
+| target | inputs | coverage counters | crashes or hangs |
+| --- | --- | --- | --- |
+| wire | 1,000,000 | 9,807 | none |
+| plan | 1,000,000 | 7,327 | none |
+
+The counters include the fuzzers' own code, and other code changed between the runs. No input is over
+16 kB, so neither run could have found the bomb.
