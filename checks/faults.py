@@ -1,0 +1,138 @@
+"""The faults. Every run has all of them; the seed picks their order and their victims."""
+
+import json
+import os
+import signal
+import time
+from contextlib import contextmanager
+from itertools import product
+
+from clients import LARGE_SITES
+
+
+class Faults:
+    def __init__(self, pact, recorder, clients, random):
+        self.pact, self.recorder, self.clients, self.random = pact, recorder, clients, random
+
+    def inject_all(self):
+        faults = [self.kill, self.leave, self.pause, self.partition, self.tangle, self.starve,
+                  self.wipe, self.roll_back_past_a_join, self.kill_all]
+        for fault in self.random.sample(faults, len(faults)):
+            time.sleep(3)
+            print(f"  {fault.__name__}", flush=True)
+            self.recorder.note("fault", name=fault.__name__)
+            fault()
+
+    def victims(self, count):
+        """The first is a large site."""
+        small = sorted(set(self.pact.sites) - set(LARGE_SITES))
+        return [self.random.choice(LARGE_SITES), *self.random.sample(small, count - 1)]
+
+    @contextmanager
+    def out_of_service(self, sites):
+        """The only times at which a site owes its own clients no reply."""
+        since = time.monotonic()
+        yield
+        self.recorder.note("outage", sites=sites, since=since)
+
+    @contextmanager
+    def stopped(self, sites, how=signal.SIGKILL):
+        with self.out_of_service(sites):
+            since = time.monotonic()
+            self.pact.stop(sites, how)
+            self.recorder.note("stopped", sites=sites, since=since)
+            yield
+            for site in sites:
+                self.pact.start(site)
+            self.await_status(sites, lambda status: True)
+
+    def await_status(self, sites, wanted=lambda status: status["ready"]):
+        give_up = time.monotonic() + 120
+        for site in sites:
+            while True:
+                entry = self.recorder.call("status", site, "GET", "/v1/status")
+                if entry["status"] == 200 and wanted(json.loads(entry["reply"])):
+                    break
+                if time.monotonic() > give_up:
+                    raise TimeoutError(f"{site} is stuck at {entry['reply']}")
+                time.sleep(0.1)
+
+    def kill(self):
+        with self.stopped(self.victims(3)):
+            time.sleep(1)
+
+    def leave(self):
+        with self.stopped(self.victims(2), signal.SIGTERM):
+            time.sleep(1)
+
+    def kill_all(self):
+        with self.stopped(list(self.pact.sites)):
+            pass
+        self.await_status(self.pact.sites)
+
+    def pause(self):
+        for seconds in (0.5, 1.5, 5):
+            sites = self.victims(3)
+            with self.out_of_service(sites):
+                for site in sites:
+                    os.kill(self.pact.pid(site), signal.SIGSTOP)
+                time.sleep(seconds)
+                for site in sites:
+                    os.kill(self.pact.pid(site), signal.SIGCONT)
+
+    def cut_for(self, seconds, pairs):
+        self.pact.cut(pairs)
+        time.sleep(seconds)
+        self.pact.heal()
+
+    def partition(self):
+        few = self.victims(5)
+        many = [site for site in self.pact.sites if site not in few]
+        self.cut_for(7, [*product(few, many), *product(many, few)])
+
+    def tangle(self):
+        """A fifth of the links, each in one direction."""
+        self.cut_for(6, [pair for pair in product(self.pact.sites, repeat=2) if self.random.random() < 0.1])
+
+    def starve(self):
+        cores = sorted(os.sched_getaffinity(0))
+        self.pact.confine(self.random.sample(cores, min(2, len(cores))))
+        time.sleep(20)
+        self.pact.confine(cores)
+
+    def wipe(self):
+        self.lose_disk(self.victims(2)[1])
+
+    def roll_back_past_a_join(self):
+        """The older disk lacks logs, answers and a member."""
+        site = self.victims(1)[0]
+        with self.clients.writers_held(site), self.stopped([site]):
+            self.pact.copy_disk(site)
+            self.recorder.note("disk copied", site=site)
+        newcomer = self.pact.add()
+        self.recorder.note("member", site=newcomer, kind=self.pact.sites[newcomer]["kind"])
+        self.clients.open_site(newcomer)
+        time.sleep(3)
+        self.lose_disk(site)
+
+    def lose_disk(self, site):
+        self.await_status(self.pact.sites)
+        earlier_answers = list(self.clients.answer_ids)
+        with self.clients.writers_held(site), self.stopped([site]):
+            self.pact.replace_disk(site)
+            self.clients.kept[site].clear()
+            self.recorder.note("disk lost", site=site)
+        self.await_status([site])
+        # In a pact this small every site keeps every answer, so one that has caught up needs nobody.
+        self.pact.cut([*product([site], self.pact.sites), *product(self.pact.sites, [site])])
+        for answer_id in earlier_answers[-5:] + earlier_answers[::max(1, len(earlier_answers) // 15)]:
+            self.clients.fetch(site, answer_id, must_succeed=True)
+        self.pact.heal()
+        # Neither new batches nor a restart may make it forget the loss.
+        time.sleep(2)
+        with self.stopped([site]):
+            pass
+        self.await_status([site])
+        time.sleep(3)
+        self.recorder.call("accept", site, "POST", "/v1/recovery/accept")
+        self.await_status([site], lambda status: not status["recovering"])

@@ -1,0 +1,60 @@
+"""Shows that the judge can fail: each forgery of a real record must break the promise that it aims at."""
+
+import json
+
+from history import History
+
+
+def edited(entry, field, edit):
+    value = json.loads(entry[field])
+    edit(value)
+    return {**entry, field: json.dumps(value)}
+
+
+def unnoticed(judge):
+    """The names of the forgeries that got past the judge."""
+    def first(event, status, wanted=lambda entry: True):
+        return next(entry for entry in judge.record if entry["event"] == event and entry["status"] == status and wanted(entry))
+
+    # The last census was asked of a whole, quiet pact.
+    census = [entry for entry in judge.record if entry.get("question") == "census" and entry["status"] == 200][-1]
+    partial = first("query", 200, lambda entry: json.loads(entry["reply"])["manifest"]["missing"])
+    absent = json.loads(partial["reply"])["manifest"]["missing"][0]["site"]
+    fetch = first("fetch", 200)
+
+    def count_one_more(answer):
+        answer["rows"][0][1] += 1
+
+    def forget_a_member(answer):
+        answer["manifest"]["covered"].pop()
+        answer["manifest"]["members"] -= 1
+
+    def go_back_a_batch(answer):
+        line = answer["manifest"]["covered"][0]
+        earlier = judge.history.snapshot(line)[-2].reply
+        line.update(snapshot=earlier["snapshot"], sequence=earlier["sequence"])
+
+    forgeries = {
+        "a row counted twice": ("exact", edited(census, "reply", count_one_more)),
+        "a site's rows left out": ("exact", edited(census, "reply", lambda answer: answer["rows"].pop())),
+        "a needless 422": ("exact", {**census, "status": 422}),
+        "a forgotten member": ("manifest", edited(census, "reply", forget_a_member)),
+        "an old snapshot": ("nothing lost", edited(census, "reply", go_back_a_batch)),
+        "an invented snapshot": ("real snapshots", edited(
+            census, "reply", lambda answer: answer["manifest"]["covered"][0].update(snapshot="0"))),
+        "too little coverage": ("refuses", edited(partial, "body", lambda terms: terms.update(min_coverage=1))),
+        "a required site missing": ("refuses", edited(partial, "body", lambda terms: terms.update(require_sites=[absent]))),
+        "a stale site covered": ("refuses", edited(census, "body", lambda terms: terms.update(max_lag_ms=600_000))),
+        "a miscounted refusal": ("refuses", edited(first("query", 503), "reply", lambda reply: reply["error"].update(reached=-1))),
+        "a late reply": ("in time", {**census, "at": census["sent"] + 21.1}),
+        "a changed answer": ("same answer", {**fetch, "reply": fetch["reply"] + " "}),
+        "a lost answer": ("recovers", {**fetch, "status": 503, "must_succeed": True}),
+    }
+    missed = [name for name, (promise, entry) in forgeries.items()
+              if promise not in {problem[0] for problem in judge.problems(entry)}]
+
+    batch = first("batch", 200)
+    again = edited(batch, "reply", lambda reply: reply.update(sequence=2))
+    if not History([judge.history.members[batch["site"]], batch, again]).problems:
+        missed.append("a repeated key stored again")
+    return missed

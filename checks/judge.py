@@ -1,0 +1,163 @@
+"""Holds a record against the promises. A problem is (promise, entry, what is wrong)."""
+
+import json
+import math
+from types import SimpleNamespace
+
+from history import History
+from logs import time_millis
+from questions import QUESTIONS, QueryFails
+
+REASONS = {"unreachable", "late", "declined", "stale", "recovering", "overloaded", "failed"}
+
+
+class Judge:
+    def __init__(self, record):
+        self.record = record
+        self.history = History(record)
+        self.outages = [entry for entry in record if entry["event"] == "outage"]
+        self.answers = {}
+        for entry in record:
+            if entry["event"] == "query" and entry["status"] == 200:
+                self.answers.setdefault(json.loads(entry["reply"])["id"], entry["reply"])
+
+    def problems(self, entry):
+        checks = {"query": self._query, "fetch": self._fetch, "stopped": self._stopped}
+        found = list(checks[entry["event"]](entry)) if entry["event"] in checks else []
+        if entry.get("must_succeed") and entry["status"] != 200:
+            found.append(("recovers", f"got {entry['status']}: {entry['reply'][:300]}"))
+        return [(promise, entry, message) for promise, message in found]
+
+    def _excused(self, entry):
+        return any(entry["site"] in outage["sites"] and outage["since"] < entry["at"] and entry["sent"] < outage["at"]
+                   for outage in self.outages)
+
+    def _stopped(self, entry):
+        if entry["at"] - entry["since"] > 10:
+            yield "in time", "a process took over 10 s to leave"
+
+    def _fetch(self, entry):
+        if entry["status"] == 200:
+            if entry["reply"] != self.answers[entry["path"].rpartition("/")[2]]:
+                yield "same answer", "the bytes differ"
+        elif entry["status"] != 503 and not (entry["status"] is None and self._excused(entry)):
+            yield "same answer", f"got {entry['status']}: {entry['reply']}"
+
+    def _query(self, entry):
+        terms = json.loads(entry["body"])
+        late = entry["at"] - entry["sent"] - terms["deadline_ms"] / 1000
+        if (late > 1 or entry["status"] is None) and not self._excused(entry):
+            yield "in time", f"got {entry['status']}, {late:.2f} s after the deadline"
+        match entry["status"]:
+            case 200:
+                yield from self._answer(entry, terms, json.loads(entry["reply"]))
+            case 503:
+                yield from self._refusal(json.loads(entry["reply"]))
+            case 422 if self._could_fail(entry, terms):
+                pass
+            case 429 | None:
+                pass
+            case _:
+                yield "exact", f"got {entry['status']}: {entry['reply']}"
+
+    def _could_fail(self, entry, terms):
+        """A 422 has no manifest, so it is held against all that was ever stored, in the widest window."""
+        if entry["question"] not in ("division", "every_flow"):
+            return False
+        earliest = time_millis(terms.get("as_of", entry["clock"])) - entry["window"][0] * 1000
+        flows = [row for batches in self.history.batches.values() for batch in batches if batch.table == "flows"
+                 for row in batch.rows if row.ts >= earliest]
+        return reference(entry["question"], SimpleNamespace(flows=flows)) is None
+
+    def _refusal(self, reply):
+        error = reply["error"]
+        missing = {line["site"] for line in error["missing"]}
+        if reply.keys() & {"id", "rows"} or error["code"] != "refused":
+            yield "refuses", "a refusal has rows, an ID or the wrong code"
+        if not len(missing) == len(error["missing"]) == error["members"] - error["reached"]:
+            yield "refuses", f"the missing do not add up: {error}"
+
+    def _answer(self, entry, terms, answer):
+        if entry["reply"] != self.answers.get(answer["id"]):
+            yield "same answer", "two answers have one ID"
+        if answer["sql"] != terms["sql"] or answer["as_of"] != terms.get("as_of", answer["as_of"]):
+            yield "exact", "it answers another question"
+        yield from self._manifest(entry, answer["manifest"])
+        yield from self._terms(terms, answer)
+        snapshots = {line["site"]: self.history.snapshot(line) for line in answer["manifest"]["covered"]}
+        if None in snapshots.values():
+            yield "real snapshots", f"never acknowledged at {[site for site in snapshots if snapshots[site] is None]}"
+            return
+        for line in answer["manifest"]["covered"]:
+            yield from self._fresh(entry, line, snapshots[line["site"]])
+        expected = reference(entry["question"], self._tables(snapshots, time_millis(answer["as_of"]), *entry["window"]))
+        if difference := compare(expected, answer["rows"], ordered="LIMIT" in terms["sql"]):
+            yield "exact", f"{entry['question']} {entry['window']}: {difference}"
+
+    def _manifest(self, entry, manifest):
+        named = [line["site"] for line in manifest["covered"] + manifest["missing"]]
+        if not len(named) == len(set(named)) == manifest["members"] or set(named) - self.history.members.keys():
+            yield "manifest", f"{manifest['members']} members, but it names {named}"
+        if {line["reason"] for line in manifest["missing"]} - REASONS:
+            yield "manifest", f"an unknown reason in {manifest['missing']}"
+        ready = {site for site, member in self.history.members.items() if member["at"] < entry["sent"]}
+        if 2 * len(manifest["covered"]) > manifest["members"] and ready - set(named):
+            yield "manifest", f"it does not name {ready - set(named)}"
+
+    def _terms(self, terms, answer):
+        covered = answer["manifest"]["covered"]
+        if len(covered) / answer["manifest"]["members"] < terms["min_coverage"]:
+            yield "refuses", f"{len(covered)} sites are below {terms['min_coverage']}"
+        if absent := set(terms.get("require_sites", ())) - {line["site"] for line in covered}:
+            yield "refuses", f"the required {absent} is not covered"
+        for line in covered if "max_lag_ms" in terms else ():
+            if not line["newest_record"] or time_millis(answer["as_of"]) - time_millis(line["newest_record"]) > terms["max_lag_ms"]:
+                yield "refuses", f"{line['site']} is stale, and covered"
+
+    def _fresh(self, entry, line, snapshot):
+        if (time_millis(line["newest_record"]) if line["newest_record"] else 0) != max((batch.newest for batch in snapshot), default=0):
+            yield "real snapshots", f"the newest record is not as in {line}"
+        held = set(snapshot)
+        for batch in self.history.batches[line["site"]]:
+            forgiven = batch.loss_accepted < entry["at"] or (batch.lost < entry["at"] and not batch.noted)
+            if batch.acknowledged < entry["sent"] and batch not in held and not forgiven:
+                yield "nothing lost", f"{line['site']} at {line['sequence']} lacks {batch.reply}"
+                return
+
+    def _tables(self, snapshots, as_of, oldest, newest):
+        start, end = as_of - oldest * 1000, math.inf if newest is None else as_of - newest * 1000
+        tables = {"flows": [], "firewall": [], "blocklist": []}
+        for batches in snapshots.values():
+            blocklist = []
+            for batch in batches:
+                if batch.table == "blocklist":
+                    blocklist = batch.rows
+                else:
+                    tables[batch.table] += [row for row in batch.rows if start <= row.ts < end]
+            tables["blocklist"] += blocklist
+        return SimpleNamespace(**tables, kinds={site: self.history.members[site]["kind"] for site in snapshots})
+
+
+def reference(name, tables):
+    try:
+        return QUESTIONS[name](tables)
+    except QueryFails:
+        return None
+
+
+def compare(expected, actual, ordered):
+    if expected is None:
+        return "the query should have failed"
+    if len(expected) != len(actual):
+        return f"{len(actual)} rows instead of {len(expected)}"
+    if not ordered:
+        # Keys come first in every row, so an inexact value never decides the order.
+        expected, actual = sorted(expected, key=repr), sorted(actual, key=repr)
+    for wanted, got in zip(expected, actual):
+        if len(wanted) != len(got) or not all(map(same, wanted, got)):
+            return f"{got} instead of {wanted}"
+    return None
+
+
+def same(wanted, got):
+    return math.isclose(wanted, got, rel_tol=1e-9) if isinstance(wanted, float) and got is not None else wanted == got

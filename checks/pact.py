@@ -1,0 +1,88 @@
+"""A pact of real processes, and the things that can be done to it from outside."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+MUSTER = Path(__file__).resolve().parent.parent / "muster"
+
+
+class Pact:
+    def __init__(self, folder):
+        self.folder = folder
+        self.sites = {}
+        self.firewall_table = f"muster_check_{os.getpid()}"
+
+    def up(self, size):
+        self._cluster("up", "--sites", str(size), "--empty", "--address-per-site")
+
+    def add(self):
+        self._cluster("add")
+        return max(self.sites)
+
+    def down(self):
+        self.heal()
+        subprocess.run([MUSTER, "cluster", "down", "--dir", self.folder], stdout=subprocess.DEVNULL)
+
+    def _cluster(self, *arguments):
+        subprocess.run([MUSTER, "cluster", *arguments, "--dir", self.folder], check=True, stdout=subprocess.DEVNULL)
+        listed = json.loads((self.folder / "cluster.json").read_text())["sites"]
+        self.sites = {site["site"]: site for site in listed}
+
+    def pid(self, name):
+        return int(Path(self.sites[name]["pid_file"]).read_text())
+
+    def stop(self, names, how=signal.SIGKILL):
+        """Returns once the processes are gone."""
+        pids = [self.pid(name) for name in names]
+        for pid in pids:
+            os.kill(pid, how)
+        while any(map(running, pids)):
+            time.sleep(0.02)
+
+    def start(self, name):
+        with open(self.folder / f"{name}.restarts.log", "ab") as log:
+            process = subprocess.Popen(self.sites[name]["command"], stdout=log, stderr=log, start_new_session=True)
+        # The peer writes this too, but a fault may need it sooner.
+        Path(self.sites[name]["pid_file"]).write_text(str(process.pid))
+
+    def copy_disk(self, name):
+        shutil.copytree(self.sites[name]["state_dir"], self.folder / f"{name}.copy")
+
+    def replace_disk(self, name):
+        """Puts back the copy if one was made, and otherwise leaves nothing."""
+        shutil.rmtree(self.sites[name]["state_dir"])
+        if (copy := self.folder / f"{name}.copy").exists():
+            copy.rename(self.sites[name]["state_dir"])
+
+    def confine(self, cores):
+        for name in self.sites:
+            # It complains of threads that end while it works.
+            subprocess.run(["taskset", "-apc", ",".join(map(str, cores)), str(self.pid(name))], capture_output=True)
+
+    def cut(self, pairs):
+        """Drops what the first of each pair sends to the second. Ports keep other pacts out of it."""
+        rules = []
+        for sender, receiver in pairs:
+            source, source_port = self.sites[sender]["peer_address"].split(":")
+            target, target_port = self.sites[receiver]["peer_address"].split(":")
+            for port in (f"sport {source_port}", f"dport {target_port}"):
+                rules.append(f"ip saddr {source} ip daddr {target} tcp {port} drop")
+        chain = "\n".join(["type filter hook input priority 0", *rules])
+        script = f"table ip {self.firewall_table} {{\nchain cuts {{\n{chain}\n}}\n}}\n"
+        subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+
+    def heal(self):
+        subprocess.run(["nft", "delete", "table", "ip", self.firewall_table], capture_output=True)
+
+
+def running(pid):
+    """A dead process keeps its files and ports until its last thread has gone."""
+    try:
+        return "State:\tZ" not in Path(f"/proc/{pid}/status").read_text() or len(os.listdir(f"/proc/{pid}/task")) > 1
+    except OSError:
+        return False
