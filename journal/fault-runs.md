@@ -45,3 +45,28 @@ The first `overload` drill measured the best rate for 45 s, and then sent three 
 with "71.6 of 24.8 answers a second" and not one 429: the JVMs had been cold and the machine busy
 while the best rate was measured. Now a flood that beats the best rate raises it and is run again, and
 the drill fails if it never finds the top.
+
+## Overload on real processes
+
+The repaired drill then failed, though the simulator's overload scenario passed. All runs: 12 sites at a
+fifth of full size, with the client, on four cores (`taskset -c 28-31 ./muster chaos overload`) of a machine
+that others were using. Its load average is given, because it moved the pact's capacity during a run.
+
+| admission | load | best, answers/s | at 3 times that | misses that were not a prompt 429 |
+| --- | --- | --- | --- | --- |
+| by the sites' queues alone | 50 to 110 | 17.7 | 6.4 | 1,048 of 2,676 |
+| the same, a later build | about 100 | 25.5 | 0.2 | 3,382 of 4,202 |
+| and by turnover, with a short queue in a flood (3a3a2b2) | 55 to 167 | 9.8 | 5.7 | 53 of 1,388 |
+| and remembering the last rate | about 65 | 29.6 | 28.0 | 0 of 3,450 |
+
+A site's queue holds only the work that has reached it, and leaves out the merges and the storing to come.
+So queries were let in until they waited nearly the whole deadline, and any slowing then lost them all.
+`dataflow.Turnover` measures the whole wait instead, by Little's law over the queries in a peer's custody.
+And once a root turns away more than it takes, it allows 40% of the deadline and not 75%.
+
+The third run showed queries ending in waves. Between waves there was no rate to go by, so the root let in
+everything, and made the next wave. It now keeps its last rate for 30 s.
+
+The last run also had the steadiest machine, so how much of its gain is due to the change is not known. In a
+pact of 3,000 a peer holds too few queries for turnover to count, and the queues decide alone. One risk is
+untested: a surge whose waits stay near 15 s could tip into the short queue, and stay there.

@@ -32,3 +32,6 @@ which is why it took starved threads and a batch a second to hit it.
 
 **Our wrong guess** was that a filter on an immutable column gives a fixed snapshot with no help from
 transactions. It does only if the filter is really evaluated.
+
+A `holes` run at 20% churn, on a build from before the fix, also had one answer of 161 a little too large. We did
+not trace that one. With the fix, the same run had none of 151.

@@ -48,3 +48,11 @@ the same rows for the flagship (`bench/compare` repeats that on every run).
 
 **What it does not show.** Values are independent and evenly drawn, but for sizes and sources. Real
 logs are burstier, and probably compress better.
+
+## The history comparison
+
+Its first version froze the logs, as the comparisons with other systems do. Then no question touches the
+store once the recent rows are in memory, so it could not have failed for the right reason. Ingest now
+keeps running. On a busy machine, with 5 full-size sites, the flagship took 0.09 s with 1.2 GB at the largest
+site, and 0.14 to 0.22 s with 8.1 GB. That is over the target of 1.2 times. We do not know yet whether the
+cause is the history, the disk still writing it out, or the other work on the machine.

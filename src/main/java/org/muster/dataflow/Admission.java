@@ -31,6 +31,10 @@ final class Admission {
   /** A flood is when this many more queries have lately been turned away than taken on. */
   private static final double FLOOD = 3;
 
+  /** With fewer in custody, as at each peer of a large pact, their turnover is mostly noise. */
+  private static final int LEAST_OPEN = 20;
+
+  private static final int LEAST_OPEN_IN_A_FLOOD = 10;
   private static final double EXCESS_HALF_LIFE_MILLIS = 10_000;
   private static final long WORTH_REPORTING_MILLIS = 2_000;
   private static final long REPORT_GAP_MILLIS = 1_000;
@@ -86,7 +90,7 @@ final class Admission {
     long now = overlay.loop().now();
     excessRefusals *= StrictMath.pow(0.5, (now - decidedAt) / EXCESS_HALF_LIFE_MILLIS);
     decidedAt = now;
-    double share = excessRefusals >= FLOOD ? SHARE_IN_A_FLOOD : SHARE_OF_DEADLINE;
+    double share = isFlooded() ? SHARE_IN_A_FLOOD : SHARE_OF_DEADLINE;
     boolean admitted = finishesWithin(Math.max(0, remainingMillis) * share, terms);
     excessRefusals = Math.max(0, excessRefusals + (admitted ? -1 : 1));
     return admitted;
@@ -107,9 +111,17 @@ final class Admission {
     long tolerated = Math.round(SHARE_OF_SLACK * slack * (sample().size() + 1));
     // Queries also pile up behind a cut, and there a refusal that names the missing says more.
     boolean busy = !reports.isEmpty() || ownBacklogMillis() >= WORTH_REPORTING_MILLIS;
+    boolean telling =
+        isFlooded()
+            ? turnover.open() >= LEAST_OPEN_IN_A_FLOOD
+            : busy && turnover.open() >= LEAST_OPEN;
     return behind <= Math.max(0, tolerated)
         && ownBacklogMillis() <= limit
-        && !(busy && turnover.expectedMillis() > limit);
+        && (turnover.expectedMillis() <= limit || !telling);
+  }
+
+  private boolean isFlooded() {
+    return excessRefusals >= FLOOD;
   }
 
   private List<String> sample() {

@@ -11,15 +11,15 @@ import org.muster.runtime.Loop;
  * rate at which they end. Unlike the length of a queue, that counts every step, wherever it runs.
  */
 final class Turnover {
-  /** With fewer, as at each peer of a large pact, the estimate would be mostly noise. */
-  private static final int LEAST_OPEN = 20;
-
   private static final int LEAST_ENDED = 8;
   private static final long WINDOW_MILLIS = 10_000;
+  private static final long MEMORY_MILLIS = 30_000;
 
   private final Loop loop;
   private final Map<Long, Long> openedAtByAttempt = new LinkedHashMap<>();
   private final Deque<Long> endedAt = new ArrayDeque<>();
+  private double millisPerQuery;
+  private long measuredAt;
 
   Turnover(Loop loop) {
     this.loop = loop;
@@ -35,18 +35,23 @@ final class Turnover {
     forgetBefore(loop.now() - WINDOW_MILLIS);
   }
 
-  /** 0 if there is too little to go by. */
+  int open() {
+    return openedAtByAttempt.size();
+  }
+
   long expectedMillis() {
-    if (openedAtByAttempt.size() < LEAST_OPEN) {
-      return 0;
-    }
     long now = loop.now();
-    long oldest = openedAtByAttempt.values().iterator().next();
+    long oldest = openedAtByAttempt.values().stream().findFirst().orElse(now);
     // Before the oldest came, the pact may have been idle, which says nothing of its speed.
     forgetBefore(Math.max(oldest, now - WINDOW_MILLIS));
-    return endedAt.size() < LEAST_ENDED
-        ? now - oldest
-        : openedAtByAttempt.size() * (now - endedAt.getFirst()) / endedAt.size();
+    if (endedAt.size() >= LEAST_ENDED) {
+      millisPerQuery = (double) (now - endedAt.getFirst()) / endedAt.size();
+      measuredAt = now;
+      return (long) (open() * millisPerQuery);
+    }
+    // Queries end in waves. Between two, the last rate keeps the next wave from being too large.
+    double remembered = now - measuredAt < MEMORY_MILLIS ? open() * millisPerQuery : 0;
+    return Math.max(now - oldest, (long) remembered);
   }
 
   private void forgetBefore(long millis) {
