@@ -1,0 +1,64 @@
+# What the simulator found
+
+No seed has given a wrong answer, or lost one. Every bug below cost answers or coverage. Times are
+simulated.
+
+## 1. Overload collapsed
+
+`overload --sites 60`, at three times the best rate: 1.7 answers a second where 7.3 were possible,
+and 1,512 slow refusals against 896 prompt 429s.
+
+A root judged the load by its own queue and by what its cell's sites had said in their replies. But
+the largest sites fall behind first, a root is seldom one of them, and their replies wait in the very
+queue that they report. Now a site that is two seconds behind tells its neighbours (c6c09a6): 8.6
+answers a second, and every miss a prompt 429.
+
+Two more parts went in with that. Each was later taken out again to see whether it was needed, with
+`--sites 60 --cores 2 --seconds 60`, where links are the limit:
+
+| variant | answers a second | slow misses | afterwards |
+| --- | --- | --- | --- |
+| All three parts | 30.7 | 0 | recovers |
+| The backlog ignores the send queue | 60.6, leaving out a tenth of the sites | 2,805 | not reached |
+| Abandoned replies stay in the send queue | 30.5 | 0 | still gives a 429 after 20 s of quiet |
+
+I thought that a peer's neighbours were sample enough at any size. At 12 sites they were not (415
+slow misses), so in pacts of up to 64 everyone is told.
+
+It then failed again at 12 sites, once the model had the engine's measured costs (641 slow misses),
+and real processes collapsed too. Both were mended by admitting on the measured turnover of queries
+and keeping a shorter queue in a flood. The scenario was not changed.
+
+## 2. A custodian that only the root could reach stalled the query
+
+The root watched every custodian, and reducers trusted it to. If the root heard one that the reducers
+could not, they waited for its slices until the deadline. A flooded site with a few working routes
+looks just like that.
+
+Mixed faults showed it once, in a seed whose pact was too broken to be owed an answer, and not in the
+next 5,000. A blow aimed at it in `fan-in-collapse` failed on its first try in three seeds of three.
+Now a reducer reports custodians that stay silent, and the root replaces one end (7c9c2bb). The lesson:
+random storms are good at safety and poor at liveness, since most of them excuse a refusal.
+
+## 3. So did a root that only its own cell could reach
+
+The same blow at the root gave a refusal. The root found relays to the custodians, but they did not
+learn of them. Answering through the relay by which a suspected site was heard gave answers, but in
+up to 15.7 s, and one left out 14 healthy sites of 200. So a root that has met silence in three
+quarters of the other cells also hands the query back, once, and the asking peer takes the next root
+(8e20ff6).
+
+## 4. A custodian that had just restarted left newcomers out
+
+It took the role before it had caught up on the roster, so it never asked the sites that had joined
+its cell meanwhile. They were named as missing, so no promise was broken, but one answer at 3,000
+sites and 5% churn covered only 99.93% of the healthy. A peer now declines the role until its roster
+is current (8870db9). In six seeds at 500 sites and 20% churn, each seed's worst answer left out 2 or
+3 healthy sites before, and 0 to 2 after.
+
+## What is left
+
+- A site that wakes from a pause just before a question can be left out of it, because its custodian
+  still suspects it. The two cases that I traced had woken 32 and 49 ms earlier. In a pact of under
+  1,000, that one site is more than 0.1%.
+- The slowest 1% grows too fast with the pact. See [scaling](../docs/scaling.md).
