@@ -26,8 +26,8 @@ I thought that a peer's neighbours were sample enough at any size. At 12 sites t
 slow misses), so in pacts of up to 64 everyone is told.
 
 It then failed again at 12 sites, once the model had the engine's measured costs (641 slow misses),
-and real processes collapsed too. Both were mended by admitting on the measured turnover of queries
-and keeping a shorter queue in a flood. The scenario was not changed.
+and real processes collapsed too. The change made for those, admitting on the measured turnover of
+queries and keeping a shorter queue in a flood, mended this as well. The scenario was not changed.
 
 ## 2. A custodian that only the root could reach stalled the query
 
@@ -35,8 +35,8 @@ The root watched every custodian, and reducers trusted it to. If the root heard 
 could not, they waited for its slices until the deadline. A flooded site with a few working routes
 looks just like that.
 
-Mixed faults showed it once, in a seed whose pact was too broken to be owed an answer, and not in the
-next 5,000. A blow aimed at it in `fan-in-collapse` failed on its first try in three seeds of three.
+Mixed faults showed it once, in a seed whose pact was too broken to be owed an answer, and never again
+in sweeps of up to 3,000 seeds. A blow aimed at it in `fan-in-collapse` failed on its first try in three seeds of three.
 Now a reducer reports custodians that stay silent, and the root replaces one end (7c9c2bb). The lesson:
 random storms are good at safety and poor at liveness, since most of them excuse a refusal.
 
