@@ -1,0 +1,107 @@
+package org.muster;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaCodeUnitAccess;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Which way dependencies point. */
+class ArchitectureTest {
+  /** A package may use its own layer and those before it. A new package must be given a place. */
+  private static final List<String> LAYERS =
+      List.of(
+          // Words and seams
+          "runtime plan query schema identity roster transport attestation",
+          // The protocol
+          "overlay membership recovery answers dataflow protocol",
+          // One site's data, and its rules
+          "sql store engine ingest synthetic audit policy verification",
+          // What clients see
+          "http client display shell api postgres configuration access health enrolment",
+          // A running peer
+          "peer",
+          // What tests a pact
+          "simulation testpact demo reference fleet load bench chaos",
+          "cli");
+
+  private static final String[] PROTOCOL = packages(LAYERS.get(1));
+
+  private static final JavaClasses CODE =
+      new ClassFileImporter()
+          .withImportOption(location -> !location.contains("/test-classes/"))
+          .importPackages("org.muster");
+
+  @Test
+  void everyPackageIsInALayerAndUsesNoLaterOne() {
+    classes().should().resideInAnyPackage(packages(String.join(" ", LAYERS))).check(CODE);
+    for (int layer = 0; layer < LAYERS.size() - 1; layer++) {
+      String later = String.join(" ", LAYERS.subList(layer + 1, LAYERS.size()));
+      forbid(packages(LAYERS.get(layer)), packages(later));
+    }
+  }
+
+  @Test
+  void noPackagesFormACycle() {
+    slices().matching("org.muster.(**)").should().beFreeOfCycles().check(CODE);
+  }
+
+  @Test
+  void theProtocolMeetsTheWorldOnlyThroughItsSeams() {
+    forbid(
+        PROTOCOL,
+        "io.netty..",
+        "java.net..",
+        "java.nio.file..",
+        "java.sql..",
+        "org.muster.runtime.netty..",
+        "org.muster.runtime.files..",
+        "org.muster.transport.netty..");
+  }
+
+  @Test
+  void theProtocolCanBeReplayedFromASeed() {
+    String unrepeatable =
+        "java\\.lang\\.(System\\.(currentTimeMillis|nanoTime)|Math\\.random|Thread\\.\\S+)\\(.*"
+            + "|java\\.time\\.\\w+\\.now\\(.*"
+            + "|java\\.util\\.(UUID\\.randomUUID|Random\\.<init>)\\(\\)"
+            + "|java\\.security\\.SecureRandom\\..*"
+            + "|java\\.util\\.concurrent\\.(ThreadLocalRandom|Executors|CompletableFuture)\\..*";
+    noClasses()
+        .that()
+        .resideInAnyPackage(PROTOCOL)
+        .should()
+        .callCodeUnitWhere(
+            DescribedPredicate.<JavaCodeUnitAccess<?>>describe(
+                "it reads a clock, draws a number or starts a thread",
+                call -> call.getTarget().getFullName().matches(unrepeatable)))
+        .check(CODE);
+  }
+
+  @Test
+  void theReferenceSharesNoCodeWithWhatItChecks() {
+    forbid(packages("reference"), packages("sql engine dataflow"));
+  }
+
+  private static void forbid(String[] users, String... used) {
+    noClasses()
+        .that()
+        .resideInAnyPackage(users)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(used)
+        .check(CODE);
+  }
+
+  private static String[] packages(String names) {
+    return Arrays.stream(names.split(" "))
+        .map(name -> "org.muster." + name + "..")
+        .toArray(String[]::new);
+  }
+}
