@@ -2,8 +2,10 @@ package org.muster.dataflow;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.dataflow.CellSeat.Sealed;
@@ -41,6 +43,8 @@ final class Root implements CellSeat.Listener, Cancellable {
 
   /** When this share of the other cells has gone silent, the fault is more likely here. */
   private static final double CUT_OFF_SHARE = 0.75;
+
+  private static final long SLOW_STORING_MILLIS = 1_000;
 
   /** A round, and the seals whose custodians it cannot finish without. */
   private record Started(Layout layout, List<Sealed> needed) {}
@@ -103,9 +107,8 @@ final class Root implements CellSeat.Listener, Cancellable {
     if (computing.isCancelled() || rounds.stream().anyMatch(this::canFinish)) {
       return;
     }
-    if (mayResign && isCutOff()) {
-      var resignation = Outcome.Refusal.newBuilder().setResigned(true);
-      finish(Outcome.newBuilder().setRefusal(resignation).build());
+    if (mayResign && isCutOff(seats.stream().filter(CellSeat::hasMetSilence).count())) {
+      resign();
       return;
     }
     long now = context.loop().now();
@@ -161,9 +164,31 @@ final class Root implements CellSeat.Listener, Cancellable {
         cells(), offered, cell -> seats.get(cell).isFilled() && seats.get(cell).sealed().isEmpty());
   }
 
-  private boolean isCutOff() {
-    long silent = seats.stream().filter(CellSeat::hasMetSilence).count();
-    return silent > 2 && silent >= CUT_OFF_SHARE * (seats.size() - 1);
+  private boolean isCutOff(long silentCells) {
+    return silentCells > 2 && silentCells >= CUT_OFF_SHARE * (seats.size() - 1);
+  }
+
+  private void resign() {
+    finish(Outcome.newBuilder().setRefusal(Outcome.Refusal.newBuilder().setResigned(true)).build());
+  }
+
+  /**
+   * The custodians have been let go, so nothing else would show a cut that holds up the storing.
+   */
+  private void watchWhileStoring(Choice choice, Set<String> silent) {
+    var links = context.overlay().links();
+    for (Sealed held : choice.seals()) {
+      links.check(held.custodian(), SLOW_STORING_MILLIS);
+      if (links.suspects(held.custodian())) {
+        silent.add(held.custodian());
+      }
+    }
+    if (isCutOff(silent.size())) {
+      resign();
+    } else {
+      scope.add(
+          context.loop().schedule(REVIEW_GAP_MILLIS, () -> watchWhileStoring(choice, silent)));
+    }
   }
 
   private boolean canFinish(Started round) {
@@ -230,6 +255,12 @@ final class Root implements CellSeat.Listener, Cancellable {
   private void store(Choice choice, ByteString rows) {
     answered = choice;
     computing.cancel();
+    if (mayResign) {
+      scope.add(
+          context
+              .loop()
+              .schedule(SLOW_STORING_MILLIS, () -> watchWhileStoring(choice, new HashSet<>())));
+    }
     scope.add(
         archive.store(
             query,
