@@ -48,6 +48,10 @@ up to 15.7 s, and one left out 14 healthy sites of 200. So a root that has met s
 quarters of the other cells also hands the query back, once, and the asking peer takes the next root
 (8e20ff6).
 
+That was not all of it. Later changes shifted the suite's seed, and the blow then caught a root
+that was storing its answer, in a cell too small for twelve copies. It had let its custodians go, so it
+noticed nothing. A root whose storing takes over a second now watches them again.
+
 ## 4. A custodian that had just restarted left newcomers out
 
 It took the role before it had caught up on the roster, so it never asked the sites that had joined
@@ -55,6 +59,12 @@ its cell meanwhile. They were named as missing, so no promise was broken, but on
 sites and 5% churn covered only 99.93% of the healthy. A peer now declines the role until its roster
 is current (8870db9). In six seeds at 500 sites and 20% churn, each seed's worst answer left out 2 or
 3 healthy sites before, and 0 to 2 after.
+
+## 5. A relay was kept when it was no longer needed
+
+`fan-in-collapse --sites 40`, seed 5 of 24, left out a healthy site. After a restart it had been found
+through a relay a moment before its direct link came up. Its custodian kept the relay, the relay was
+paused, and the site was blamed. A direct probe from a site behind a relay is now answered with one.
 
 ## What is left
 
