@@ -23,6 +23,12 @@ import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.muster.plan.Table;
+import org.muster.query.Query;
+import org.muster.schema.Flow;
+import org.muster.store.LogBatch;
+import static org.muster.engine.Plans.scan;
+import static org.muster.engine.Plans.column;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -88,6 +94,33 @@ class MergeTest {
       assertThat(pact.run(plan(sort(merged, 0, 1), types, sent), 1)).isEqualTo(expected);
       assertThat(pact.run(plan(sort(merged, 0, 1), types, sent.setMerge(merged)), 1))
           .isEqualTo(expected);
+    }
+  }
+
+  /** Sites differ in size, and one address fills several pages, so ranges end in awkward places. */
+  @Test
+  void sortedBatchesAreMergedARangeAtATime(@TempDir Path directory) throws IOException {
+    List<Type> types = types(INET, BIGINT);
+    Measure sum = measure(BIGINT, Function.SUM, 1);
+    Relation merged = aggregate(receive(0), List.of(0), sum);
+    Relation byDuckDb = aggregate(project(receive(0), column(0), column(1)), List.of(0), sum);
+    Exchange.Builder sent = exchange(0, scan(Table.FLOWS, 3, 9), types, 0);
+    try (LocalPact pact = new LocalPact(directory, 5)) {
+      for (int site = 0; site < 5; site++) {
+        List<Flow> flows = new ArrayList<>();
+        for (int i = 0; i < site * site * 2500; i++) {
+          IpAddress source = address(new Random(i % 5 == 0 ? site % 2 : random.nextInt(40_000)));
+          flows.add(new Flow(i, null, source, source, null, null, 6, 1, random.nextInt(1000), null));
+        }
+        pact.store(site).append(LogBatch.of(Table.FLOWS, flows));
+      }
+      String expected = pact.run(plan(sort(byDuckDb, 0), types, sent), 1);
+      assertThat(pact.run(plan(sort(merged, 0), types, sent), 1)).isEqualTo(expected);
+
+      // With a merge at the custodians too, and the final one at three reducers.
+      Plan plan = plan(sort(receive(1), 0), types, sent.setMerge(merged), exchange(1, merged, types));
+      assertThat(pact.seal(Query.newBuilder().setPlan(plan).build())).allMatch(seal -> seal.getBatches(0).getSorted());
+      assertThat(pact.run(plan, 3)).isEqualTo(expected);
     }
   }
 

@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.muster.dataflow.Engine;
 import org.muster.query.Batch;
+import org.muster.plan.Exchange;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a batch as a sequence of pages, so that two batches laid end to end are a batch too.
+ * Writes a batch as a sequence of pages.
  *
  * <p>A page is its number of rows and then each field: a byte of flags, which rows are NULL if any
  * is, the dictionary if it is text, the values that are not NULL, and the carries if there are any.
@@ -24,22 +26,37 @@ final class BatchWriter {
   private final NumberPacking packing;
   private final ByteString.Output bytes = ByteString.newOutput();
   private final CodedOutputStream out = CodedOutputStream.newInstance(bytes, 512);
-  private long rowCount;
+  private final FirstColumn firstColumn;
+private long @Nullable [] last;
+private boolean sorted;
+private long rowCount;
 
   /**
    * The writers of one thread may share the page and the packing, which are only room to work in.
    */
-  BatchWriter(Rows page, NumberPacking packing) {
+  BatchWriter(Exchange exchange, Rows page, NumberPacking packing) {
     this.page = page;
     this.packing = packing;
+    firstColumn = FirstColumn.of(exchange.getTypesList());
+    sorted = exchange.getKeysCount() == 0 || exchange.getKeys(0) == 0;
   }
 
-  /** Writes the rows that {@code picks[from..to)} name. */
-  void write(Rows rows, int[] picks, int from, int to) {
+  /**
+   * Writes the first {@code count} rows that are picked, or the first of all if there are no picks.
+   * They must be in the exchange's order among themselves.
+   */
+  void write(Rows rows, int @Nullable [] picks, int count) {
     try {
-      for (int start = from; start < to; start += PAGE_ROWS) {
+      for (int start = 0; start < count; start += PAGE_ROWS) {
+        int end = Math.min(count, start + PAGE_ROWS);
         page.clear();
-        page.append(rows, picks, start, Math.min(to, start + PAGE_ROWS));
+        if (picks == null) {
+          page.append(rows, start, end);
+        } else {
+          page.append(rows, picks, start, end);
+        }
+        sorted &= firstColumn.isComparable(page) && (last == null || firstColumn.compare(page, 0, last) >= 0);
+        last = firstColumn.valueAt(page, page.size() - 1);
         out.writeUInt32NoTag(page.size());
         for (Vector vector : page.vectors()) {
           write(vector);
@@ -49,8 +66,10 @@ final class BatchWriter {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    rowCount += to - from;
+    rowCount += count;
   }
+
+
 
   int size() {
     return out.getTotalBytesWritten();
@@ -62,7 +81,7 @@ final class BatchWriter {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return Batch.newBuilder().setExchange(exchange).setRows(rowCount).setData(bytes.toByteString());
+    return Batch.newBuilder().setExchange(exchange).setRows(rowCount).setSorted(sorted).setData(bytes.toByteString());
   }
 
   static void checkSize(long bytes) {

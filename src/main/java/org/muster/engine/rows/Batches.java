@@ -45,6 +45,19 @@ public final class Batches implements RowSource {
         Iterators.transform(batches.iterator(), batch -> new BatchReader(page, packing, batch)));
   }
 
+  public boolean areSorted() {
+    return batches.stream().allMatch(Batch::getSorted);
+  }
+
+  /** Only if they are sorted. */
+  Iterator<Rows> ranges(FirstColumn column) {
+    NumberPacking packing = new NumberPacking();
+    return new KeyRanges(
+        batches.stream().<Iterator<Rows>>map(batch -> new BatchReader(Rows.empty(fields), packing, batch)).toList(),
+        fields,
+        column);
+  }
+
   /** Hands over the rows in runs of about this many bytes. */
   public void copyTo(RowSink sink, long runBytes) {
     int capacity =

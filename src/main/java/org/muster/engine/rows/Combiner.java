@@ -20,20 +20,26 @@ public final class Combiner {
 
   private final List<Field> fields;
   private final int[] keys;
+private final FirstColumn firstColumn;
+private final boolean groupsByFirstColumn;
   private final List<Totals.Step> steps = new ArrayList<>();
   private final List<Type> resultTypes = new ArrayList<>();
 
   private Combiner(List<Type> inputTypes, List<Integer> keyColumns) {
     fields = Field.of(inputTypes);
     keys = Field.positions(inputTypes, keyColumns);
+firstColumn = FirstColumn.of(inputTypes);
+groupsByFirstColumn = keyColumns.contains(0);
     keyColumns.forEach(column -> resultTypes.add(inputTypes.get(column)));
   }
 
   public static Optional<Combiner> of(Aggregate aggregate, List<Type> inputTypes) {
+    if (aggregate.getKeysCount() == 0 || inputTypes.isEmpty()) {
+      return Optional.empty();
+    }
     Combiner combiner = new Combiner(inputTypes, aggregate.getKeysList());
     boolean simple =
-        aggregate.getKeysCount() > 0
-            && !Field.of(combiner.resultTypes).contains(Field.DOUBLE)
+         !Field.of(combiner.resultTypes).contains(Field.DOUBLE)
             && aggregate.getMeasuresList().stream()
                 .allMatch(measure -> combiner.add(measure, inputTypes));
     return simple ? Optional.of(combiner) : Optional.empty();
@@ -52,28 +58,47 @@ public final class Combiner {
         .toArray();
   }
 
-  /** About how much of the heap each row takes, as it is read, sorted and given back. */
-  public int bytesPerRow() {
-    return 32 + Long.BYTES * (fields.size() + keys.length + 2 * steps.size());
+  /** About how much of the heap each group takes, in the totals and in the result. */
+  public int bytesPerGroup() {
+    return Long.BYTES * (1 + keys.length + 2 * steps.size());
   }
+
+  /** The same for each row of the batches, which may all have to be read and sorted at once. */
+  public int bytesPerRow(Batches batches) {
+    return streams(batches) ? Long.BYTES * (keys.length + steps.size()) : bytesPerGroup() + Long.BYTES * (3 + fields.size());
+  }
+
+
 
   public Totals totals(int groups) {
     return new Totals(steps, groups);
   }
 
-  /** Serves every aggregate of these rows that has the same keys. */
-  public Groups group(RowSource source) {
-    Rows rows = Rows.empty(fields);
-    rows.vectors().forEach(vector -> vector.reserve((int) source.count()));
-    source.read().forEachRemaining(rows::append);
-    return Groups.of(rows, keys);
+  /** Whether {@link #combine} will need only a part of these rows on the heap at a time. */
+  private boolean streams(Batches batches) {
+    return groupsByFirstColumn && batches.areSorted();
   }
 
-  public HeldRows combine(Groups groups) {
-    Totals totals = totals(groups.keys().size());
-    totals.add(groups.groupOfRow(), groups.rows().size(), groups.rows());
-    return totals.result(groups.keys(), Rows.numbers(0, groups.keys().size()));
+  /** Gives one row for each key, in runs that follow one another in the order of a batch. */
+  public void combine(Batches batches, RowSink sink) {
+    if (streams(batches)) {
+      batches.ranges(firstColumn).forEachRemaining(range -> combine(range, sink));
+      return;
+    }
+    Rows rows = Rows.empty(fields);
+    rows.vectors().forEach(vector -> vector.reserve((int) batches.count()));
+    batches.read().forEachRemaining(rows::append);
+    combine(rows, sink);
   }
+
+  private void combine(Rows rows, RowSink sink) {
+    Groups groups = Groups.of(rows, keys);
+    Totals totals = totals(groups.keys().size());
+    totals.add(groups.groupOfRow(), rows.size(), rows);
+    totals.result(groups.keys()).read().forEachRemaining(sink::accept);
+  }
+
+
 
   private boolean add(Measure measure, List<Type> inputTypes) {
     if (measure.getDistinct() || measure.hasFilter() || measure.getArgumentsCount() > 1) {

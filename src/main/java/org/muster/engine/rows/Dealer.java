@@ -46,19 +46,21 @@ public final class Dealer implements RowSink {
     Rows page = Rows.empty(Field.of(exchange.getTypesList()));
     NumberPacking packing = new NumberPacking();
     for (int partition = 0; partition < layout.getPartitions(); partition++) {
-      writers.add(new BatchWriter(page, packing));
+      writers.add(new BatchWriter(exchange, page, packing));
     }
   }
 
   @Override
   public void accept(Rows run) {
-    int[] order = keys.order(run);
+    int[] order = keys.order(run).rows();
     long[] hashes = keys.of(run);
     int[] destinations = new int[order.length];
     int[] sizes = new int[writers.size()];
     int copies = 0;
+boolean hasHotKeys = spreadKeys.length + copiedKeys.length > 0;
     for (int i = 0; i < order.length; i++) {
-      destinations[i] = destination(hashes[order[i]]);
+      long hash = hashes[order[i]];
+destinations[i] = hasHotKeys ? destination(hash) : KeyHashes.partition(hash, sizes.length);
       if (destinations[i] == EVERY_PARTITION) {
         copies++;
       } else {
@@ -80,7 +82,7 @@ public final class Dealer implements RowSink {
       }
     }
     for (int partition = 0; partition < picks.length; partition++) {
-      writers.get(partition).write(run, picks[partition], 0, sizes[partition]);
+      writers.get(partition).write(run, picks[partition], sizes[partition]);
     }
     // Slices pack less well than their whole, and all of them are on the heap at once.
     BatchWriter.checkSize(writers.stream().mapToLong(BatchWriter::size).sum() / 3);
@@ -92,10 +94,10 @@ public final class Dealer implements RowSink {
   }
 
   private int destination(long hash) {
-    if (copiedKeys.length > 0 && Arrays.binarySearch(copiedKeys, hash) >= 0) {
+    if (Arrays.binarySearch(copiedKeys, hash) >= 0) {
       return EVERY_PARTITION;
     }
-    if (spreadKeys.length > 0 && Arrays.binarySearch(spreadKeys, hash) >= 0) {
+    if (Arrays.binarySearch(spreadKeys, hash) >= 0) {
       nextInTurn = (nextInTurn + 1) % writers.size();
       return nextInTurn;
     }

@@ -10,7 +10,7 @@ import java.util.Arrays;
  * @param groupOfRow for each of the rows, its key's place in {@code keys}
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record Groups(Rows rows, Rows keys, int[] groupOfRow) {
+public record Groups(Rows keys, int[] groupOfRow) {
   public static Groups of(Rows rows, int[] keyFields) {
     RowOrder sorted = RowOrder.by(rows, keyFields);
     int[] order = sorted.rows();
@@ -24,6 +24,6 @@ public record Groups(Rows rows, Rows keys, int[] groupOfRow) {
       order[group] = order[place];
     }
     Rows keys = new Rows(Arrays.stream(keyFields).mapToObj(rows::vector).toList());
-    return new Groups(rows, keys.pick(order, group + 1), groupOfRow);
+    return new Groups(keys.pick(order, group + 1), groupOfRow);
   }
 }

@@ -10,7 +10,8 @@ import org.muster.plan.Exchange;
 final class KeyHashes {
   private static final long OF_NULL = 0x6e756c6c6e756c6cL;
 
-  private static final int V4_PREFIX_BITS = 20;
+  private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+private static final int V4_PREFIX_BITS = 20;
   private static final int V6_PREFIX_BITS = 48;
 
   private final int[] keys;
@@ -24,9 +25,9 @@ final class KeyHashes {
         "only an address has a prefix");
   }
 
-  /** The rows' numbers in an order that brings equal keys together. */
-  int[] order(Rows rows) {
-    return RowOrder.startingWith(rows, keys).rows();
+  /** An order that brings equal keys together. */
+  RowOrder order(Rows rows) {
+ return RowOrder.startingWith(rows, keys);
   }
 
   long[] of(Rows rows) {
@@ -53,16 +54,21 @@ final class KeyHashes {
     for (int key : keys) {
       Vector vector = rows.vector(key);
       long[] values = comparable(vector);
+      boolean plain = vector.nulls() == null && vector.carries() == null;
       for (int row = 0; row < hashes.length; row++) {
-        long value = vector.isNull(row) ? OF_NULL : values[row] + 31 * vector.carry(row);
-        hashes[row] = mix(hashes[row] + value);
+        long value = plain ? values[row] : vector.isNull(row) ? OF_NULL : values[row] + 31 * vector.carry(row);
+        long product = (hashes[row] + value) * GOLDEN_RATIO;
+        hashes[row] = product ^ (product >>> Integer.SIZE);
       }
+    }
+    for (int row = 0; row < hashes.length; row++) {
+      hashes[row] = mix(hashes[row]);
     }
     return hashes;
   }
 
   static int partition(long hash, int partitions) {
-    return (int) Math.unsignedMultiplyHigh(hash, partitions);
+    return (int) (((hash >>> Integer.SIZE) * partitions) >>> Integer.SIZE);
   }
 
   /** Numbers that are equal whenever the values are, in any vector. */
@@ -93,7 +99,7 @@ final class KeyHashes {
 
   /** SplitMix64's step. Guava's hashers would allocate for every row. */
   private static long mix(long value) {
-    long mixed = value + 0x9e3779b97f4a7c15L;
+    long mixed = value + GOLDEN_RATIO;
     mixed = (mixed ^ (mixed >>> 30)) * 0xbf58476d1ce4e5b9L;
     mixed = (mixed ^ (mixed >>> 27)) * 0x94d049bb133111ebL;
     return mixed ^ (mixed >>> 31);

@@ -11,6 +11,7 @@ public final class NetworkSet implements RowSink {
   private static final int MAX_NETWORKS = 2_000_000;
 
   private static final int NEARBY = 8;
+private static final int LEAST_PENDING = 100_000;
 
   // Each half of an address has its top bit flipped, so that it compares as a signed number.
   private long[] families = {};
@@ -20,9 +21,22 @@ public final class NetworkSet implements RowSink {
   /** As if every network were IPv6. */
   private long[] lengths = {};
 
+private Rows pending = Rows.empty(List.of(Field.UTINYINT, Field.UBIGINT, Field.UBIGINT, Field.UTINYINT));
+
   /** Takes rows of one CIDR column. NULL has family 0, as no address has. */
   @Override
   public void accept(Rows run) {
+    pending.append(run);
+    // Sorting the known networks again for every short run would take quadratic time.
+    if (pending.size() > Math.max(LEAST_PENDING, families.length)) {
+      finish();
+    }
+  }
+
+  /** Must be called after the last rows, before any search. */
+  public void finish() {
+    Rows run = pending;
+    pending = Rows.empty(run.fields());
     int first = families.length;
     int count = first + run.size();
     Rows all = Rows.empty(List.of(Field.BIGINT, Field.BIGINT, Field.BIGINT, Field.BIGINT));

@@ -25,15 +25,15 @@ public final class Packer implements RowSink {
     this.number = number;
     this.keys = new KeyHashes(exchange);
     this.countsKeys = countsKeys;
-    writer = new BatchWriter(Rows.empty(Field.of(exchange.getTypesList())), new NumberPacking());
+    writer = new BatchWriter(exchange, Rows.empty(Field.of(exchange.getTypesList())), new NumberPacking());
   }
 
   @Override
   public void accept(Rows run) {
-    int[] order = keys.order(run);
-    writer.write(run, order, 0, order.length);
+    RowOrder order = keys.order(run);
+writer.write(run, order.wasSorted() ? null : order.rows(), run.size());
     if (countsKeys) {
-      countKeys(keys.of(run), order);
+      countKeys(keys.of(run), order.rows());
     }
   }
 

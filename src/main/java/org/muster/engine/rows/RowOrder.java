@@ -17,14 +17,16 @@ final class RowOrder {
   private final List<long[]> lanes = new ArrayList<>();
   private final int[] order;
   private final boolean[] ties;
-  private long[] packed = {};
+  private final boolean wasSorted;
+private long[] packed = {};
   private long[] spare = {};
 
   private RowOrder(Rows rows, IntStream fields) {
     fields.forEach(field -> addLanes(rows.vector(field)));
     order = Rows.numbers(0, rows.size());
     ties = new boolean[order.length];
-    if (!isSorted()) {
+    wasSorted = isSorted();
+if (!wasSorted) {
       sort(0, order.length, 0);
     }
   }
@@ -47,7 +49,12 @@ final class RowOrder {
     return order;
   }
 
-  /** Whether the row at each place equals the one before it, in the fields that were sorted by. */
+  /** Whether each row is at its own place. */
+boolean wasSorted() {
+return wasSorted;
+}
+
+/** Whether the row at each place equals the one before it, in the fields that were sorted by. */
   boolean[] ties() {
     return ties;
   }
@@ -58,7 +65,9 @@ final class RowOrder {
       Arrays.setAll(nulls, row -> vector.isNull(row) ? 1 : 0);
       lanes.add(nulls);
     }
-    lanes.add(vector.dictionary().size() > 1 ? ranksOfTexts(vector) : vector.values());
+    if (!vector.isConstant()) {
+lanes.add(vector.dictionary().size() > 1 ? ranksOfTexts(vector) : vector.values());
+}
     if (vector.carries() != null) {
       lanes.add(vector.carries());
     }
@@ -79,6 +88,9 @@ final class RowOrder {
   private boolean isSorted() {
     long[][] all = lanes.toArray(long[][]::new);
     for (int row = 1; row < order.length; row++) {
+      if (all.length > 0 && all[0][row] > all[0][row - 1]) {
+        continue;
+      }
       int lane = 0;
       while (lane < all.length && all[lane][row] == all[lane][row - 1]) {
         lane++;

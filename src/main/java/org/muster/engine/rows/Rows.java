@@ -47,15 +47,28 @@ public record Rows(List<Vector> vectors) {
   /** A copy of the first {@code count} rows named. */
   public Rows pick(int[] picks, int count) {
     Rows picked = empty(fields());
-    picked.append(this, picks, 0, count);
+    for (int i = 0; i < vectors.size(); i++) {
+      Vector source = vectors.get(i);
+      if (count <= size() && source.isConstant() && source.nulls() == null && source.carries() == null) {
+        picked.vector(i).append(source, 0, count);
+      } else {
+        picked.vector(i).append(source, picks, 0, count);
+      }
+    }
     return picked;
   }
 
   public void append(Rows source) {
+    append(source, 0, source.size());
+  }
+
+  void append(Rows source, int from, int to) {
     for (int i = 0; i < vectors.size(); i++) {
-      vectors.get(i).append(source.vector(i));
+      vectors.get(i).append(source.vector(i), from, to);
     }
   }
+
+
 
   /** Appends the rows of {@code source} that {@code picks[from..to)} name. */
   public void append(Rows source, int[] picks, int from, int to) {

@@ -40,8 +40,13 @@ public final class Totals {
     }
   }
 
+  /** One row for each group, all of which must have some. Row i of {@code keys} is group i. */
+  HeldRows result(Rows keys) {
+    return result(keys.vectors(), Rows.numbers(0, keys.size()), keys.size());
+  }
+
   /**
-   * One row for each group that has any, where row i of {@code keys} is group {@code groups[i]}.
+ * One row for each group that has any, where row i of {@code keys} is group {@code groups[i]}.
    */
   public HeldRows result(Rows keys, int[] groups) {
     int[] places = new int[groups.length];
@@ -50,21 +55,22 @@ public final class Totals {
       places[count] = place;
       count += -rowCounts[groups[place]] >>> 31;
     }
-    HeldRows held = new HeldRows();
-    if (count == 0) {
-      return held;
-    }
-    List<Vector> vectors =
-        new ArrayList<>(count == keys.size() ? keys.vectors() : keys.pick(places, count).vectors());
+    Rows present = count == keys.size() ? keys : keys.pick(places, count);
     for (int i = 0; i < count; i++) {
       places[i] = groups[places[i]];
     }
-    for (Total total : totals) {
-      vectors.add(total.result(places, count));
-    }
+    return result(present.vectors(), places, count);
+  }
+
+  private HeldRows result(List<Vector> keys, int[] groups, int count) {
+    List<Vector> vectors = new ArrayList<>(keys);
+    totals.forEach(total -> vectors.add(total.result(groups, count)));
+    HeldRows held = new HeldRows();
     held.accept(new Rows(vectors));
     return held;
   }
+
+
 
   private final class Total {
     private final Step step;

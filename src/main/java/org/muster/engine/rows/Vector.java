@@ -136,15 +136,21 @@ public final class Vector {
     return marks;
   }
 
-  void append(Vector source) {
-    int first = grow(source.size);
-    System.arraycopy(source.values, 0, values, first, source.size);
+  /** Whether all the numbers in {@link #values} are one. The JDK compares arrays very fast. */
+  boolean isConstant() {
+    return size < 2 || Arrays.mismatch(values, 0, size - 1, values, 1, size) < 0;
+  }
+
+  void append(Vector source, int from, int to) {
+    int first = grow(to - from);
+    System.arraycopy(source.values, from, values, first, to - from);
     if (source.carries != null) {
-      System.arraycopy(source.carries, 0, allCarries(), first, source.size);
+      System.arraycopy(source.carries, from, allCarries(), first, to - from);
     }
     if (source.nulls != null) {
-      System.arraycopy(source.nulls, 0, allNulls(), first, source.size);
+      System.arraycopy(source.nulls, from, allNulls(), first, to - from);
     }
+
     if (field == Field.VARCHAR) {
       translateTexts(source.dictionary, first);
     }

@@ -91,7 +91,7 @@ record AtSite(Site site, Workspace workspace, Interruption interruption) impleme
     Combiner combiner = aggregate.combiner();
     return copyOf(selection.table())
         .indexed(aggregate.keys(), selection, site.snapshot().head(), readerOf(selection.table()))
-        .filter(index -> workspace.reserveHeap(index.keyCount(), combiner.bytesPerRow()))
+        .filter(index -> workspace.reserveHeap(index.keyCount(), combiner.bytesPerGroup()))
         .map(index -> inputs.add(combiner.resultTypes(), index.aggregate(selection, combiner)));
   }
 

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import org.muster.plan.Aggregate;
+import org.muster.engine.rows.Combiner;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -85,7 +87,11 @@ public final class Computation {
       Exchange exchange = plan.getExchanges(number);
       Packer packer = new Packer(number, exchange, mayBeSpread(number));
       Batches received = received(number, bundles);
-      if (exchange.hasMerge() && received.count() > 0) {
+      Optional<Combiner> combiner = combinerOf(number, received);
+      if (combiner.isPresent()) {
+        // Straight to the packer, so that the merged rows are never on the heap together.
+        combiner.get().combine(received, interruptible(packer));
+      } else if (exchange.hasMerge() && received.count() > 0) {
         Stage stage = Stage.newBuilder().addReads(number).build();
         Target target = new Target(exchange.getMerge(), exchange.getTypesList(), packer);
         run(stage, bundles, List.of(target));
@@ -137,6 +143,18 @@ public final class Computation {
     stage.getReadsList().forEach(number -> received.put(number, received(number, bundles)));
     Evaluation.run(
         new AfterExchange(plan, received, workspace, interruption), stage.getSharedList(), targets);
+  }
+
+  private Optional<Combiner> combinerOf(int number, Batches received) {
+    Exchange exchange = plan.getExchanges(number);
+    Aggregate merge = exchange.getMerge().getAggregate();
+    if (!merge.getInput().hasReceive() || merge.getInput().getReceive() != number) {
+      return Optional.empty();
+    }
+    List<Type> types = Inputs.withoutNullability(exchange.getTypesList());
+    return Combiner.of(merge, types)
+        .filter(combiner -> Inputs.withoutNullability(combiner.resultTypes()).equals(types))
+        .filter(combiner -> workspace.reserveHeap(received.count(), combiner.bytesPerRow(received)));
   }
 
   private RowSink interruptible(RowSink sink) {

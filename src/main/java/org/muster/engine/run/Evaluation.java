@@ -125,7 +125,8 @@ final class Evaluation {
     }
     NetworkSet networks = new NetworkSet();
     run(place, List.of(), List.of(new Target(listed, NETWORKS, networks)));
-    place.keep(name, networks, networks.bytes());
+    networks.finish();
+place.keep(name, networks, networks.bytes());
     return Optional.of(networks);
   }
 }

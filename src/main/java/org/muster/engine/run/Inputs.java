@@ -3,6 +3,7 @@ package org.muster.engine.run;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import org.muster.engine.rows.Batches;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +25,10 @@ import org.muster.plan.Type;
 
 /** What one statement reads besides tables. In a rewritten relation, Receive(i) is input i. */
 final class Inputs {
-  private record Grouping(RowSource rows, List<Integer> keys) {}
+  
 
   private final Workspace workspace;
-  private final Map<Grouping, Groups> groups = new HashMap<>();
+  
   private final List<Input> inputs = new ArrayList<>();
   private final List<RowSource> sources = new ArrayList<>();
   private final List<NetworkSet> networkSets = new ArrayList<>();
@@ -45,23 +46,18 @@ final class Inputs {
    * The aggregate of some rows: worked out now if it is simple and fits on the heap, or else left
    * to DuckDB, which can spill.
    */
-  Relation addAggregated(Aggregate aggregate, List<Type> types, RowSource rows) {
-    return Combiner.of(aggregate, types)
-        .filter(combiner -> workspace.reserveHeap(rows.count(), combiner.bytesPerRow()))
-        .map(
-            combiner ->
-                add(
-                    combiner.resultTypes(),
-                    combiner.combine(
-                        groups.computeIfAbsent(
-                            new Grouping(rows, aggregate.getKeysList()),
-                            _ -> combiner.group(rows)))))
-        .orElseGet(
-            () ->
-                Relation.newBuilder()
-                    .setAggregate(aggregate.toBuilder().setInput(add(types, rows)))
-                    .build());
+  Relation addAggregated(Aggregate aggregate, List<Type> types, Batches batches) {
+    Optional<Combiner> combiner =
+        Combiner.of(aggregate, types).filter(simple -> workspace.reserveHeap(batches.count(), simple.bytesPerRow(batches)));
+    if (combiner.isEmpty()) {
+      return Relation.newBuilder().setAggregate(aggregate.toBuilder().setInput(add(types, batches))).build();
+    }
+    HeldRows rows = new HeldRows();
+    combiner.get().combine(batches, rows);
+    return add(combiner.get().resultTypes(), rows);
   }
+
+
 
   /** The relation's rows, if it is an input that is on the heap. */
   Optional<Reshaping> held(Relation relation) {
@@ -102,13 +98,13 @@ final class Inputs {
   }
 
   Execution execution(String site, List<Target> targets, Interruption interruption) {
-    groups.clear();
+    
     Execution execution = new Execution(site, sources, networkSets, interruption);
     targets.forEach(target -> execution.into(Field.of(target.types()), target.sink()));
     return execution;
   }
 
-  private static List<Type> withoutNullability(List<Type> types) {
+  static List<Type> withoutNullability(List<Type> types) {
     return types.stream().map(type -> type.toBuilder().clearNullable().build()).toList();
   }
 
