@@ -23,6 +23,7 @@ import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.muster.query.Bundle;
 import org.muster.plan.Table;
 import org.muster.query.Query;
 import org.muster.schema.Flow;
@@ -108,7 +109,7 @@ class MergeTest {
     try (LocalPact pact = new LocalPact(directory, 5)) {
       for (int site = 0; site < 5; site++) {
         List<Flow> flows = new ArrayList<>();
-        for (int i = 0; i < site * site * 2500; i++) {
+        for (int i = 0; i < site * site * 6000; i++) {
           IpAddress source = address(new Random(i % 5 == 0 ? site % 2 : random.nextInt(40_000)));
           flows.add(new Flow(i, null, source, source, null, null, 6, 1, random.nextInt(1000), null));
         }
@@ -117,10 +118,15 @@ class MergeTest {
       String expected = pact.run(plan(sort(byDuckDb, 0), types, sent), 1);
       assertThat(pact.run(plan(sort(merged, 0), types, sent), 1)).isEqualTo(expected);
 
-      // With a merge at the custodians too, and the final one at three reducers.
+      // With a merge at the custodians too, and the final one at the reducers.
       Plan plan = plan(sort(receive(1), 0), types, sent.setMerge(merged), exchange(1, merged, types));
-      assertThat(pact.seal(Query.newBuilder().setPlan(plan).build())).allMatch(seal -> seal.getBatches(0).getSorted());
-      assertThat(pact.run(plan, 3)).isEqualTo(expected);
+      List<Bundle> seals = pact.seal(Query.newBuilder().setPlan(plan).build());
+assertThat(seals).allMatch(seal -> seal.getBatches(0).getSorted());
+      // One cell has enough rows to be dealt into buckets. They fit some numbers of partitions.
+      assertThat(seals.stream().map(Bundle::getBatchesCount)).containsExactly(64, 1);
+      for (int partitions : new int[] {1, 3, 4, 64}) {
+        assertThat(pact.run(plan, partitions)).isEqualTo(expected);
+      }
     }
   }
 

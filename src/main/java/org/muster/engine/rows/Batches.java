@@ -3,6 +3,7 @@ package org.muster.engine.rows;
 import com.google.common.collect.Iterators;
 import java.util.Iterator;
 import java.util.List;
+import org.muster.plan.Type;
 import org.muster.query.Batch;
 import org.muster.query.Bundle;
 
@@ -49,6 +50,15 @@ public final class Batches implements RowSource {
     return batches.stream().allMatch(Batch::getSorted);
   }
 
+  /** Whether a {@link Dealer} has dealt all the rows into buckets. */
+  public boolean areInBuckets() {
+    return batches.stream().allMatch(Batch::hasBucket);
+  }
+
+  public List<Batch> list() {
+    return batches;
+  }
+
   /** Only if they are sorted. */
   Iterator<Rows> ranges(FirstColumn column) {
     NumberPacking packing = new NumberPacking();
@@ -56,6 +66,11 @@ public final class Batches implements RowSource {
         batches.stream().<Iterator<Rows>>map(batch -> new BatchReader(Rows.empty(fields), packing, batch)).toList(),
         fields,
         column);
+  }
+
+  /** Only if they are sorted. Hands over the rows in runs that follow one another in that order. */
+  public void copyInOrder(List<Type> types, RowSink sink) {
+    ranges(FirstColumn.of(types)).forEachRemaining(sink::accept);
   }
 
   /** Hands over the rows in runs of about this many bytes. */

@@ -5,11 +5,15 @@ import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.stream.IntStream;
 
 /**
  * A run of bits, low ones first, that is written or read from the start. Its room is used again.
  */
 final class Bits {
+  // The JDK's counts of zeros are slow until the optimising compiler has replaced them.
+  private static final int[] TRAILING_ZEROS = IntStream.range(0, 256).map(low -> Integer.numberOfTrailingZeros(low | 256)).toArray();
+
   private long[] words = {};
   private ByteBuffer bytes = ByteBuffer.allocate(0);
   private int position;
@@ -42,7 +46,11 @@ final class Bits {
       int rest = usual + extra - (-extra >>> 31);
       long payload = numbers[i] & ((1L << rest) - 1);
       if (extra + rest < Long.SIZE) {
-        write((payload << 1 | 1) << extra, extra + 1 + rest);
+        long code = (payload << 1 | 1) << extra;
+        int at = position;
+        words[at >>> 6] |= code << at;
+        words[(at >>> 6) + 1] = (code >>> 1) >>> ~at;
+        position = at + extra + 1 + rest;
       } else {
         write(1L << extra, extra + 1);
         write(payload, rest);
@@ -55,10 +63,13 @@ final class Bits {
     int at = position;
     for (int i = from; i < to; i++) {
       long next = (source[at >>> 6] >>> at) | ((source[(at >>> 6) + 1] << 1) << ~at);
-      int extra = exponent(next & -next);
+      int extra = TRAILING_ZEROS[(int) next & 0xff];
+      if (extra == Byte.SIZE) {
+        extra = Long.numberOfTrailingZeros(next);
+      }
       long leadingOne = -extra >>> 31;
       int rest = usual + extra - (int) leadingOne;
-      if (extra < 0 || rest >= Long.SIZE) {
+      if (extra == Long.SIZE || rest >= Long.SIZE) {
         throw QueryException.damagedBatch();
       }
       at += extra + 1;
@@ -69,15 +80,26 @@ final class Bits {
     position = at;
   }
 
-  /** The JDK's count of leading zeros is slow until the optimising compiler has replaced it. */
-  static int length(long unsigned) {
-    return unsigned >>> 52 == 0 ? exponent(2 * unsigned + 1) : 53 + exponent(unsigned >>> 52);
+  /** Gives the length of each of the first numbers, and returns the sum of the lengths. */
+  static int measure(long[] numbers, int count, int[] lengths) {
+    int total = 0;
+    for (int i = 0; i < count; i++) {
+      long number = numbers[i];
+      // A double holds 53 bits exactly, and its exponent is the place of the highest.
+      lengths[i] =
+          number >>> 52 == 0
+              ? (int) (Double.doubleToRawLongBits((double) (2 * number + 1)) >>> 52) - 1023
+              : length(number);
+      total += lengths[i];
+    }
+    return total;
   }
 
-  /** The place of the highest bit of a number that a double holds exactly; negative for zero. */
-  private static int exponent(long number) {
-    return (int) (Double.doubleToRawLongBits((double) number) >>> 52 & 0x7ff) - 1023;
+  static int length(long unsigned) {
+    return Long.SIZE - Long.numberOfLeadingZeros(unsigned);
   }
+
+
 
   private long peek(int at) {
     return (words[at >>> 6] >>> at) | ((words[(at >>> 6) + 1] << 1) << ~at);

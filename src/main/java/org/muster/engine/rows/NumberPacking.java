@@ -81,11 +81,10 @@ final class NumberPacking {
   private void writeNumbers(int form, long base, int count) {
     long[] numbers = block;
     long all = 0;
-    int total = count / 2;
+    int total = count / 2 + Bits.measure(numbers, count, lengths);
     for (int i = 0; i < count; i++) {
       all |= numbers[i];
-      lengths[i] = Bits.length(numbers[i]);
-      total += lengths[i];
+      
     }
     int width = Bits.length(all);
     int usual = Math.max(1, total / count);

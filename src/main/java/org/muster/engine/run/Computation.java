@@ -41,7 +41,11 @@ public final class Computation {
   private static final long SPLIT_RUN_BYTES = 2 << 20;
 
   /** Takes an exchange's rows, and then gives the batches of partitions 0, 1 and so on. */
-  private record Sender(RowSink sink, Supplier<List<Batch>> batches) {}
+  private record Sender(RowSink sink, Supplier<List<Batch>> batches) {
+List<List<Batch>> finish() {
+return batches.get().stream().map(List::of).toList();
+}
+}
 
   private final Plan plan;
   private final Workspace workspace;
@@ -88,6 +92,12 @@ public final class Computation {
       Packer packer = new Packer(number, exchange, mayBeSpread(number));
       Batches received = received(number, bundles);
       Optional<Combiner> combiner = combinerOf(number, received);
+      if (combiner.isPresent() && !mayBeSpread(number) && Buckets.suit(exchange, received)) {
+        Dealer dealer = Buckets.dealer(plan, number);
+        combiner.get().combine(received, interruptible(dealer));
+        merged.addAll(Buckets.finish(dealer));
+        continue;
+      }
       if (combiner.isPresent()) {
         // Straight to the packer, so that the merged rows are never on the heap together.
         combiner.get().combine(received, interruptible(packer));
@@ -106,14 +116,24 @@ public final class Computation {
   public List<Bundle> split(Bundle merged, Layout layout) {
     if (layout.getPartitions() == 1) {
       return List.of(merged);
-    }
-    List<Sender> senders = new ArrayList<>();
+}
+List<List<List<Batch>>> outputs = new ArrayList<>();
     for (int number : producedBy(0)) {
-      senders.add(sender(number, layout));
-      received(number, List.of(merged))
-          .copyTo(interruptible(senders.getLast().sink), SPLIT_RUN_BYTES);
+      Batches batches = received(number, List.of(merged));
+      if (batches.count() > 0 && Buckets.fit(batches, layout)) {
+        outputs.add(Buckets.handOut(batches, layout));
+        continue;
+      }
+      Sender sender = sender(number, layout);
+      if (batches.areInBuckets() && batches.areSorted()) {
+        batches.copyInOrder(plan.getExchanges(number).getTypesList(), interruptible(sender.sink));
+      } else {
+        batches.copyTo(interruptible(sender.sink), SPLIT_RUN_BYTES);
+      }
+      outputs.add(sender.finish());
     }
-    return slices(senders, layout);
+    return slices(outputs, layout);
+
   }
 
   public List<Bundle> reduce(int stage, List<Bundle> slices, Layout layout) throws SQLException {
@@ -127,7 +147,7 @@ public final class Computation {
           new Target(exchange.getSource(), exchange.getTypesList(), senders.getLast().sink));
     }
     run(plan.getStages(stage), slices, targets);
-    return slices(senders, layout);
+    return slices(senders.stream().map(Sender::finish).toList(), layout);
   }
 
   public ByteString finish(List<Bundle> slices) throws SQLException {
@@ -182,15 +202,15 @@ public final class Computation {
     return new Sender(packer, () -> Collections.nCopies(copies, packer.finish()));
   }
 
-  private static List<Bundle> slices(List<Sender> senders, Layout layout) {
+  /** Each exchange gives its batches for partitions 0, 1 and so on. */
+private static List<Bundle> slices(List<List<List<Batch>>> exchanges, Layout layout) {
     List<List<Batch>> slices = new ArrayList<>();
     for (int partition = 0; partition < layout.getPartitions(); partition++) {
       slices.add(new ArrayList<>());
     }
-    for (Sender sender : senders) {
-      List<Batch> batches = sender.batches.get();
+    for (List<List<Batch>> batches : exchanges) {
       for (int partition = 0; partition < batches.size(); partition++) {
-        slices.get(partition).add(batches.get(partition));
+        slices.get(partition).addAll(batches.get(partition));
       }
     }
     return slices.stream().map(Batches::bundle).toList();
