@@ -3,11 +3,13 @@ package org.muster.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.engine.Plans.aggregate;
+import static org.muster.engine.Plans.column;
 import static org.muster.engine.Plans.exchange;
 import static org.muster.engine.Plans.measure;
 import static org.muster.engine.Plans.plan;
 import static org.muster.engine.Plans.project;
 import static org.muster.engine.Plans.receive;
+import static org.muster.engine.Plans.scan;
 import static org.muster.engine.Plans.sort;
 import static org.muster.engine.Plans.types;
 import static org.muster.engine.Plans.values;
@@ -23,13 +25,6 @@ import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.muster.query.Bundle;
-import org.muster.plan.Table;
-import org.muster.query.Query;
-import org.muster.schema.Flow;
-import org.muster.store.LogBatch;
-import static org.muster.engine.Plans.scan;
-import static org.muster.engine.Plans.column;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -41,8 +36,13 @@ import org.muster.plan.Measure;
 import org.muster.plan.Measure.Function;
 import org.muster.plan.Plan;
 import org.muster.plan.Relation;
+import org.muster.plan.Table;
 import org.muster.plan.Type;
+import org.muster.query.Bundle;
+import org.muster.query.Query;
+import org.muster.schema.Flow;
 import org.muster.schema.IpAddress;
+import org.muster.store.LogBatch;
 
 /** An aggregate directly over an exchange is merged by sorting. A projection makes it DuckDB's. */
 class MergeTest {
@@ -111,7 +111,8 @@ class MergeTest {
         List<Flow> flows = new ArrayList<>();
         for (int i = 0; i < site * site * 6000; i++) {
           IpAddress source = address(new Random(i % 5 == 0 ? site % 2 : random.nextInt(40_000)));
-          flows.add(new Flow(i, null, source, source, null, null, 6, 1, random.nextInt(1000), null));
+          flows.add(
+              new Flow(i, null, source, source, null, null, 6, 1, random.nextInt(1000), null));
         }
         pact.store(site).append(LogBatch.of(Table.FLOWS, flows));
       }
@@ -119,9 +120,10 @@ class MergeTest {
       assertThat(pact.run(plan(sort(merged, 0), types, sent), 1)).isEqualTo(expected);
 
       // With a merge at the custodians too, and the final one at the reducers.
-      Plan plan = plan(sort(receive(1), 0), types, sent.setMerge(merged), exchange(1, merged, types));
+      Plan plan =
+          plan(sort(receive(1), 0), types, sent.setMerge(merged), exchange(1, merged, types));
       List<Bundle> seals = pact.seal(Query.newBuilder().setPlan(plan).build());
-assertThat(seals).allMatch(seal -> seal.getBatches(0).getSorted());
+      assertThat(seals).allMatch(seal -> seal.getBatches(0).getSorted());
       // One cell has enough rows to be dealt into buckets. They fit some numbers of partitions.
       assertThat(seals.stream().map(Bundle::getBatchesCount)).containsExactly(64, 1);
       for (int partitions : new int[] {1, 3, 4, 64}) {

@@ -4,10 +4,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import org.muster.dataflow.Engine;
-import org.muster.query.Batch;
-import org.muster.plan.Exchange;
 import org.jspecify.annotations.Nullable;
+import org.muster.dataflow.Engine;
+import org.muster.plan.Exchange;
+import org.muster.query.Batch;
 
 /**
  * Writes a batch as a sequence of pages.
@@ -27,9 +27,9 @@ final class BatchWriter {
   private final ByteString.Output bytes = ByteString.newOutput();
   private final CodedOutputStream out = CodedOutputStream.newInstance(bytes, 512);
   private final FirstColumn firstColumn;
-private long @Nullable [] last;
-private boolean sorted;
-private long rowCount;
+  private long @Nullable [] last;
+  private boolean sorted;
+  private long rowCount;
 
   /**
    * The writers of one thread may share the page and the packing, which are only room to work in.
@@ -55,7 +55,9 @@ private long rowCount;
         } else {
           page.append(rows, picks, start, end);
         }
-        sorted &= firstColumn.isComparable(page) && (last == null || firstColumn.compare(page, 0, last) >= 0);
+        sorted &=
+            firstColumn.isComparable(page)
+                && (last == null || firstColumn.compare(page, 0, last) >= 0);
         last = firstColumn.valueAt(page, page.size() - 1);
         out.writeUInt32NoTag(page.size());
         for (Vector vector : page.vectors()) {
@@ -69,8 +71,6 @@ private long rowCount;
     rowCount += count;
   }
 
-
-
   int size() {
     return out.getTotalBytesWritten();
   }
@@ -81,7 +81,11 @@ private long rowCount;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return Batch.newBuilder().setExchange(exchange).setRows(rowCount).setSorted(sorted).setData(bytes.toByteString());
+    return Batch.newBuilder()
+        .setExchange(exchange)
+        .setRows(rowCount)
+        .setSorted(sorted)
+        .setData(bytes.toByteString());
   }
 
   static void checkSize(long bytes) {

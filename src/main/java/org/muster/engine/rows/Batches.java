@@ -63,7 +63,9 @@ public final class Batches implements RowSource {
   Iterator<Rows> ranges(FirstColumn column) {
     NumberPacking packing = new NumberPacking();
     return new KeyRanges(
-        batches.stream().<Iterator<Rows>>map(batch -> new BatchReader(Rows.empty(fields), packing, batch)).toList(),
+        batches.stream()
+            .<Iterator<Rows>>map(batch -> new BatchReader(Rows.empty(fields), packing, batch))
+            .toList(),
         fields,
         column);
   }

@@ -12,7 +12,8 @@ import java.util.stream.IntStream;
  */
 final class Bits {
   // The JDK's counts of zeros are slow until the optimising compiler has replaced them.
-  private static final int[] TRAILING_ZEROS = IntStream.range(0, 256).map(low -> Integer.numberOfTrailingZeros(low | 256)).toArray();
+  private static final int[] TRAILING_ZEROS =
+      IntStream.range(0, 256).map(low -> Integer.numberOfTrailingZeros(low | 256)).toArray();
 
   private long[] words = {};
   private ByteBuffer bytes = ByteBuffer.allocate(0);
@@ -98,8 +99,6 @@ final class Bits {
   static int length(long unsigned) {
     return Long.SIZE - Long.numberOfLeadingZeros(unsigned);
   }
-
-
 
   private long peek(int at) {
     return (words[at >>> 6] >>> at) | ((words[(at >>> 6) + 1] << 1) << ~at);

@@ -20,16 +20,16 @@ public final class Combiner {
 
   private final List<Field> fields;
   private final int[] keys;
-private final FirstColumn firstColumn;
-private final boolean groupsByFirstColumn;
+  private final FirstColumn firstColumn;
+  private final boolean groupsByFirstColumn;
   private final List<Totals.Step> steps = new ArrayList<>();
   private final List<Type> resultTypes = new ArrayList<>();
 
   private Combiner(List<Type> inputTypes, List<Integer> keyColumns) {
     fields = Field.of(inputTypes);
     keys = Field.positions(inputTypes, keyColumns);
-firstColumn = FirstColumn.of(inputTypes);
-groupsByFirstColumn = keyColumns.contains(0);
+    firstColumn = FirstColumn.of(inputTypes);
+    groupsByFirstColumn = keyColumns.contains(0);
     keyColumns.forEach(column -> resultTypes.add(inputTypes.get(column)));
   }
 
@@ -39,7 +39,7 @@ groupsByFirstColumn = keyColumns.contains(0);
     }
     Combiner combiner = new Combiner(inputTypes, aggregate.getKeysList());
     boolean simple =
-         !Field.of(combiner.resultTypes).contains(Field.DOUBLE)
+        !Field.of(combiner.resultTypes).contains(Field.DOUBLE)
             && aggregate.getMeasuresList().stream()
                 .allMatch(measure -> combiner.add(measure, inputTypes));
     return simple ? Optional.of(combiner) : Optional.empty();
@@ -65,10 +65,10 @@ groupsByFirstColumn = keyColumns.contains(0);
 
   /** The same for each row of the batches, which may all have to be read and sorted at once. */
   public int bytesPerRow(Batches batches) {
-    return streams(batches) ? Long.BYTES * (keys.length + steps.size()) : bytesPerGroup() + Long.BYTES * (3 + fields.size());
+    return streams(batches)
+        ? Long.BYTES * (keys.length + steps.size())
+        : bytesPerGroup() + Long.BYTES * (3 + fields.size());
   }
-
-
 
   public Totals totals(int groups) {
     return new Totals(steps, groups);
@@ -97,8 +97,6 @@ groupsByFirstColumn = keyColumns.contains(0);
     totals.add(groups.groupOfRow(), rows.size(), rows);
     totals.result(groups.keys()).read().forEachRemaining(sink::accept);
   }
-
-
 
   private boolean add(Measure measure, List<Type> inputTypes) {
     if (measure.getDistinct() || measure.hasFilter() || measure.getArgumentsCount() > 1) {

@@ -57,10 +57,10 @@ public final class Dealer implements RowSink {
     int[] destinations = new int[order.length];
     int[] sizes = new int[writers.size()];
     int copies = 0;
-boolean hasHotKeys = spreadKeys.length + copiedKeys.length > 0;
+    boolean hasHotKeys = spreadKeys.length + copiedKeys.length > 0;
     for (int i = 0; i < order.length; i++) {
       long hash = hashes[order[i]];
-destinations[i] = hasHotKeys ? destination(hash) : KeyHashes.partition(hash, sizes.length);
+      destinations[i] = hasHotKeys ? destination(hash) : KeyHashes.partition(hash, sizes.length);
       if (destinations[i] == EVERY_PARTITION) {
         copies++;
       } else {

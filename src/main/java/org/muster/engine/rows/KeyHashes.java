@@ -11,7 +11,7 @@ final class KeyHashes {
   private static final long OF_NULL = 0x6e756c6c6e756c6cL;
 
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
-private static final int V4_PREFIX_BITS = 20;
+  private static final int V4_PREFIX_BITS = 20;
   private static final int V6_PREFIX_BITS = 48;
 
   private final int[] keys;
@@ -27,7 +27,7 @@ private static final int V4_PREFIX_BITS = 20;
 
   /** An order that brings equal keys together. */
   RowOrder order(Rows rows) {
- return RowOrder.startingWith(rows, keys);
+    return RowOrder.startingWith(rows, keys);
   }
 
   long[] of(Rows rows) {
@@ -56,7 +56,10 @@ private static final int V4_PREFIX_BITS = 20;
       long[] values = comparable(vector);
       boolean plain = vector.nulls() == null && vector.carries() == null;
       for (int row = 0; row < hashes.length; row++) {
-        long value = plain ? values[row] : vector.isNull(row) ? OF_NULL : values[row] + 31 * vector.carry(row);
+        long value =
+            plain
+                ? values[row]
+                : vector.isNull(row) ? OF_NULL : values[row] + 31 * vector.carry(row);
         long product = (hashes[row] + value) * GOLDEN_RATIO;
         hashes[row] = product ^ (product >>> Integer.SIZE);
       }

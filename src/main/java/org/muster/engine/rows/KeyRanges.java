@@ -8,14 +8,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads sorted batches side by side, and gives all their rows for one range of the first column at a
- * time. No value is in two ranges, so each can be aggregated alone, inside the processor's cache.
+ * Reads sorted batches side by side, and gives all their rows for one range of the first column at
+ * a time. No value is in two ranges, so each can be aggregated alone, inside the processor's cache.
  * The rows of a range are overwritten by the next.
  */
 final class KeyRanges extends AbstractIterator<Rows> {
   private static final int LEAST_ROWS = 24_000;
-
-  
 
   private final FirstColumn column;
   private final List<Cursor> cursors = new ArrayList<>();

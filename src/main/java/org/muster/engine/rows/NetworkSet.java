@@ -11,7 +11,7 @@ public final class NetworkSet implements RowSink {
   private static final int MAX_NETWORKS = 2_000_000;
 
   private static final int NEARBY = 8;
-private static final int LEAST_PENDING = 100_000;
+  private static final int LEAST_PENDING = 100_000;
 
   // Each half of an address has its top bit flipped, so that it compares as a signed number.
   private long[] families = {};
@@ -21,7 +21,8 @@ private static final int LEAST_PENDING = 100_000;
   /** As if every network were IPv6. */
   private long[] lengths = {};
 
-private Rows pending = Rows.empty(List.of(Field.UTINYINT, Field.UBIGINT, Field.UBIGINT, Field.UTINYINT));
+  private Rows pending =
+      Rows.empty(List.of(Field.UTINYINT, Field.UBIGINT, Field.UBIGINT, Field.UTINYINT));
 
   /** Takes rows of one CIDR column. NULL has family 0, as no address has. */
   @Override

@@ -84,7 +84,6 @@ final class NumberPacking {
     int total = count / 2 + Bits.measure(numbers, count, lengths);
     for (int i = 0; i < count; i++) {
       all |= numbers[i];
-      
     }
     int width = Bits.length(all);
     int usual = Math.max(1, total / count);

@@ -25,13 +25,15 @@ public final class Packer implements RowSink {
     this.number = number;
     this.keys = new KeyHashes(exchange);
     this.countsKeys = countsKeys;
-    writer = new BatchWriter(exchange, Rows.empty(Field.of(exchange.getTypesList())), new NumberPacking());
+    writer =
+        new BatchWriter(
+            exchange, Rows.empty(Field.of(exchange.getTypesList())), new NumberPacking());
   }
 
   @Override
   public void accept(Rows run) {
     RowOrder order = keys.order(run);
-writer.write(run, order.wasSorted() ? null : order.rows(), run.size());
+    writer.write(run, order.wasSorted() ? null : order.rows(), run.size());
     if (countsKeys) {
       countKeys(keys.of(run), order.rows());
     }

@@ -18,7 +18,7 @@ final class RowOrder {
   private final int[] order;
   private final boolean[] ties;
   private final boolean wasSorted;
-private long[] packed = {};
+  private long[] packed = {};
   private long[] spare = {};
 
   private RowOrder(Rows rows, IntStream fields) {
@@ -26,7 +26,7 @@ private long[] packed = {};
     order = Rows.numbers(0, rows.size());
     ties = new boolean[order.length];
     wasSorted = isSorted();
-if (!wasSorted) {
+    if (!wasSorted) {
       sort(0, order.length, 0);
     }
   }
@@ -50,11 +50,11 @@ if (!wasSorted) {
   }
 
   /** Whether each row is at its own place. */
-boolean wasSorted() {
-return wasSorted;
-}
+  boolean wasSorted() {
+    return wasSorted;
+  }
 
-/** Whether the row at each place equals the one before it, in the fields that were sorted by. */
+  /** Whether the row at each place equals the one before it, in the fields that were sorted by. */
   boolean[] ties() {
     return ties;
   }
@@ -66,8 +66,8 @@ return wasSorted;
       lanes.add(nulls);
     }
     if (!vector.isConstant()) {
-lanes.add(vector.dictionary().size() > 1 ? ranksOfTexts(vector) : vector.values());
-}
+      lanes.add(vector.dictionary().size() > 1 ? ranksOfTexts(vector) : vector.values());
+    }
     if (vector.carries() != null) {
       lanes.add(vector.carries());
     }

@@ -49,7 +49,10 @@ public record Rows(List<Vector> vectors) {
     Rows picked = empty(fields());
     for (int i = 0; i < vectors.size(); i++) {
       Vector source = vectors.get(i);
-      if (count <= size() && source.isConstant() && source.nulls() == null && source.carries() == null) {
+      if (count <= size()
+          && source.isConstant()
+          && source.nulls() == null
+          && source.carries() == null) {
         picked.vector(i).append(source, 0, count);
       } else {
         picked.vector(i).append(source, picks, 0, count);
@@ -67,8 +70,6 @@ public record Rows(List<Vector> vectors) {
       vectors.get(i).append(source.vector(i), from, to);
     }
   }
-
-
 
   /** Appends the rows of {@code source} that {@code picks[from..to)} name. */
   public void append(Rows source, int[] picks, int from, int to) {

@@ -46,7 +46,7 @@ public final class Totals {
   }
 
   /**
- * One row for each group that has any, where row i of {@code keys} is group {@code groups[i]}.
+   * One row for each group that has any, where row i of {@code keys} is group {@code groups[i]}.
    */
   public HeldRows result(Rows keys, int[] groups) {
     int[] places = new int[groups.length];
@@ -69,8 +69,6 @@ public final class Totals {
     held.accept(new Rows(vectors));
     return held;
   }
-
-
 
   private final class Total {
     private final Step step;

@@ -115,7 +115,7 @@ record AtSite(Site site, Workspace workspace, Interruption interruption) impleme
       IntStream.rangeClosed(1, types.size()).forEach(scan::addColumns);
       List<Target> targets =
           List.of(new Target(Relation.newBuilder().setScan(scan).build(), types, sink));
-      Inputs none = new Inputs(workspace);
+      Inputs none = new Inputs();
       String sql =
           none.statement(List.of(), targets, new Home(site.kind(), site.region(), _ -> rows));
       // The rows serve the next query even if this one is cancelled, so the read goes on.

@@ -24,7 +24,8 @@ final class Buckets {
   private Buckets() {}
 
   static boolean suit(Exchange exchange, Batches received) {
-    return exchange.getDistribution() == Exchange.Distribution.HASH && received.count() >= LEAST_ROWS;
+    return exchange.getDistribution() == Exchange.Distribution.HASH
+        && received.count() >= LEAST_ROWS;
   }
 
   static Dealer dealer(Plan plan, int exchange) {
@@ -33,21 +34,28 @@ final class Buckets {
 
   static List<Batch> finish(Dealer dealer) {
     List<Batch> dealt = dealer.finish();
-    return IntStream.range(0, COUNT).mapToObj(bucket -> dealt.get(bucket).toBuilder().setBucket(bucket).build()).toList();
+    return IntStream.range(0, COUNT)
+        .mapToObj(bucket -> dealt.get(bucket).toBuilder().setBucket(bucket).build())
+        .toList();
   }
 
   static boolean fit(Batches merged, Layout layout) {
-    return merged.areInBuckets() && layout.getPartitions() > 0 && COUNT % layout.getPartitions() == 0;
+    return merged.areInBuckets()
+        && layout.getPartitions() > 0
+        && COUNT % layout.getPartitions() == 0;
   }
 
-  /** The batches of each partition. A partition is a range of hashes, so its buckets are adjacent. */
+  /**
+   * The batches of each partition. A partition is a range of hashes, so its buckets are adjacent.
+   */
   static List<List<Batch>> handOut(Batches merged, Layout layout) {
     List<List<Batch>> slices = new ArrayList<>();
     for (int partition = 0; partition < layout.getPartitions(); partition++) {
       slices.add(new ArrayList<>());
     }
     for (Batch batch : merged.list()) {
-      QueryException.checkPlan(batch.getBucket() >= 0 && batch.getBucket() < COUNT, "no such bucket");
+      QueryException.checkPlan(
+          batch.getBucket() >= 0 && batch.getBucket() < COUNT, "no such bucket");
       slices.get(batch.getBucket() * slices.size() / COUNT).add(batch);
     }
     return slices;

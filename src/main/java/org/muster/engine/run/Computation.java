@@ -8,8 +8,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
-import org.muster.plan.Aggregate;
-import org.muster.engine.rows.Combiner;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -19,11 +17,13 @@ import java.util.stream.IntStream;
 import org.muster.engine.duckdb.Interruption;
 import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.rows.Batches;
+import org.muster.engine.rows.Combiner;
 import org.muster.engine.rows.Dealer;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.JsonRows;
 import org.muster.engine.rows.Packer;
 import org.muster.engine.rows.RowSink;
+import org.muster.plan.Aggregate;
 import org.muster.plan.Column;
 import org.muster.plan.Exchange;
 import org.muster.plan.Plan;
@@ -42,10 +42,10 @@ public final class Computation {
 
   /** Takes an exchange's rows, and then gives the batches of partitions 0, 1 and so on. */
   private record Sender(RowSink sink, Supplier<List<Batch>> batches) {
-List<List<Batch>> finish() {
-return batches.get().stream().map(List::of).toList();
-}
-}
+    List<List<Batch>> finish() {
+      return batches.get().stream().map(List::of).toList();
+    }
+  }
 
   private final Plan plan;
   private final Workspace workspace;
@@ -116,8 +116,8 @@ return batches.get().stream().map(List::of).toList();
   public List<Bundle> split(Bundle merged, Layout layout) {
     if (layout.getPartitions() == 1) {
       return List.of(merged);
-}
-List<List<List<Batch>>> outputs = new ArrayList<>();
+    }
+    List<List<List<Batch>>> outputs = new ArrayList<>();
     for (int number : producedBy(0)) {
       Batches batches = received(number, List.of(merged));
       if (batches.count() > 0 && Buckets.fit(batches, layout)) {
@@ -133,7 +133,6 @@ List<List<List<Batch>>> outputs = new ArrayList<>();
       outputs.add(sender.finish());
     }
     return slices(outputs, layout);
-
   }
 
   public List<Bundle> reduce(int stage, List<Bundle> slices, Layout layout) throws SQLException {
@@ -161,8 +160,7 @@ List<List<List<Batch>>> outputs = new ArrayList<>();
   private void run(Stage stage, List<Bundle> bundles, List<Target> targets) throws SQLException {
     Map<Integer, Batches> received = new HashMap<>();
     stage.getReadsList().forEach(number -> received.put(number, received(number, bundles)));
-    Evaluation.run(
-        new AfterExchange(plan, received, workspace, interruption), stage.getSharedList(), targets);
+    new AfterExchange(plan, received, workspace, interruption).run(stage.getSharedList(), targets);
   }
 
   private Optional<Combiner> combinerOf(int number, Batches received) {
@@ -174,7 +172,8 @@ List<List<List<Batch>>> outputs = new ArrayList<>();
     List<Type> types = Inputs.withoutNullability(exchange.getTypesList());
     return Combiner.of(merge, types)
         .filter(combiner -> Inputs.withoutNullability(combiner.resultTypes()).equals(types))
-        .filter(combiner -> workspace.reserveHeap(received.count(), combiner.bytesPerRow(received)));
+        .filter(
+            combiner -> workspace.reserveHeap(received.count(), combiner.bytesPerRow(received)));
   }
 
   private RowSink interruptible(RowSink sink) {
@@ -203,7 +202,7 @@ List<List<List<Batch>>> outputs = new ArrayList<>();
   }
 
   /** Each exchange gives its batches for partitions 0, 1 and so on. */
-private static List<Bundle> slices(List<List<List<Batch>>> exchanges, Layout layout) {
+  private static List<Bundle> slices(List<List<List<Batch>>> exchanges, Layout layout) {
     List<List<Batch>> slices = new ArrayList<>();
     for (int partition = 0; partition < layout.getPartitions(); partition++) {
       slices.add(new ArrayList<>());

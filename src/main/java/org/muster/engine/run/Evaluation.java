@@ -26,12 +26,11 @@ final class Evaluation {
       EnumSet.of(Join.Kind.SEMI, Join.Kind.ANTI, Join.Kind.MARK);
 
   private final Place place;
-  private final Inputs inputs;
+  private final Inputs inputs = new Inputs();
   private final List<Relation> shared = new ArrayList<>();
 
   private Evaluation(Place place) {
     this.place = place;
-    inputs = new Inputs(place.workspace());
   }
 
   static void run(Place place, List<Relation> shared, List<Target> targets) throws SQLException {
@@ -126,7 +125,7 @@ final class Evaluation {
     NetworkSet networks = new NetworkSet();
     run(place, List.of(), List.of(new Target(listed, NETWORKS, networks)));
     networks.finish();
-place.keep(name, networks, networks.bytes());
+    place.keep(name, networks, networks.bytes());
     return Optional.of(networks);
   }
 }

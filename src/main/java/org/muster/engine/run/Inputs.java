@@ -1,63 +1,32 @@
 package org.muster.engine.run;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import org.muster.engine.rows.Batches;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.muster.engine.duckdb.Execution;
 import org.muster.engine.duckdb.Interruption;
-import org.muster.engine.duckdb.Workspace;
-import org.muster.engine.rows.Combiner;
 import org.muster.engine.rows.Field;
-import org.muster.engine.rows.Groups;
 import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.NetworkSet;
 import org.muster.engine.rows.RowSource;
 import org.muster.engine.sql.Home;
 import org.muster.engine.sql.Input;
 import org.muster.engine.sql.Statements;
-import org.muster.plan.Aggregate;
 import org.muster.plan.Relation;
 import org.muster.plan.Type;
 
 /** What one statement reads besides tables. In a rewritten relation, Receive(i) is input i. */
 final class Inputs {
-  
 
-  private final Workspace workspace;
-  
   private final List<Input> inputs = new ArrayList<>();
   private final List<RowSource> sources = new ArrayList<>();
   private final List<NetworkSet> networkSets = new ArrayList<>();
-
-  Inputs(Workspace workspace) {
-    this.workspace = workspace;
-  }
 
   Relation add(List<Type> types, RowSource source) {
     sources.add(source);
     return add(new Input.OfRows(sources.size() - 1, types));
   }
-
-  /**
-   * The aggregate of some rows: worked out now if it is simple and fits on the heap, or else left
-   * to DuckDB, which can spill.
-   */
-  Relation addAggregated(Aggregate aggregate, List<Type> types, Batches batches) {
-    Optional<Combiner> combiner =
-        Combiner.of(aggregate, types).filter(simple -> workspace.reserveHeap(batches.count(), simple.bytesPerRow(batches)));
-    if (combiner.isEmpty()) {
-      return Relation.newBuilder().setAggregate(aggregate.toBuilder().setInput(add(types, batches))).build();
-    }
-    HeldRows rows = new HeldRows();
-    combiner.get().combine(batches, rows);
-    return add(combiner.get().resultTypes(), rows);
-  }
-
-
 
   /** The relation's rows, if it is an input that is on the heap. */
   Optional<Reshaping> held(Relation relation) {
@@ -98,7 +67,7 @@ final class Inputs {
   }
 
   Execution execution(String site, List<Target> targets, Interruption interruption) {
-    
+
     Execution execution = new Execution(site, sources, networkSets, interruption);
     targets.forEach(target -> execution.into(Field.of(target.types()), target.sink()));
     return execution;

@@ -3,13 +3,11 @@ package org.muster.engine.run;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
-import org.muster.engine.duckdb.Workspace;
 import org.muster.plan.Exchange;
 import org.muster.plan.Relation;
 
 /** Where a stage runs, which decides what rows are at hand and what may be kept. */
 sealed interface Place permits AtSite, AfterExchange {
-  Workspace workspace();
 
   /** An equal relation over new inputs, if this place has the rows for it at hand. */
   Optional<Relation> supply(Relation relation, Inputs inputs) throws SQLException;
