@@ -37,6 +37,9 @@ final class Admission {
   private static final int LEAST_OPEN_IN_A_FLOOD = 10;
   private static final double EXCESS_HALF_LIFE_MILLIS = 10_000;
   private static final long WORTH_REPORTING_MILLIS = 2_000;
+  /** A custodian speaks up far sooner, since its roles can go to someone else. */
+  private static final long WORTH_SPARING_MILLIS = 150;
+
   private static final long REPORT_GAP_MILLIS = 1_000;
 
   /** Cancelled work vanishes from a queue, so old news cannot be trusted to run its course. */
@@ -73,7 +76,8 @@ final class Admission {
   void reportBacklog() {
     long now = overlay.loop().now();
     long millis = ownBacklogMillis();
-    if (millis >= WORTH_REPORTING_MILLIS && now - reportedAt >= REPORT_GAP_MILLIS) {
+    long worthReporting = turnover.open() > 0 ? WORTH_SPARING_MILLIS : WORTH_REPORTING_MILLIS;
+    if (millis >= worthReporting && now - reportedAt >= REPORT_GAP_MILLIS) {
       reportedAt = now;
       Backlog backlog = Backlog.newBuilder().setMillis(millis).build();
       sample().forEach(site -> overlay.calls().notice(site, Procedures.BUSY, backlog));
@@ -96,13 +100,23 @@ final class Admission {
     return admitted;
   }
 
+  /**
+   * Whether the site is better spared a new role. Merging and reducing are most of a custodian's
+   * work, and one slow machine would otherwise hold up every query on its tracks. When many are
+   * behind, moving roles about only costs handshakes.
+   */
+  boolean isBehindOthers(String site) {
+    forgetOldReports();
+    return reports.containsKey(site) && 3 * reports.size() <= sample().size();
+  }
+
   Turnover turnover() {
     return turnover;
   }
 
   private boolean finishesWithin(double limit, Terms terms) {
     long now = overlay.loop().now();
-    reports.values().removeIf(report -> now - report.heardAt() > REPORT_LIFETIME_MILLIS);
+    forgetOldReports();
     long behind =
         reports.values().stream()
             .filter(report -> report.millis() - (now - report.heardAt()) > limit)
@@ -110,7 +124,7 @@ final class Admission {
     double slack = 1 - Math.max(LEAST_COVERAGE, terms.getMinCoverage());
     long tolerated = Math.round(SHARE_OF_SLACK * slack * (sample().size() + 1));
     // Queries also pile up behind a cut, and there a refusal that names the missing says more.
-    boolean busy = !reports.isEmpty() || ownBacklogMillis() >= WORTH_REPORTING_MILLIS;
+    boolean busy = reports.values().stream().anyMatch(report -> report.millis() >= WORTH_REPORTING_MILLIS) || ownBacklogMillis() >= WORTH_REPORTING_MILLIS;
     boolean telling =
         isFlooded()
             ? turnover.open() >= LEAST_OPEN_IN_A_FLOOD
@@ -118,6 +132,11 @@ final class Admission {
     return behind <= Math.max(0, tolerated)
         && ownBacklogMillis() <= limit
         && (turnover.expectedMillis() <= limit || !telling);
+  }
+
+  private void forgetOldReports() {
+    long now = overlay.loop().now();
+    reports.values().removeIf(report -> now - report.heardAt() > REPORT_LIFETIME_MILLIS);
   }
 
   private boolean isFlooded() {

@@ -94,7 +94,7 @@ public final class Asking implements Cancellable {
   }
 
   private void appointRoot() {
-    succession.next().ifPresent(this::putAt);
+    succession.next(context.admission()::isBehindOthers).ifPresent(this::putAt);
   }
 
   private void putAt(String root) {
@@ -115,7 +115,7 @@ public final class Asking implements Cancellable {
               // so.
               oneHasResigned = true;
               context.counters().add(Counter.ROOT_FAILOVERS, 1);
-              putAt(succession.next().orElse(context.overlay().self()));
+              putAt(succession.next(context.admission()::isBehindOthers).orElse(context.overlay().self()));
             } else if (!outcome.hasRefusal() || liveRoots.isEmpty()) {
               // A root that was paused refuses on waking, while its successor may yet answer.
               finish(outcome);

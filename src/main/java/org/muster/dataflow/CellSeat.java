@@ -69,7 +69,7 @@ final class CellSeat implements Cancellable {
   /** Appoints a custodian unless there is a live one, or nobody is left to try. */
   void fill() {
     if (!isFilled()) {
-      succession.next().ifPresent(this::appoint);
+      succession.next(context.admission()::isBehindOthers).ifPresent(this::appoint);
     }
   }
 
@@ -170,7 +170,7 @@ final class CellSeat implements Cancellable {
     @Override
     public void overdue() {
       if (live && custodians.stream().filter(custodian -> custodian.live).count() == 1) {
-        succession.next().ifPresent(CellSeat.this::appoint);
+        succession.next(context.admission()::isBehindOthers).ifPresent(CellSeat.this::appoint);
       }
     }
 

@@ -3,6 +3,7 @@ package org.muster.overlay;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.muster.roster.Member;
 
 /** Hands a key's role in one cell to one owner after another, as they fail. */
@@ -26,8 +27,8 @@ public final class Succession {
     return site;
   }
 
-  /** The best-ranked member that has not had the role and is not suspected. */
-  public Optional<String> next() {
+  /** The best-ranked member that has not had the role and is not suspected; if possible, not busy. */
+  public Optional<String> next(Predicate<String> isBusy) {
     Cells cells = new Cells(overlay.roster(), bits);
     if (!appointed.isEmpty()) {
       // Failures come together. Trying the heirs now keeps their timeouts from adding up.
@@ -37,7 +38,7 @@ public final class Succession {
           .limit(1L << Math.min(2 * appointed.size() - 1, Cells.MOST_BITS))
           .forEach(site -> overlay.links().check(site, 0));
     }
-    return cells.owner(track, cell, this::isEligible).map(owner -> appoint(owner.site()));
+    return cells.owner(track, cell, site -> isEligible(site) && !isBusy.test(site)).or(() -> cells.owner(track, cell, this::isEligible)).map(owner -> appoint(owner.site()));
   }
 
   private boolean isEligible(String site) {
