@@ -37,6 +37,7 @@ final class Admission {
   private static final int LEAST_OPEN_IN_A_FLOOD = 10;
   private static final double EXCESS_HALF_LIFE_MILLIS = 10_000;
   private static final long WORTH_REPORTING_MILLIS = 2_000;
+
   /** A custodian speaks up far sooner, since its roles can go to someone else. */
   private static final long WORTH_SPARING_MILLIS = 150;
 
@@ -124,7 +125,9 @@ final class Admission {
     double slack = 1 - Math.max(LEAST_COVERAGE, terms.getMinCoverage());
     long tolerated = Math.round(SHARE_OF_SLACK * slack * (sample().size() + 1));
     // Queries also pile up behind a cut, and there a refusal that names the missing says more.
-    boolean busy = reports.values().stream().anyMatch(report -> report.millis() >= WORTH_REPORTING_MILLIS) || ownBacklogMillis() >= WORTH_REPORTING_MILLIS;
+    boolean busy =
+        reports.values().stream().anyMatch(report -> report.millis() >= WORTH_REPORTING_MILLIS)
+            || ownBacklogMillis() >= WORTH_REPORTING_MILLIS;
     boolean telling =
         isFlooded()
             ? turnover.open() >= LEAST_OPEN_IN_A_FLOOD

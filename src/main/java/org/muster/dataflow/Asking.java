@@ -115,7 +115,10 @@ public final class Asking implements Cancellable {
               // so.
               oneHasResigned = true;
               context.counters().add(Counter.ROOT_FAILOVERS, 1);
-              putAt(succession.next(context.admission()::isBehindOthers).orElse(context.overlay().self()));
+              putAt(
+                  succession
+                      .next(context.admission()::isBehindOthers)
+                      .orElse(context.overlay().self()));
             } else if (!outcome.hasRefusal() || liveRoots.isEmpty()) {
               // A root that was paused refuses on waking, while its successor may yet answer.
               finish(outcome);

@@ -56,7 +56,9 @@ final class Layouts {
         rehashed += rows.getOrDefault(exchange, 0L);
       }
     }
-    return Math.clamp(Math.ceilDiv(rehashed, ROWS_PER_PARTITION), 1, most);
+    int wanted = Math.clamp(Math.ceilDiv(rehashed, ROWS_PER_PARTITION), 1, most);
+    // The engine has dealt large merges into a power of two of buckets, and need not deal again.
+    return Integer.highestOneBit(Math.min(2 * wanted - 1, most));
   }
 
   private void addHotKeys(int exchange, Layout.Builder layout) {

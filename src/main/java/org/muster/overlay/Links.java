@@ -324,9 +324,15 @@ public final class Links {
         alive(contact, false);
       } else if (contact != null && route.relay() != null && contact.suspected) {
         // It has found a relay, which may be the only one that there is.
-        sendProbe(route, UNTIMED, List.of()); } else if (contact != null && route.relay() == null && contact.route.relay() != null && frame.hasProbe()) {
-// A relay is one more peer that can fail, so leave it as soon as the direct link may work.
-sendProbe(route, UNTIMED, List.of()); } listener.received(route, frame);
+        sendProbe(route, UNTIMED, List.of());
+      } else if (contact != null
+          && route.relay() == null
+          && contact.route.relay() != null
+          && frame.hasProbe()) {
+        // A relay is one more peer that can fail, so leave it as soon as the direct link may work.
+        sendProbe(route, UNTIMED, List.of());
+      }
+      listener.received(route, frame);
     }
 
     /** A probe's reply proves its route in both directions. */

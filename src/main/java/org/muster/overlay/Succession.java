@@ -27,7 +27,9 @@ public final class Succession {
     return site;
   }
 
-  /** The best-ranked member that has not had the role and is not suspected; if possible, not busy. */
+  /**
+   * The best-ranked member that has not had the role and is not suspected; if possible, not busy.
+   */
   public Optional<String> next(Predicate<String> isBusy) {
     Cells cells = new Cells(overlay.roster(), bits);
     if (!appointed.isEmpty()) {
@@ -38,7 +40,10 @@ public final class Succession {
           .limit(1L << Math.min(2 * appointed.size() - 1, Cells.MOST_BITS))
           .forEach(site -> overlay.links().check(site, 0));
     }
-    return cells.owner(track, cell, site -> isEligible(site) && !isBusy.test(site)).or(() -> cells.owner(track, cell, this::isEligible)).map(owner -> appoint(owner.site()));
+    return cells
+        .owner(track, cell, site -> isEligible(site) && !isBusy.test(site))
+        .or(() -> cells.owner(track, cell, this::isEligible))
+        .map(owner -> appoint(owner.site()));
   }
 
   private boolean isEligible(String site) {
