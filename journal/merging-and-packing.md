@@ -53,17 +53,38 @@ This is a second way to aggregate, which we had wanted to avoid. It is kept narr
 logic over whole numbers. Everything else goes to DuckDB, as does anything that would not fit on the heap.
 `MergeTest` holds the two against each other.
 
+## A range at a time, and buckets
+
+A rehearsal with 300 full-size sites showed what one process had hidden. Sorting a cell's rows all at once
+made arrays of tens of megabytes, and promoting them made young collections a quarter of all CPU. Merging,
+splitting and reducing together cost more than contributing. Three changes followed.
+
+- **Ranges** (`c74e790`). A batch says whether it is sorted. Sorted batches are read side by side, and some
+  24,000 rows at a time are sorted and added up. A custodian's merged rows are never on the heap together.
+- **Buckets** (`87ff2bc`). A split used to unpack the merge and pack it again. We thought of remembering the
+  merged rows instead, but those are the large arrays again. Now a large merge is written as 64 batches by
+  hash, and a split hands them out. That works if the number of partitions divides 64, as it does when each
+  cell has a reducer. Any other number takes the old way. The seal is a fifth to a quarter larger, since the addresses in
+  a bucket are further apart, but 64 slices always were.
+- **One merge for each exchange** (`ee0b7f4`). A reducer's aggregates over the same rows and keys are computed
+  together.
+
+With a real cell of 47 sites, under the quick compiler alone, side by side, in ms:
+
+| | merge, before | split, before | merge, after | split, after | reduce and finish, after |
+| --- | --- | --- | --- | --- | --- |
+| flagship | 225 | 140 | 199 | 0.1 | 206 |
+| flagship, any blocklist | 374 | 190 | 335 | 0.5 | 322 |
+| top talkers | 143 | 95 | 128 | 0.1 | 128 |
+
+The last column read 131, 243 and 88 before. But the benchmark then gave the reducer one dense batch, and now
+gives it 64, as a real one gets. We did not measure the old code on those, so we cannot say that reducing got
+faster.
+
 ## What is still too slow
 
-The aim was 100 ms for each step. With a real cell of 47 sites, and the optimising compiler:
-
-| ms | merge | split into 64 | reduce and finish |
-| --- | --- | --- | --- |
-| flagship | 179 | 84 | 100 |
-| flagship, any blocklist | 290 | 116 | 179 |
-| top talkers | 89 | 50 | 62 |
-
-With the quick compiler alone they take 1.3 to 1.8 times as long. The profile is flat: unpacking, a dozen
-passes of sorting, gathering and packing. Two ideas are not built. The inputs are sorted, so they could be
-merged a range of keys at a time, inside the cache. And a merge could write its pages by partition, so that
-a split would only hand them out.
+The aim was 100 ms for each step, and only the split meets it. With the optimising compiler, the flagship's
+merge takes 157 ms and its reduction 147; with any blocklist, 237 and 228. The profile is flat: unpacking,
+sorting, gathering and packing, about 0.1 microseconds for each row. What remains is to have fewer rows. Most
+sources are seen by one site and are dropped by the reducer, and over a third of the second flagship's rows are
+blocklists, which mostly repeat each other.

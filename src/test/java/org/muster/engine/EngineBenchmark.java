@@ -47,7 +47,8 @@ import org.muster.synthetic.SiteLogs;
  * Seven questions come in each second of a simulated clock, while the sites go on ingesting.
  *
  * <p>Arguments: scale, sites, questions, megabytes of rows on the heap (0 leaves all to DuckDB).
- * With 47 sites, the later stages get about as many rows as one reducer of a pact of 3,000 does.
+ * With 47 sites, the later stages get about as many rows and batches as one reducer of a pact of
+ * 3,000 does.
  */
 public final class EngineBenchmark {
   private static final long ORIGIN_MILLIS = 4_000_000_000_000L;
