@@ -66,8 +66,14 @@ is current (8870db9). In six seeds at 500 sites and 20% churn, each seed's worst
 through a relay a moment before its direct link came up. Its custodian kept the relay, the relay was
 paused, and the site was blamed. A direct probe from a site behind a relay is now answered with one.
 
+Seed 16 then showed that a cut-off reducer could have a small cell's custodians dismissed one after
+another. One that complains twice is now dismissed itself.
+
 ## What is left
 
+- For a few seconds after a cut heals, the site can still be suspected, since retries back off to 4 s.
+  `fan-in-collapse` asks again after 1.5 s, so **some of its seeds fail** by leaving that site out. Seed
+  21 at 40 sites did. The answer is exact, and names the site.
 - A site that wakes from a pause just before a question can be left out of it, because its custodian
   still suspects it. The two cases that I traced had woken 32 and 49 ms earlier. In a pact of under
   1,000, that one site is more than 0.1%.

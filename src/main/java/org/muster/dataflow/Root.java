@@ -61,6 +61,7 @@ final class Root implements CellSeat.Listener, Cancellable {
   private final boolean mayResign;
   private final List<CellSeat> seats = new ArrayList<>();
   private final List<Started> rounds = new ArrayList<>();
+  private final Set<String> complainers = new HashSet<>();
   private final Scope computing = new Scope();
   private final Scope scope = new Scope();
   private @Nullable Choice answered;
@@ -240,14 +241,17 @@ final class Root implements CellSeat.Listener, Cancellable {
 
   /**
    * A reducer cannot reach custodians that the root can, so one end has to go. If it misses
-   * several, it is the one that is cut off.
+   * several, or complains again, it is the one that is cut off.
    */
   private void mend(Started round, Sealed reducer, List<String> silentSources) {
     List<Sealed> silent =
         round.needed().stream().filter(held -> silentSources.contains(held.custodian())).toList();
     if (!silent.isEmpty() && canFinish(round)) {
+      boolean again = !complainers.add(reducer.custodian());
       Sealed culprit =
-          silent.size() > 1 || silent.getFirst().cell() == home ? reducer : silent.getFirst();
+          again || silent.size() > 1 || silent.getFirst().cell() == home
+              ? reducer
+              : silent.getFirst();
       seats.get(culprit.cell()).dismiss(culprit.custodian());
     }
   }
