@@ -63,7 +63,8 @@ public final class Asking implements Cancellable {
 
   void start() {
     context.counters().add(Counter.QUERIES_ASKED, 1);
-    scope.add(context.loop().schedule(remainingMillis() + GRACE_MILLIS, this::giveUp));
+    long patience = Math.max(0, deadline + GRACE_MILLIS - context.loop().now());
+    scope.add(context.loop().schedule(patience, this::giveUp));
     scope.add(() -> progressCall.cancel());
     appointRoot();
   }

@@ -27,7 +27,7 @@ import org.muster.sql.InvalidQueryException;
 final class PeerQuestions implements Questions {
   private static final long PROGRESS_EVERY_MILLIS = 200;
 
-  /** With the dataflow's own grace, this stays within the second that the contract allows. */
+  /** The rest of the second that the contract allows is for a machine that is slow to reply. */
   private static final long PLANNING_GRACE_MILLIS = 300;
 
   private final Loop loop;
@@ -132,7 +132,8 @@ final class PeerQuestions implements Questions {
       var planned =
           new org.muster.dataflow.Question(
               question.sql(), plan, question.asOfMillis(), question.terms(), question.analyst());
-      Asking asking = stack.ask(planned, remainingMillis(), this::conclude);
+      // Negative if planning ran over, so that its grace and the dataflow's do not add up.
+      Asking asking = stack.ask(planned, deadline - loop.now(), this::conclude);
       query = asking;
       if (watcher != null) {
         watch(asking, watcher);
