@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import subprocess
 import time
 from contextlib import contextmanager
 from itertools import product
@@ -95,9 +96,15 @@ class Faults:
         self.cut_for(6, [pair for pair in product(self.pact.sites, repeat=2) if self.random.random() < 0.1])
 
     def starve(self):
+        """Busy loops on the peers' two cores hold up any thread at any point, while batches keep coming."""
         cores = sorted(os.sched_getaffinity(0))
-        self.pact.confine(self.random.sample(cores, min(2, len(cores))))
-        time.sleep(20)
+        few = self.random.sample(cores, min(2, len(cores)))
+        self.pact.confine(few)
+        hogs = [subprocess.Popen(["taskset", "-c", str(core), "timeout", "25", "sh", "-c", "while :; do :; done"],
+                                 start_new_session=True)  # Linux shares a core out by session.
+                for core in few * 6]
+        for hog in hogs:
+            hog.wait()
         self.pact.confine(cores)
 
     def wipe(self):
