@@ -1,6 +1,7 @@
 package org.muster.chaos;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.muster.fleet.Counters;
 import org.muster.fleet.Fleet;
@@ -36,6 +37,7 @@ public record OverloadDrill(Duration length) implements Drill {
     Counters before = Counters.read(fleet, fleet.founderSites());
     long start;
     List<Inquiry> flood;
+    List<Inquiry> allFloods = new ArrayList<>();
     double rate = best;
     int floods = 0;
     do {
@@ -43,6 +45,7 @@ public record OverloadDrill(Duration length) implements Drill {
       best = Math.max(best, rate);
       start = System.currentTimeMillis();
       flood = clients.traffic().steady(3 * Math.max(1, best), length);
+      allFloods.addAll(flood);
       rate = laterRate(flood, start, length);
     } while (rate > NOISE * best && ++floods < MOST_FLOODS);
     Counters after = Counters.read(fleet, fleet.founderSites());
@@ -52,7 +55,7 @@ public record OverloadDrill(Duration length) implements Drill {
                 0, start + length.plus(SETTLING_TIME).toMillis() - System.currentTimeMillis())));
     return List.of(
         goesOn(best, rate, flood.size()),
-        turnedAwayPromptly(flood),
+        turnedAwayPromptly(allFloods),
         memoryIsBounded(before, after),
         nothingIsLeft(Counters.read(fleet, fleet.founderSites())));
   }

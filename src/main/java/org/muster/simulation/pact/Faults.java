@@ -73,7 +73,7 @@ public final class Faults {
     return troubling("partial cut", List.of(site), cut);
   }
 
-  /** Each stays healthy while it reaches three quarters of the rest, since others can relay. */
+  /** Each stays healthy while it reaches half of the rest, since others can relay. */
   public Cancellable cutPair(Site one, Site other) {
     Cancellable cut = network.cutPair(one.name(), other.name());
     countCuts(one, 1);
@@ -157,7 +157,7 @@ public final class Faults {
 
   private void countCuts(Site site, int change) {
     pairCuts.setCount(site, pairCuts.count(site) + change);
-    if (4 * pairCuts.count(site) >= pact.sites().size()) {
+    if (2 * pairCuts.count(site) >= pact.sites().size()) {
       mostlyCut.computeIfAbsent(site, _ -> site.health().beginTrouble());
     } else if (mostlyCut.containsKey(site)) {
       mostlyCut.remove(site).cancel();

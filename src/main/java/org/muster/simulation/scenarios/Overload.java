@@ -13,7 +13,7 @@ import org.muster.simulation.promises.BrokenPromise;
  */
 final class Overload {
   private static final String NAME = "overload";
-  private static final int[] ANALYSTS = {50, 200, 400};
+  private static final int[] ANALYSTS = {25, 50, 100, 200, 400};
   private static final long CALIBRATION_MILLIS = 40_000;
   private static final long RAMP_MILLIS = 20_000;
   private static final double LEAST_SHARE_OF_BEST = 0.8;
