@@ -62,7 +62,7 @@ rosters that disagree; the long sweep is needed for those.
   expelled while it waited, so the pact was right. That case is now allowed.
 - Seeds 72, 292, 303 and 319 were refused "while all sites were healthy". Cuts between pairs counted
   as harmless, but these seeds cut some sites from nearly everyone. A site that is cut from a quarter
-  of the others now counts as unhealthy. Seed 292 also pointed at a real gap, which the mixed
+  of the others then counted as unhealthy; [a review](outside-check.md) made that half. Seed 292 also pointed at a real gap, which the mixed
   scenario then never hit again; see [what it found](simulator-findings.md).
 
 ## The first costs were guesses

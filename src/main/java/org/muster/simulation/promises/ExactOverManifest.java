@@ -22,7 +22,8 @@ final class ExactOverManifest implements Auditor {
     }
     if (reply instanceof Reply.Failed(String message)) {
       BrokenPromise.unless(
-          question.shape() == Shape.DIVISION_BY_ZERO || (question.asker().isExpelled() && message.contains("not signed by a member")),
+          question.shape() == Shape.DIVISION_BY_ZERO
+              || (question.asker().isExpelled() && message.contains("not signed by a member")),
           NAME,
           "%s is sound, but was blamed: %s",
           question,
