@@ -33,7 +33,7 @@ None can run under a seeded simulator, either. The overlay that we wrote is abou
 | --- | --- | --- |
 | storing logs, running stages | DuckDB 1.5.6 | [site-store.md](site-store.md), [engine.md](engine.md) |
 | parsing SQL | DuckDB's copy of PostgreSQL's grammar | **not Calcite**, as first planned: [sql-front-end.md](sql-front-end.md) |
-| batches of rows | our own packing | **not Arrow**, as first planned: [merging-and-packing.md](merging-and-packing.md) |
+| batches of rows | our own packing | **not Arrow**, as first planned: [engine.md](engine.md), [merging-and-packing.md](merging-and-packing.md) |
 | links, HTTP | Netty, BoringSSL | [links.md](links.md) |
 | messages | Protocol Buffers | |
 | signatures, hashes | Corretto's provider, with Bouncy Castle where it has no native code | [roster.md](roster.md) |
@@ -43,5 +43,5 @@ None can run under a seeded simulator, either. The overlay that we wrote is abou
 ## Wrong guesses
 
 We expected to write only two parts ourselves. The binder of SQL, the packing of rows and the simplest
-aggregates ended up hand-written too, each after a measurement that its entry gives. That is a good
+aggregates ended up hand-written too, for reasons that their entries give. Arrow was dropped on reasoning, not measured. That is a good
 deal of code to own, and it is why a fuzzer holds them against PostgreSQL.
