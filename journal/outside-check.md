@@ -1,0 +1,59 @@
+# Checking the promises from outside
+
+The chaos tool and the simulator share code and assumptions with what they test. `checks/run` shares
+none. It was written from the contract and the documents, before reading the engine. Its reference is
+a few lines of Python for each question. [promises.md](../docs/promises.md) says what it covers.
+
+## Every run
+
+The machine was shared, at loads of 30 to 100.
+
+| seed | build | answers, all checked | outcome |
+| --- | --- | --- | --- |
+| 1 | d762b7e | 1,799 | passed |
+| 2 | 8761b95 | 1,781 | passed |
+| 3 | ee0b7f4, with the fix of the graces below | 1,650 | **failed**: one refusal 1.16 s after its deadline. All answers exact |
+| 4 | de7b6fa, logging the JVM's pauses | 1,699 | passed |
+
+Seeds 1 and 2 starved the peers only by confining them to two cores. Seeds 3 and 4 added twelve busy
+loops on those cores.
+
+## Can it fail?
+
+Each run forges 14 breaches in its own record, and all were caught every time. Two bugs were also
+planted in a copy of the sources.
+
+- **`<=` for `<` where the rows in memory are extended backwards**, which doubles the rows on one
+  millisecond. Caught: 93 wrong answers in a short run.
+- **The [snapshot race](snapshot-race.md), put back. Not caught**, in three runs with 2,946 answers.
+  I had expected starvation to bring it out. My guess is that the new engine reads the store so briefly
+  that a whole commit seldom fits in the gap. `SnapshotTest` is the only guard against it.
+
+Those three runs made the starvation harder. Two cores alone still gave 13 answers a second. Busy loops
+changed little until each had its own session, since Linux shares a core out by session.
+
+## Late replies under starvation
+
+The last of those three runs had a 429 come 1.04 s after its deadline. Planning may run 300 ms over,
+and the dataflow's 400 ms of grace then began afresh, which left 300 ms for a starved machine. Both now
+count from the deadline.
+
+That was not all: seed 3 failed after the fix. The peer had about a thirteenth of a core, and replied to
+nobody for 1.3 s. I suspected a collection, but the longest in seed 4 took 215 ms. **The cause is not
+known, and seed 4's pass does not show that it is gone.** The check still allows one second.
+
+## A review of changed tests
+
+| change | verdict | done |
+| --- | --- | --- |
+| The simulator lets an expelled asker get a 422 | Justified, but it allowed any message | Only "not signed by a member" is allowed |
+| A site cut from a quarter of the others is unhealthy | The reason was sites cut from nearly everyone, so a quarter excused too much | Now half. 2,000 seeds pass; 600 passed with no allowance at all |
+| The simulator's overload tried 50, 200 and 400 analysts, not 25, 50, 100 and 200 | It could miss a peak at 25 or 100 | It tries all five, and passes |
+| The real overload drill floods again if it beat its best rate | Justified, and stricter on the rate. But slow misses in the earlier floods were forgotten | Every flood's misses count |
+| `IngestBenchmark` uses both compilers | The same assertion on an easier setup. Fair, as `muster peer` runs that way, and [the miss is recorded](real-logs.md) | Nothing |
+| The sole founder's test got the links' hello | Fair: real links have one, and no assertion changed | Nothing |
+
+The real overload drill was then run once, on ee0b7f4, niced, on four cores that other work also used.
+**It failed**: 25.4 of 33.1 answers a second went on, and 384 of 4,341 misses were not a prompt 429.
+There was one flood, so the drill would have failed without the change too. All 2,833 answers were
+exact. This is not fixed.
