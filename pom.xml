@@ -228,7 +228,7 @@
         <!-- The console offers the cookbook's questions. -->
         <directory>docs</directory>
         <includes><include>cookbook.md</include></includes>
-        <targetPath>org/muster/console</targetPath>
+        <targetPath>org/muster/site/console</targetPath>
       </resource>
     </resources>
     <plugins>

@@ -30,7 +30,7 @@ queries; the last found nothing. Then, with inets that have a prefix added to th
 generator, seeds 0 to 19,999 gave **no difference and no rejection; 12,541 returned rows**. That took
 six minutes on four threads of a shared machine. The test suite runs the first 500.
 
-Each cause is kept in `src/test/resources/org/muster/sql/regressions.test`.
+Each cause is kept in `src/test/resources/org/muster/data/sql/regressions.test`.
 
 | first seen in | cause | whose |
 | --- | --- | --- |

@@ -14,24 +14,11 @@ import org.junit.jupiter.api.Test;
 
 /** Which way dependencies point. */
 class ArchitectureTest {
-  /** A package may use its own layer and those before it. A new package must be given a place. */
+  /** A package may use its own layer and those before it. */
   private static final List<String> LAYERS =
-      List.of(
-          // Words and seams
-          "runtime plan query schema identity roster transport attestation",
-          // The protocol
-          "overlay membership recovery answers dataflow protocol",
-          // One site's data, and its rules
-          "sql store engine ingest synthetic audit policy verification",
-          // What clients see
-          "http client display shell api postgres configuration access health enrolment",
-          // A running peer
-          "peer",
-          // What tests a pact
-          "simulation testpact demo reference fleet load bench chaos",
-          "cli");
+      List.of("core", "protocol", "data", "client", "site", "testing", "cli");
 
-  private static final String[] PROTOCOL = packages(LAYERS.get(1));
+  private static final String[] PROTOCOL = packages("protocol");
 
   private static final JavaClasses CODE =
       new ClassFileImporter()
@@ -60,9 +47,9 @@ class ArchitectureTest {
         "java.net..",
         "java.nio.file..",
         "java.sql..",
-        "org.muster.runtime.netty..",
-        "org.muster.runtime.files..",
-        "org.muster.transport.netty..");
+        "org.muster.core.runtime.netty..",
+        "org.muster.core.runtime.files..",
+        "org.muster.core.transport.netty..");
   }
 
   @Test
@@ -86,7 +73,7 @@ class ArchitectureTest {
 
   @Test
   void theReferenceSharesNoCodeWithWhatItChecks() {
-    forbid(packages("reference"), packages("sql engine dataflow"));
+    forbid(packages("testing.reference"), packages("data.sql data.engine protocol.dataflow"));
   }
 
   private static void forbid(String[] users, String... used) {

@@ -2,7 +2,7 @@ package org.muster.cli;
 
 import java.io.IOException;
 import java.util.concurrent.Callable;
-import org.muster.display.Format;
+import org.muster.client.display.Format;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;

@@ -6,10 +6,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.muster.bench.Profile;
-import org.muster.fleet.Fleet;
-import org.muster.fleet.Hosts;
-import org.muster.synthetic.Scenario;
+import org.muster.data.synthetic.Scenario;
+import org.muster.testing.bench.Profile;
+import org.muster.testing.fleet.Fleet;
+import org.muster.testing.fleet.Hosts;
 import picocli.CommandLine.Option;
 
 /** What every machine of a test pact, and its client, must be told alike. */

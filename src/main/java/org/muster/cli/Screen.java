@@ -3,8 +3,8 @@ package org.muster.cli;
 import java.io.Console;
 import java.io.PrintWriter;
 import org.muster.client.Answer;
-import org.muster.display.Coverage;
-import org.muster.display.Format;
+import org.muster.client.display.Coverage;
+import org.muster.client.display.Format;
 import picocli.CommandLine;
 
 /** What the commands that print answers share. */

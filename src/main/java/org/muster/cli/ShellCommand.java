@@ -2,7 +2,7 @@ package org.muster.cli;
 
 import java.io.IOException;
 import java.util.concurrent.Callable;
-import org.muster.shell.Shell;
+import org.muster.client.shell.Shell;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;

@@ -7,10 +7,10 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.muster.bench.Profile;
-import org.muster.bench.Workload;
-import org.muster.fleet.Churn;
-import org.muster.synthetic.Shape;
+import org.muster.data.synthetic.Shape;
+import org.muster.testing.bench.Profile;
+import org.muster.testing.bench.Workload;
+import org.muster.testing.fleet.Churn;
 import picocli.CommandLine.Option;
 
 /** The benchmark's phases, and the churn that lasts as long as they do. */

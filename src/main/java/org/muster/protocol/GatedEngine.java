@@ -4,15 +4,15 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.muster.dataflow.Computed;
-import org.muster.dataflow.Engine;
-import org.muster.query.Bundle;
-import org.muster.query.Contribution;
-import org.muster.query.Layout;
-import org.muster.query.MissingSite;
-import org.muster.query.Query;
-import org.muster.runtime.Cancellable;
-import org.muster.runtime.Loop;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Contribution;
+import org.muster.core.query.Layout;
+import org.muster.core.query.MissingSite;
+import org.muster.core.query.Query;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
+import org.muster.protocol.dataflow.Computed;
+import org.muster.protocol.dataflow.Engine;
 
 /**
  * Keeps a site's own rows out of answers while its disk or its roster is in doubt. The peer can

@@ -1,7 +1,7 @@
 package org.muster.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.muster.testpact.Launcher.muster;
+import static org.muster.testing.testpact.Launcher.muster;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -15,12 +15,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.client.Answer;
-import org.muster.testpact.Launcher;
-import org.muster.testpact.Launcher.Result;
-import org.muster.testpact.PactDesign;
-import org.muster.testpact.PactSite;
-import org.muster.testpact.RunningPact;
-import org.muster.testpact.TestPact;
+import org.muster.testing.testpact.Launcher;
+import org.muster.testing.testpact.Launcher.Result;
+import org.muster.testing.testpact.PactDesign;
+import org.muster.testing.testpact.PactSite;
+import org.muster.testing.testpact.RunningPact;
+import org.muster.testing.testpact.TestPact;
 
 /** The commands, as a user runs them. */
 class CommandsIT {

@@ -1,0 +1,78 @@
+package org.muster.client.display;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.muster.client.Answer;
+import org.muster.client.Answer.Manifest;
+import org.muster.client.Answer.Missing;
+
+/** Says which sites an answer is about. */
+public final class Coverage {
+  private static final int NAMES_SHOWN = 8;
+
+  private Coverage() {}
+
+  /** The line that goes with every answer, and under it who is missing, by reason. */
+  public static String summary(Answer answer) {
+    Manifest manifest = answer.manifest();
+    return String.format(
+            Locale.ROOT,
+            "covers %s; %,d missing; answer %s\n",
+            share(manifest.covered().size(), manifest.members()),
+            manifest.missing().size(),
+            answer.id())
+        + missing(manifest.missing());
+  }
+
+  /** Rounded down, so that only the whole reads as 100%. */
+  static String share(int sites, int members) {
+    long thousandths = members == 0 ? 0 : 1000L * sites / members;
+    return String.format(
+        Locale.ROOT, "%,d of %,d sites (%.1f%%)", sites, members, thousandths / 10.0);
+  }
+
+  static String missing(List<Missing> missing) {
+    Map<String, List<String>> byReason =
+        missing.stream()
+            .collect(groupingBy(Missing::reason, TreeMap::new, mapping(Missing::site, toList())));
+    StringBuilder text = new StringBuilder();
+    byReason.forEach(
+        (reason, sites) -> {
+          String names = sites.stream().limit(NAMES_SHOWN).collect(joining(", "));
+          int more = sites.size() - NAMES_SHOWN;
+          text.append(Table.harmless("  " + reason + ": " + names))
+              .append(more > 0 ? " and " + more + " more\n" : "\n");
+        });
+    return text.toString();
+  }
+
+  /** Every member, the missing first. */
+  public static String manifest(Manifest manifest) {
+    List<List<String>> rows = new ArrayList<>();
+    for (Missing site : manifest.missing()) {
+      rows.add(List.of(site.site(), "MISSING: " + site.reason(), "", "", ""));
+    }
+    for (Answer.Covered site : manifest.covered()) {
+      rows.add(
+          List.of(
+              site.site(),
+              "covered",
+              Long.toString(site.sequence()),
+              Objects.requireNonNullElse(site.newestRecord(), ""),
+              site.snapshot()));
+    }
+    return Table.of(
+        List.of("site", "state", "sequence", "newest record", "snapshot"),
+        rows,
+        column -> column == 2);
+  }
+}

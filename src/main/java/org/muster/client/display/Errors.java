@@ -1,0 +1,38 @@
+package org.muster.client.display;
+
+import java.util.List;
+import org.muster.client.PeerException;
+import org.muster.client.PeerException.Place;
+import org.muster.client.PeerException.Refusal;
+
+/** Says why a question got no answer. */
+public final class Errors {
+  private Errors() {}
+
+  public static String explain(PeerException error, String sql) {
+    String message = Table.harmless(String.valueOf(error.getMessage())) + "\n";
+    return error
+        .refusal()
+        .map(refusal -> "Refused. " + message + whoWasMissing(refusal))
+        .orElseGet(() -> message + error.place().map(place -> pointAt(place, sql)).orElse(""));
+  }
+
+  private static String whoWasMissing(Refusal refusal) {
+    return "reached %s; %d missing; no answer\n%s"
+        .formatted(
+            Coverage.share(refusal.reached(), refusal.members()),
+            refusal.missing().size(),
+            Coverage.missing(refusal.missing()));
+  }
+
+  private static String pointAt(Place place, String sql) {
+    List<String> lines = sql.lines().toList();
+    if (place.line() < 1 || place.line() > lines.size()) {
+      return "";
+    }
+    return "  %s\n  %s^\n"
+        .formatted(
+            lines.get(place.line() - 1).replace('\t', ' '),
+            " ".repeat(Math.max(0, place.column() - 1)));
+  }
+}

@@ -1,0 +1,116 @@
+package org.muster.core.attestation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import java.util.Comparator;
+import java.util.List;
+import org.muster.core.identity.Notary;
+import org.muster.core.identity.Signatures;
+import org.muster.core.query.Batch;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.CoveredSite;
+import org.muster.core.query.Manifest;
+import org.muster.core.query.MissingSite;
+import org.muster.core.query.Receipt;
+
+/**
+ * Something that a site signs. Fields are hashed one by one, rather than as encoded messages, so
+ * that an answer can be checked years later from its JSON alone.
+ */
+public record Claim(String purpose, ByteString digest) {
+  /** Enough against a second preimage, which is all that evidence fixed by a signature needs. */
+  private static final int EVIDENCE_BYTES = 16;
+
+  /** "These rows are my snapshot's part of this question." */
+  public static Claim ofContribution(Subject subject, CoveredSite snapshot, ByteString rowsDigest) {
+    Hasher hasher = about(subject);
+    put(hasher, snapshot);
+    put(hasher, rowsDigest);
+    return new Claim("contribution", finish(hasher));
+  }
+
+  /** "I merged these sites' contributions, and hold their signatures." */
+  public static Claim ofSeal(Subject subject, List<CoveredSite> covered, ByteString evidence) {
+    Hasher hasher = about(subject);
+    put(hasher, evidence);
+    covered.stream()
+        .sorted(Comparator.comparing(CoveredSite::getSite))
+        .forEach(snapshot -> put(hasher, snapshot));
+    return new Claim("seal", finish(hasher));
+  }
+
+  /** "These rows are the answer over this manifest." */
+  public static Claim ofAnswer(Subject subject, Manifest manifest, ByteString rows) {
+    Hasher hasher = about(subject);
+    put(hasher, rows);
+    hasher.putInt(manifest.getCoveredCount());
+    manifest.getCoveredList().forEach(snapshot -> put(hasher, snapshot));
+    for (MissingSite site : manifest.getMissingList()) {
+      put(hasher, site.getSite());
+      hasher.putInt(site.getReasonValue());
+    }
+    return new Claim("answer", finish(hasher));
+  }
+
+  public static ByteString digestOf(Bundle bundle) {
+    Hasher hasher = Hashing.sha256().newHasher();
+    for (Batch batch : bundle.getBatchesList()) {
+      hasher.putInt(batch.getExchange()).putLong(batch.getRows());
+      put(hasher, batch.getData());
+    }
+    return finish(hasher);
+  }
+
+  /** What a seal names in place of its sites' signatures. */
+  public static ByteString evidenceOf(List<Receipt> receipts) {
+    Hasher hasher = Hashing.sha256().newHasher();
+    receipts.forEach(receipt -> put(hasher, receipt.getSignature()));
+    return finish(hasher).substring(0, EVIDENCE_BYTES);
+  }
+
+  public ByteString sign(Notary notary) {
+    return notary.sign(purpose, digest);
+  }
+
+  public boolean isSigned(Notary notary, ByteString publicKey, ByteString signature) {
+    return notary.verify(publicKey, purpose, digest, signature);
+  }
+
+  /** For a reader who has no key of their own. */
+  public boolean isSigned(ByteString publicKey, ByteString signature) {
+    return Signatures.verify(publicKey, purpose, digest, signature);
+  }
+
+  private static Hasher about(Subject subject) {
+    Hasher hasher = Hashing.sha256().newHasher().putLong(subject.key());
+    hasher.putLong(subject.asOfMillis());
+    put(hasher, subject.askingSite());
+    put(hasher, subject.sql());
+    return hasher;
+  }
+
+  private static void put(Hasher hasher, CoveredSite snapshot) {
+    put(hasher, snapshot.getSite());
+    put(hasher, snapshot.getSnapshot());
+    hasher.putLong(snapshot.getSequence());
+    hasher.putBoolean(snapshot.hasNewestRecordMillis()).putLong(snapshot.getNewestRecordMillis());
+    hasher.putBoolean(snapshot.hasRetainedFromMillis()).putLong(snapshot.getRetainedFromMillis());
+  }
+
+  private static void put(Hasher hasher, String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    hasher.putInt(bytes.length).putBytes(bytes);
+  }
+
+  private static void put(Hasher hasher, ByteString bytes) {
+    hasher.putInt(bytes.size());
+    bytes.asReadOnlyByteBufferList().forEach(hasher::putBytes);
+  }
+
+  private static ByteString finish(Hasher hasher) {
+    return ByteString.copyFrom(hasher.hash().asBytes());
+  }
+}

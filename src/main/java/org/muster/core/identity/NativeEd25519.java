@@ -1,0 +1,73 @@
+package org.muster.core.identity;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.protobuf.ByteString;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.Provider;
+import java.security.PublicKey;
+import java.security.Signature;
+import java.security.spec.X509EncodedKeySpec;
+import java.util.concurrent.ExecutionException;
+import java.util.function.UnaryOperator;
+
+/** Ed25519 by a native provider. */
+final class NativeEd25519 implements Ed25519Library {
+  private static final String ALGORITHM = "Ed25519";
+  private static final int MAX_PARSED_KEYS = 20_000;
+
+  private final Provider provider;
+  private final LoadingCache<ByteString, PublicKey> parsedKeys =
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_PARSED_KEYS)
+          .build(
+              new CacheLoader<>() {
+                @Override
+                public PublicKey load(ByteString encoded) throws GeneralSecurityException {
+                  return KeyFactory.getInstance(ALGORITHM)
+                      .generatePublic(new X509EncodedKeySpec(encoded.toByteArray()));
+                }
+              });
+
+  NativeEd25519(Provider provider) {
+    this.provider = provider;
+  }
+
+  @Override
+  public UnaryOperator<byte[]> signer(SigningKey key) {
+    PrivateKey privateKey = key.keyPair().getPrivate();
+    Signature signature;
+    try {
+      // Importing the key costs as much as signing, so one signer is kept and reused.
+      signature = Signature.getInstance(ALGORITHM, provider);
+      signature.initSign(privateKey);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("Cannot sign with Ed25519", e);
+    }
+    return message -> {
+      synchronized (signature) {
+        try {
+          signature.update(message);
+          return signature.sign();
+        } catch (GeneralSecurityException e) {
+          throw new IllegalStateException("Cannot sign with Ed25519", e);
+        }
+      }
+    };
+  }
+
+  @Override
+  public boolean verify(ByteString publicKey, byte[] message, byte[] signature) {
+    try {
+      Signature verifier = Signature.getInstance(ALGORITHM, provider);
+      verifier.initVerify(parsedKeys.get(publicKey));
+      verifier.update(message);
+      return verifier.verify(signature);
+    } catch (GeneralSecurityException | ExecutionException malformed) {
+      return false;
+    }
+  }
+}

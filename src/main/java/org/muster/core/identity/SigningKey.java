@@ -1,0 +1,102 @@
+package org.muster.core.identity;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyPair;
+import java.security.SecureRandom;
+import java.security.interfaces.EdECPrivateKey;
+import java.security.spec.EdECPrivateKeySpec;
+import java.security.spec.NamedParameterSpec;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.security.spec.X509EncodedKeySpec;
+import org.bouncycastle.math.ec.rfc8032.Ed25519;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemReader;
+import org.bouncycastle.util.io.pem.PemWriter;
+
+/** The private Ed25519 key of a site or a steward. */
+public final class SigningKey {
+  private final byte[] secret;
+  private final ByteString publicKey;
+
+  private SigningKey(byte[] secret) {
+    this.secret = secret;
+    byte[] point = new byte[Ed25519.PUBLIC_KEY_SIZE];
+    Ed25519.generatePublicKey(secret, 0, point, 0);
+    this.publicKey = Signatures.encodePublicKey(point);
+  }
+
+  public static SigningKey generate() {
+    byte[] secret = new byte[Ed25519.SECRET_KEY_SIZE];
+    new SecureRandom().nextBytes(secret);
+    return new SigningKey(secret);
+  }
+
+  /** For test pacts only: whoever knows the seed has the key. */
+  public static SigningKey fromSeed(String seed, String name) {
+    return new SigningKey(Hashing.sha256().hashString(seed + "\0" + name, UTF_8).asBytes());
+  }
+
+  /** Reads PKCS #8 in PEM, as {@link #write} and {@code openssl genpkey} write it. */
+  public static SigningKey read(Path file) throws IOException {
+    try (Reader reader = Files.newBufferedReader(file, US_ASCII)) {
+      PemObject pem = new PemReader(reader).readPemObject();
+      if (pem == null) {
+        throw new IOException(file + " holds no private key");
+      }
+      var key =
+          (EdECPrivateKey)
+              KeyFactory.getInstance("Ed25519")
+                  .generatePrivate(new PKCS8EncodedKeySpec(pem.getContent()));
+      return new SigningKey(key.getBytes().orElseThrow());
+    } catch (GeneralSecurityException e) {
+      throw new IOException(file + " is not an Ed25519 private key", e);
+    }
+  }
+
+  /** Only the owner can read the file. An existing one is never replaced. */
+  public void write(Path file) throws IOException {
+    Files.createFile(
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    try (Writer writer = Files.newBufferedWriter(file, US_ASCII);
+        PemWriter pem = new PemWriter(writer)) {
+      pem.writeObject(new PemObject("PRIVATE KEY", keyPair().getPrivate().getEncoded()));
+    }
+  }
+
+  /** In X.509 encoding, as certificates and the roster hold it. */
+  public ByteString publicKey() {
+    return publicKey;
+  }
+
+  /** For TLS. */
+  public KeyPair keyPair() {
+    try {
+      KeyFactory factory = KeyFactory.getInstance("Ed25519");
+      return new KeyPair(
+          factory.generatePublic(new X509EncodedKeySpec(publicKey.toByteArray())),
+          factory.generatePrivate(new EdECPrivateKeySpec(NamedParameterSpec.ED25519, secret)));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("This JDK lacks Ed25519", e);
+    }
+  }
+
+  public Notary notary() {
+    return Signatures.notary(this);
+  }
+
+  byte[] secret() {
+    return secret;
+  }
+}

@@ -1,0 +1,141 @@
+package org.muster.core.roster;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ObjectArrays;
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sites whose IDs share their leading bits: the unit in which rosters are copied, compared and
+ * stored. Immutable.
+ */
+public final class Bucket {
+  private static final int BITS = 6;
+  public static final int COUNT = 1 << BITS;
+
+  private static final Comparator<Dossier> ORDER =
+      (one, other) -> compare(one, other.id, other.site);
+
+  private final Dossier[] dossiers;
+  private final long digest;
+  private final long namesDigest;
+  private final Supplier<ByteString> encoded =
+      Suppliers.memoize(() -> RecordSet.newBuilder().addAllSites(records()).build().toByteString());
+
+  private Bucket(Dossier[] dossiers) {
+    this.dossiers = dossiers;
+    long fingerprints = 0;
+    long ids = 0;
+    for (Dossier dossier : dossiers) {
+      fingerprints += dossier.fingerprint;
+      ids += dossier.member == null ? 0 : dossier.id;
+    }
+    this.digest = fingerprints;
+    this.namesDigest = ids;
+  }
+
+  static Bucket of(Collection<Dossier> dossiers) {
+    return new Bucket(dossiers.stream().sorted(ORDER).toArray(Dossier[]::new));
+  }
+
+  static int indexOf(long id) {
+    return (int) (id >>> (Long.SIZE - BITS));
+  }
+
+  /** Stands for the records. Zero without any. */
+  public long digest() {
+    return digest;
+  }
+
+  /** One for each site that has records. */
+  public List<Long> fingerprints() {
+    return withRecords().map(dossier -> dossier.fingerprint).toList();
+  }
+
+  /** The records that a bucket with those fingerprints lacks, or has in another state. */
+  public List<SiteRecords> recordsBeyond(Collection<Long> fingerprints) {
+    return withRecords()
+        .filter(dossier -> !fingerprints.contains(dossier.fingerprint))
+        .map(Dossier::records)
+        .toList();
+  }
+
+  /** All the records, as a RecordSet. */
+  public ByteString encoded() {
+    return encoded.get();
+  }
+
+  long namesDigest() {
+    return namesDigest;
+  }
+
+  void addMembersTo(ImmutableList.Builder<Member> members) {
+    for (Dossier dossier : dossiers) {
+      if (dossier.member != null) {
+        members.add(dossier.member);
+      }
+    }
+  }
+
+  @Nullable Dossier find(long id, String site) {
+    int position = search(id, site);
+    return position < 0 ? null : dossiers[position];
+  }
+
+  /** This very bucket if the dossier holds no news. */
+  Bucket with(Dossier news) {
+    int position = search(news.id, news.site);
+    if (position < 0) {
+      Dossier[] grown = ObjectArrays.concat(dossiers, news);
+      int place = -position - 1;
+      System.arraycopy(dossiers, place, grown, place + 1, dossiers.length - place);
+      grown[place] = news;
+      return new Bucket(grown);
+    }
+    Dossier merged = dossiers[position].merge(news);
+    if (merged.fingerprint == dossiers[position].fingerprint) {
+      return this;
+    }
+    Dossier[] changed = dossiers.clone();
+    changed[position] = merged;
+    return new Bucket(changed);
+  }
+
+  private List<SiteRecords> records() {
+    return withRecords().map(Dossier::records).toList();
+  }
+
+  private Stream<Dossier> withRecords() {
+    return Arrays.stream(dossiers).filter(Dossier::hasRecords);
+  }
+
+  /** Answers as Arrays.binarySearch does, which would need a whole dossier as its key. */
+  private int search(long id, String site) {
+    int low = 0;
+    int high = dossiers.length - 1;
+    while (low <= high) {
+      int middle = (low + high) >>> 1;
+      int order = compare(dossiers[middle], id, site);
+      if (order == 0) {
+        return middle;
+      } else if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return -low - 1;
+  }
+
+  private static int compare(Dossier dossier, long id, String site) {
+    int order = Long.compareUnsigned(dossier.id, id);
+    return order != 0 ? order : dossier.site.compareTo(site);
+  }
+}

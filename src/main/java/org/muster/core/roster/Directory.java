@@ -1,0 +1,80 @@
+package org.muster.core.roster;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/** One peer's newest roster, which only ever learns more. Thread-safe. */
+public final class Directory implements Supplier<Roster> {
+  private final String site;
+  private final AtomicReference<Roster> roster;
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+
+  public Directory(String site, Roster roster) {
+    this.site = site;
+    this.roster = new AtomicReference<>(roster);
+  }
+
+  /** The peer's own name. */
+  public String site() {
+    return site;
+  }
+
+  @Override
+  public Roster get() {
+    return requireNonNull(roster.get());
+  }
+
+  /** The listener runs on whichever thread brought the news. */
+  public void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /**
+   * Takes in records from anywhere.
+   *
+   * @throws InvalidRecordException if any of them is forged or malformed; none is taken then
+   */
+  public void learn(List<SiteRecords> records) {
+    update(current -> current.with(records));
+  }
+
+  /** Takes in records from this peer's own disk. */
+  public void recall(List<SiteRecords> records) {
+    update(current -> current.withStored(records));
+  }
+
+  /** This site's own records, which open a link to a peer that has not heard of it yet. */
+  public ByteString introduction() {
+    return get().recordsOf(site).map(SiteRecords::toByteString).orElse(ByteString.EMPTY);
+  }
+
+  /**
+   * Takes in another site's {@link #introduction}.
+   *
+   * @return false if it is forged or malformed
+   */
+  public boolean introduced(ByteString introduction) {
+    try {
+      if (!introduction.isEmpty()) {
+        learn(List.of(SiteRecords.parseFrom(introduction)));
+      }
+      return true;
+    } catch (InvalidProtocolBufferException | InvalidRecordException rejected) {
+      return false;
+    }
+  }
+
+  private void update(UnaryOperator<Roster> change) {
+    long before = roster.getAndUpdate(change).digest();
+    if (get().digest() != before) {
+      listeners.forEach(Runnable::run);
+    }
+  }
+}

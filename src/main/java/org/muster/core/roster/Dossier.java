@@ -1,0 +1,147 @@
+package org.muster.core.roster;
+
+import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingLong;
+import static java.util.Comparator.nullsFirst;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records that still matter about one site. Immutable.
+ *
+ * <p>{@link #merge} keeps the highest of each kind under a total order, so it is commutative,
+ * associative and idempotent. That is why rosters converge, and why they do not grow with history.
+ */
+final class Dossier {
+  /** A record and what it says. */
+  record Entry(SignedRecord signed, Statement statement) {
+    /** Only one of the two is set, and neither for the kinds that have no order. */
+    long rank() {
+      return statement.getAdmission().getGeneration() + statement.getMove().getSequence();
+    }
+  }
+
+  private static final Comparator<@Nullable Entry> PRECEDENCE =
+      nullsFirst(
+          comparingLong(Entry::rank)
+              .thenComparing(
+                  comparing(
+                      (Entry entry) -> entry.signed().getStatement(),
+                      ByteString.unsignedLexicographicalComparator())));
+
+  final String site;
+  final long id;
+
+  /** Equal for dossiers that say the same, whichever stewards signed. Zero without records. */
+  final long fingerprint;
+
+  /** Null once the site has departed. */
+  final @Nullable Member member;
+
+  /** Null where all that is known of the site is its expulsion. */
+  final @Nullable SiteDetails details;
+
+  /** Null for a founder that has its first key. */
+  private final @Nullable Entry admission;
+
+  private final @Nullable Entry move;
+  private final @Nullable Entry resignation;
+  private final @Nullable Entry expulsion;
+
+  Dossier(
+      String site,
+      @Nullable SiteDetails details,
+      @Nullable Entry admission,
+      @Nullable Entry move,
+      @Nullable Entry resignation,
+      @Nullable Entry expulsion) {
+    this.site = site;
+    this.id = Member.idOf(site);
+    this.details = details;
+    this.admission = admission;
+    this.move = move;
+    this.resignation = resignation;
+    this.expulsion = expulsion;
+    boolean departed = resignation != null || expulsion != null;
+    this.member = details == null || departed ? null : member(details);
+    this.fingerprint = entries().findAny().isPresent() ? hashOfStatements() : 0;
+  }
+
+  static Dossier ofFounder(SiteDetails details) {
+    return new Dossier(details.getSite(), details, null, null, null, null);
+  }
+
+  /** Gives one of the two themselves where it can, so that peers in one process share them. */
+  Dossier merge(Dossier other) {
+    if (other.fingerprint == fingerprint) {
+      return this;
+    }
+    int order = PRECEDENCE.compare(admission, other.admission);
+    Dossier newer = order >= 0 ? this : other;
+    // What an earlier key signed counts no longer: that key may have been stolen.
+    Dossier rival = order == 0 ? other : newer;
+    Dossier merged =
+        new Dossier(
+            site,
+            newer.details,
+            newer.admission,
+            higher(newer.move, rival.move),
+            higher(newer.resignation, rival.resignation),
+            higher(expulsion, other.expulsion));
+    if (merged.fingerprint == fingerprint) {
+      return this;
+    }
+    return merged.fingerprint == other.fingerprint ? other : merged;
+  }
+
+  boolean hasRecords() {
+    return fingerprint != 0;
+  }
+
+  long generation() {
+    return admission == null ? 0 : admission.rank();
+  }
+
+  long moveSequence() {
+    return move == null ? 0 : move.rank();
+  }
+
+  SiteRecords records() {
+    return SiteRecords.newBuilder()
+        .setSite(site)
+        .addAllRecords(entries().map(Entry::signed).toList())
+        .build();
+  }
+
+  private Stream<Entry> entries() {
+    return Stream.of(admission, move, resignation, expulsion).filter(Objects::nonNull);
+  }
+
+  private long hashOfStatements() {
+    Hasher hasher = Hashing.sha256().newHasher();
+    entries().forEach(entry -> hasher.putBytes(entry.signed().getStatement().toByteArray()));
+    return hasher.hash().asLong();
+  }
+
+  private Member member(SiteDetails details) {
+    Statement.Move moved = move == null ? null : move.statement().getMove();
+    return new Member(
+        site,
+        id,
+        details.getKind(),
+        details.getRegion(),
+        moved == null ? details.getAddress() : moved.getAddress(),
+        details.getPublicKey(),
+        moved == null ? details.getLinkMegabits() : moved.getLinkMegabits());
+  }
+
+  private static @Nullable Entry higher(@Nullable Entry one, @Nullable Entry other) {
+    return PRECEDENCE.compare(one, other) >= 0 ? one : other;
+  }
+}

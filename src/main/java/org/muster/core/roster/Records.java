@@ -1,0 +1,99 @@
+package org.muster.core.roster;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import org.muster.core.identity.Signatures;
+import org.muster.core.identity.SigningKey;
+
+/** Writes and signs the records of one pact. */
+public final class Records {
+  private static final int MAX_STATEMENT_BYTES = 32 << 10;
+  private static final String PURPOSE = "roster record";
+
+  private final ByteString pact;
+
+  public Records(Charter charter) {
+    this.pact = pactOf(charter);
+  }
+
+  /** A site's request to join, or for a new key. It becomes an admission once stewards sign. */
+  public SignedRecord request(SiteDetails details, long generation, SigningKey siteKey) {
+    var admission = Statement.Admission.newBuilder().setDetails(details).setGeneration(generation);
+    return sign(unsigned(about(details.getSite()).setAdmission(admission)), siteKey);
+  }
+
+  public SignedRecord move(String site, Statement.Move move, SigningKey siteKey) {
+    return sign(unsigned(about(site).setMove(move)), siteKey);
+  }
+
+  public SignedRecord resignation(String site, long generation, SigningKey siteKey) {
+    var resignation = Statement.Resignation.newBuilder().setGeneration(generation);
+    return sign(unsigned(about(site).setResignation(resignation)), siteKey);
+  }
+
+  /** It holds once stewards sign. */
+  public SignedRecord expulsion(String site, String reason) {
+    return unsigned(about(site).setExpulsion(Statement.Expulsion.newBuilder().setReason(reason)));
+  }
+
+  /** Adds the key's signature, unless it is there already. */
+  public static SignedRecord sign(SignedRecord record, SigningKey key) {
+    if (isSignedBy(record, key.publicKey())) {
+      return record;
+    }
+    return record.toBuilder()
+        .addSignatures(
+            SignedRecord.Signature.newBuilder()
+                .setPublicKey(key.publicKey())
+                .setSignature(key.notary().sign(PURPOSE, record.getStatement())))
+        .build();
+  }
+
+  public static boolean isSignedBy(SignedRecord record, ByteString publicKey) {
+    return record.getSignaturesList().stream()
+        .filter(signature -> signature.getPublicKey().equals(publicKey))
+        .limit(1)
+        .anyMatch(
+            signature ->
+                Signatures.verify(
+                    publicKey, PURPOSE, record.getStatement(), signature.getSignature()));
+  }
+
+  public static long stewardsWhoSigned(SignedRecord record, Charter charter) {
+    return charter.getStewardsList().stream()
+        .filter(steward -> isSignedBy(record, steward.getPublicKey()))
+        .count();
+  }
+
+  public static Statement statementOf(SignedRecord record) {
+    if (record.getStatement().size() > MAX_STATEMENT_BYTES) {
+      throw new InvalidRecordException("the record is too long");
+    }
+    try {
+      return Statement.parseFrom(record.getStatement());
+    } catch (InvalidProtocolBufferException e) {
+      throw new InvalidRecordException("the record is damaged");
+    }
+  }
+
+  /** A record that stands alone: an admission, an expulsion, or anything about a founder. */
+  public static SiteRecords alone(SignedRecord record) {
+    return SiteRecords.newBuilder()
+        .setSite(statementOf(record).getSite())
+        .addRecords(record)
+        .build();
+  }
+
+  public static ByteString pactOf(Charter charter) {
+    return ByteString.copyFrom(Hashing.sha256().hashBytes(charter.toByteArray()).asBytes());
+  }
+
+  private Statement.Builder about(String site) {
+    return Statement.newBuilder().setPact(pact).setSite(site);
+  }
+
+  private static SignedRecord unsigned(Statement.Builder statement) {
+    return SignedRecord.newBuilder().setStatement(statement.build().toByteString()).build();
+  }
+}

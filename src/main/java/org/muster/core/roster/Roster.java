@@ -1,0 +1,174 @@
+package org.muster.core.roster;
+
+import static com.google.common.collect.ImmutableList.toImmutableList;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MapMaker;
+import com.google.common.collect.Multimaps;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Who is a member, as far as one peer knows. Immutable: a change gives a new roster.
+ *
+ * <p>It says nothing of who is alive. It is the denominator of coverage, so a site that is down or
+ * cut off stays in it.
+ *
+ * <p>A change copies one bucket of 64. Rosters that grew from one {@link #founding} and hold the
+ * same records are one object, so a thousand peers in a process cost little more than one.
+ */
+public final class Roster {
+  /** What all the rosters of one founding share. */
+  private record Lineage(
+      Charter charter, Examiner examiner, Map<Long, Bucket> buckets, Map<Long, Roster> rosters) {}
+
+  private final Lineage lineage;
+  private final ImmutableList<Bucket> buckets;
+  private final long digest;
+  private final Supplier<List<Member>> members = Suppliers.memoize(this::listMembers);
+  private final Supplier<List<Long>> summary = Suppliers.memoize(this::summarize);
+
+  private Roster(Lineage lineage, ImmutableList<Bucket> buckets, long digest) {
+    this.lineage = lineage;
+    this.buckets = buckets;
+    this.digest = digest;
+  }
+
+  /**
+   * The founders alone. Make it once in a process, and share it.
+   *
+   * @throws InvalidRecordException if the charter breaks the rules
+   */
+  public static Roster founding(Charter charter) {
+    MapMaker shared = new MapMaker().weakValues();
+    var lineage = new Lineage(charter, new Examiner(charter), shared.makeMap(), shared.makeMap());
+    ListMultimap<Integer, Dossier> founders =
+        Multimaps.index(
+            charter.getFoundersList().stream().map(Dossier::ofFounder).toList(),
+            dossier -> Bucket.indexOf(dossier.id));
+    return new Roster(
+        lineage,
+        IntStream.range(0, Bucket.COUNT)
+            .mapToObj(index -> Bucket.of(founders.get(index)))
+            .collect(toImmutableList()),
+        0);
+  }
+
+  public Charter charter() {
+    return lineage.charter();
+  }
+
+  /** Without the resigned and expelled, in unsigned order of ID. */
+  public List<Member> members() {
+    return members.get();
+  }
+
+  public Optional<Member> find(String site) {
+    return dossier(site).map(dossier -> dossier.member);
+  }
+
+  /** Whether the site is known to have resigned or been expelled. */
+  public boolean hasDeparted(String site) {
+    return dossier(site).filter(dossier -> dossier.member == null).isPresent();
+  }
+
+  /** A few hundred bytes that stand for the members' names. Cheap: computed once. */
+  public List<Long> summary() {
+    return summary.get();
+  }
+
+  /**
+   * Includes every member that the roster with that summary lacks, and may include others. Empty,
+   * and quick, when the two have the same members.
+   */
+  public List<String> namesBeyond(List<Long> summary) {
+    ImmutableList.Builder<Member> beyond = ImmutableList.builder();
+    for (int index = 0; index < Bucket.COUNT; index++) {
+      Bucket bucket = buckets.get(index);
+      if (index >= summary.size() || summary.get(index) != bucket.namesDigest()) {
+        bucket.addMembersTo(beyond);
+      }
+    }
+    return beyond.build().stream().map(Member::site).toList();
+  }
+
+  /** Stands for all the records: rosters of one pact with the same digest are the same. */
+  public long digest() {
+    return digest;
+  }
+
+  public List<Bucket> buckets() {
+    return buckets;
+  }
+
+  /** Empty for a stranger, and for a founder about whom nothing has changed. */
+  public Optional<SiteRecords> recordsOf(String site) {
+    return dossier(site).filter(Dossier::hasRecords).map(Dossier::records);
+  }
+
+  /** Counts the site's admissions; 0 while it has the key that the charter names. */
+  public long generationOf(String site) {
+    return dossier(site).map(Dossier::generation).orElse(0L);
+  }
+
+  /** The sequence of the site's latest move; 0 if it has not moved. */
+  public long moveSequenceOf(String site) {
+    return dossier(site).map(Dossier::moveSequence).orElse(0L);
+  }
+
+  /**
+   * This very roster if the records hold no news.
+   *
+   * @throws InvalidRecordException if any of them is forged or malformed
+   */
+  public Roster with(List<SiteRecords> records) {
+    return withDossiers(records.stream().map(lineage.examiner()::examine).toList());
+  }
+
+  /** As {@link #with}, for records from this peer's own disk: no signature is checked again. */
+  public Roster withStored(List<SiteRecords> records) {
+    return withDossiers(records.stream().map(lineage.examiner()::recall).toList());
+  }
+
+  private Roster withDossiers(List<Dossier> dossiers) {
+    if (dossiers.isEmpty()) {
+      return this;
+    }
+    List<Bucket> changed = new ArrayList<>(buckets);
+    long newDigest = digest;
+    for (Dossier dossier : dossiers) {
+      int index = Bucket.indexOf(dossier.id);
+      Bucket before = changed.get(index);
+      Bucket after = before.with(dossier);
+      newDigest += after.digest() - before.digest();
+      changed.set(index, lineage.buckets().computeIfAbsent(after.digest(), _ -> after));
+    }
+    if (newDigest == digest) {
+      return this;
+    }
+    return lineage
+        .rosters()
+        .computeIfAbsent(newDigest, key -> new Roster(lineage, ImmutableList.copyOf(changed), key));
+  }
+
+  private Optional<Dossier> dossier(String site) {
+    long id = Member.idOf(site);
+    return Optional.ofNullable(buckets.get(Bucket.indexOf(id)).find(id, site));
+  }
+
+  private List<Member> listMembers() {
+    ImmutableList.Builder<Member> all = ImmutableList.builder();
+    buckets.forEach(bucket -> bucket.addMembersTo(all));
+    return all.build();
+  }
+
+  private List<Long> summarize() {
+    return buckets.stream().map(Bucket::namesDigest).collect(toImmutableList());
+  }
+}

@@ -1,0 +1,30 @@
+package org.muster.core.runtime;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * The protocol's only source of time, randomness and threads.
+ *
+ * <p>All of one peer's protocol code runs on its loop, one callback at a time, so it needs no locks
+ * and must never block. A simulator can then run the same code from a seed.
+ */
+public interface Loop {
+  /** Milliseconds from an arbitrary start; never goes back. For every timeout. */
+  long now();
+
+  /** Milliseconds since 1970 by this peer's clock, which may be wrong. Never for safety. */
+  long wallClock();
+
+  /** Fit for keys and salts outside simulation. */
+  RandomGenerator random();
+
+  /** Runs the task on the loop, after the present callback. May be called from any thread. */
+  void execute(Runnable task);
+
+  Cancellable schedule(long delayMillis, Runnable task);
+
+  /** Runs slow or blocking work off the loop, then {@code done} on it. Work must not throw. */
+  <T> void offload(Supplier<T> work, Consumer<T> done);
+}

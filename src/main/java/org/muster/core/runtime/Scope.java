@@ -1,0 +1,31 @@
+package org.muster.core.runtime;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Timers, calls and work that end together. What is added after the end is cancelled at once. */
+public final class Scope implements Cancellable {
+  private final List<Cancellable> members = new ArrayList<>();
+  private boolean cancelled;
+
+  public void add(Cancellable member) {
+    if (cancelled) {
+      member.cancel();
+    } else {
+      members.add(member);
+    }
+  }
+
+  public boolean isCancelled() {
+    return cancelled;
+  }
+
+  @Override
+  public void cancel() {
+    if (!cancelled) {
+      cancelled = true;
+      members.forEach(Cancellable::cancel);
+      members.clear();
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package org.muster.core.schema;
+
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Table;
+
+/** A row of {@code blocklist}. */
+public record BlockedNetwork(
+    IpNetwork network, @Nullable String reason, @Nullable Long addedAtMillis) implements Row {
+
+  public BlockedNetwork {
+    Values.checkText("reason", reason);
+    if (addedAtMillis != null) {
+      Values.checkTime("added_at", addedAtMillis);
+    }
+  }
+
+  @Override
+  public Table table() {
+    return Table.BLOCKLIST;
+  }
+}

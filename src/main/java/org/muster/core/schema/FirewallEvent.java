@@ -1,0 +1,38 @@
+package org.muster.core.schema;
+
+import com.google.common.collect.ImmutableSet;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Table;
+
+/** A row of {@code firewall}: what a firewall did with one packet or connection. */
+public record FirewallEvent(
+    long timeMillis,
+    IpAddress source,
+    IpAddress destination,
+    @Nullable Integer sourcePort,
+    @Nullable Integer destinationPort,
+    int protocol,
+    String action,
+    @Nullable String rule)
+    implements Row {
+
+  public static final ImmutableSet<String> ACTIONS =
+      ImmutableSet.of("allow", "deny", "drop", "reject");
+
+  public FirewallEvent {
+    Values.checkTime("ts", timeMillis);
+    Values.checkRange("src_port", sourcePort, 65_535);
+    Values.checkRange("dst_port", destinationPort, 65_535);
+    Values.checkRange("proto", protocol, 255);
+    if (!ACTIONS.contains(action)) {
+      throw new IllegalArgumentException(
+          "action: " + Values.quote(action) + " is not in " + ACTIONS);
+    }
+    Values.checkText("rule", rule);
+  }
+
+  @Override
+  public Table table() {
+    return Table.FIREWALL;
+  }
+}

@@ -1,0 +1,64 @@
+package org.muster.core.schema;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Table;
+
+/** A row of {@code flows}: traffic in one direction, from the time that it started. */
+public record Flow(
+    long timeMillis,
+    @Nullable Integer durationMillis,
+    IpAddress source,
+    IpAddress destination,
+    @Nullable Integer sourcePort,
+    @Nullable Integer destinationPort,
+    int protocol,
+    long packets,
+    long bytes,
+    @Nullable Integer tcpFlags)
+    implements Row {
+
+  public Flow {
+    Values.checkTime("ts", timeMillis);
+    Values.checkRange("duration_ms", durationMillis, Integer.MAX_VALUE);
+    Values.checkRange("src_port", sourcePort, 65_535);
+    Values.checkRange("dst_port", destinationPort, 65_535);
+    Values.checkRange("proto", protocol, 255);
+    Values.checkCount("packets", packets);
+    Values.checkCount("bytes", bytes);
+    Values.checkRange("tcp_flags", tcpFlags, 65_535);
+  }
+
+  /** NULL for a flow that ends before it starts, or lasts longer than the column can say. */
+  public static @Nullable Integer duration(long millis) {
+    return millis < 0 || millis > Integer.MAX_VALUE ? null : (int) millis;
+  }
+
+  /**
+   * The rows for a record of both directions. An unanswered connection has no second row, or the
+   * victims of a scan would look like sources.
+   */
+  public List<Flow> withReply(long packetsBack, long bytesBack, @Nullable Integer flagsBack) {
+    if (packetsBack == 0 && bytesBack == 0) {
+      return List.of(this);
+    }
+    return List.of(
+        this,
+        new Flow(
+            timeMillis,
+            durationMillis,
+            destination,
+            source,
+            destinationPort,
+            sourcePort,
+            protocol,
+            packetsBack,
+            bytesBack,
+            flagsBack));
+  }
+
+  @Override
+  public Table table() {
+    return Table.FLOWS;
+  }
+}

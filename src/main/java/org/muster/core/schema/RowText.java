@@ -1,0 +1,174 @@
+package org.muster.core.schema;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Column;
+import org.muster.core.plan.Table;
+
+/**
+ * Rows as lists of text fields under a header, as in CSV. An empty field is NULL. The header may
+ * name the columns in any order, and may leave out nullable ones.
+ *
+ * <p>Whatever does not fit is an {@link IllegalArgumentException} that names the column.
+ */
+public final class RowText {
+  private final Table table;
+  private final ImmutableList<Column> columns;
+  private final int[] fieldOfColumn;
+  private final int width;
+
+  public RowText(Table table, List<String> header) {
+    checkArgument(table != Table.SITES, "the table sites cannot be ingested");
+    this.table = table;
+    columns = Schema.ingestedColumns(table);
+    width = header.size();
+    List<String> known = header(table);
+    for (String name : header) {
+      checkArgument(
+          known.contains(name), "the header has %s, not one of %s", Values.quote(name), known);
+      checkArgument(
+          header.indexOf(name) == header.lastIndexOf(name), "the header repeats %s", name);
+    }
+    fieldOfColumn = known.stream().mapToInt(header::indexOf).toArray();
+    for (Column column : columns) {
+      checkArgument(
+          column.getType().getNullable() || header.contains(column.getName()),
+          "the header lacks %s",
+          column.getName());
+    }
+  }
+
+  /** The header under which {@link #format} writes. */
+  public static List<String> header(Table table) {
+    return Schema.ingestedColumns(table).stream().map(Column::getName).toList();
+  }
+
+  public static List<String> format(Row row) {
+    return switch (row) {
+      case Flow flow ->
+          texts(
+              Timestamps.format(flow.timeMillis()),
+              flow.durationMillis(),
+              flow.source(),
+              flow.destination(),
+              flow.sourcePort(),
+              flow.destinationPort(),
+              flow.protocol(),
+              flow.packets(),
+              flow.bytes(),
+              flow.tcpFlags());
+      case FirewallEvent event ->
+          texts(
+              Timestamps.format(event.timeMillis()),
+              event.source(),
+              event.destination(),
+              event.sourcePort(),
+              event.destinationPort(),
+              event.protocol(),
+              event.action(),
+              event.rule());
+      case BlockedNetwork blocked ->
+          texts(
+              blocked.network(),
+              blocked.reason(),
+              blocked.addedAtMillis() == null ? null : Timestamps.format(blocked.addedAtMillis()));
+    };
+  }
+
+  public Row parse(List<String> fields) {
+    checkArgument(fields.size() == width, "%s fields, but the header has %s", fields.size(), width);
+    Cursor next = new Cursor(fields);
+    return switch (table) {
+      case FLOWS ->
+          new Flow(
+              next.required(Timestamps::parse),
+              next.nullable(RowText::integer),
+              next.required(IpAddress::parse),
+              next.required(IpAddress::parse),
+              next.nullable(RowText::integer),
+              next.nullable(RowText::integer),
+              next.required(RowText::integer),
+              next.required(RowText::bigint),
+              next.required(RowText::bigint),
+              next.nullable(RowText::integer));
+      case FIREWALL ->
+          new FirewallEvent(
+              next.required(Timestamps::parse),
+              next.required(IpAddress::parse),
+              next.required(IpAddress::parse),
+              next.nullable(RowText::integer),
+              next.nullable(RowText::integer),
+              next.required(RowText::integer),
+              next.required(Function.identity()),
+              next.nullable(Function.identity()));
+      case BLOCKLIST ->
+          new BlockedNetwork(
+              next.required(IpNetwork::parse),
+              next.nullable(Function.identity()),
+              next.nullable(Timestamps::parse));
+      case SITES, UNRECOGNIZED -> throw new AssertionError(table);
+    };
+  }
+
+  private static List<String> texts(@Nullable Object... values) {
+    List<String> texts = new ArrayList<>(values.length);
+    Arrays.stream(values).forEach(value -> texts.add(Objects.toString(value, "")));
+    return texts;
+  }
+
+  private static Integer integer(String text) {
+    Integer value = Ints.tryParse(text);
+    if (value == null) {
+      throw new IllegalArgumentException(Values.quote(text) + " is not an integer of 32 bits");
+    }
+    return value;
+  }
+
+  private static Long bigint(String text) {
+    Long value = Longs.tryParse(text);
+    if (value == null) {
+      throw new IllegalArgumentException(Values.quote(text) + " is not an integer of 64 bits");
+    }
+    return value;
+  }
+
+  /** Walks one row's fields in the order of the schema. */
+  private final class Cursor {
+    private final List<String> fields;
+    private int column = -1;
+
+    Cursor(List<String> fields) {
+      this.fields = fields;
+    }
+
+    <T> @Nullable T nullable(Function<String, T> parser) {
+      int field = fieldOfColumn[++column];
+      if (field < 0 || fields.get(field).isEmpty()) {
+        return null;
+      }
+      try {
+        return parser.apply(fields.get(field));
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(
+            columns.get(column).getName() + ": " + e.getMessage(), e);
+      }
+    }
+
+    <T> T required(Function<String, T> parser) {
+      T value = nullable(parser);
+      if (value == null) {
+        throw new IllegalArgumentException(columns.get(column).getName() + ": must not be empty");
+      }
+      return value;
+    }
+  }
+}

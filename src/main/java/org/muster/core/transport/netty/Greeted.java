@@ -1,0 +1,13 @@
+package org.muster.core.transport.netty;
+
+import io.netty.channel.Channel;
+import org.muster.core.roster.Member;
+
+/**
+ * A socket whose other end has proved who it is.
+ *
+ * @param dialled by this peer
+ * @param startedAt when the socket opened, by the loop's time
+ */
+record Greeted(
+    Channel channel, Member member, boolean dialled, long startedAt, long clockAheadMillis) {}

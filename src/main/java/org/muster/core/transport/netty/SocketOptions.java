@@ -1,0 +1,34 @@
+package org.muster.core.transport.netty;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
+
+/** Keeps little unsent data below the outbox, where an urgent frame could no longer pass it. */
+final class SocketOptions {
+  private static final WriteBufferWaterMark UNSENT_IN_NETTY =
+      new WriteBufferWaterMark(16 << 10, 48 << 10);
+  private static final int READ_BYTES = 64 << 10;
+  private static final long UNSENT_IN_KERNEL_BYTES = 32 << 10;
+
+  /** With an emulated downlink, the receiving kernel is a queue before the thin link. */
+  private static final int EMULATED_WINDOW_BYTES = 32 << 10;
+
+  private SocketOptions() {}
+
+  static void apply(Channel channel, Emulation emulation) {
+    ChannelConfig config = channel.config();
+    config.setWriteBufferWaterMark(UNSENT_IN_NETTY);
+    // Rows follow small frames, so a size that adapts to the last few reads is always wrong.
+    config.setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_BYTES));
+    config.setOption(ChannelOption.TCP_NODELAY, true);
+    // Without epoll this is not supported, and does nothing.
+    config.setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_IN_KERNEL_BYTES);
+    if (emulation.downlinkMegabits() > 0) {
+      config.setOption(ChannelOption.SO_RCVBUF, EMULATED_WINDOW_BYTES);
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package org.muster.data.engine;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import org.slf4j.LoggerFactory;
+
+/** A peer that is busy computing must still answer probes, or others would take it for dead. */
+final class ThreadPriority {
+  private static final int NICER_BY = 10;
+
+  private ThreadPriority() {}
+
+  /** Java's own priorities do nothing on Linux, where {@code nice} acts on the calling thread. */
+  static void lower() {
+    if (!"Linux".equals(System.getProperty("os.name"))) {
+      Thread.currentThread().setPriority(Thread.MIN_PRIORITY);
+      return;
+    }
+    try {
+      Linker linker = Linker.nativeLinker();
+      linker
+          .downcallHandle(
+              linker.defaultLookup().findOrThrow("nice"), FunctionDescriptor.ofVoid(JAVA_INT))
+          .invokeExact(NICER_BY);
+    } catch (Throwable e) {
+      LoggerFactory.getLogger(ThreadPriority.class).debug("Could not lower a priority", e);
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package org.muster.data.engine.duckdb;
+
+import static org.duckdb.DuckDBColumnType.BIGINT;
+import static org.duckdb.DuckDBColumnType.BOOLEAN;
+import static org.duckdb.DuckDBColumnType.DOUBLE;
+import static org.duckdb.DuckDBColumnType.INTEGER;
+import static org.duckdb.DuckDBColumnType.UBIGINT;
+import static org.duckdb.DuckDBColumnType.UTINYINT;
+import static org.duckdb.DuckDBColumnType.VARCHAR;
+
+import java.math.BigInteger;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.function.Function;
+import org.duckdb.DuckDBColumnType;
+import org.duckdb.DuckDBDataChunkReader;
+import org.duckdb.DuckDBFunctions;
+import org.duckdb.DuckDBScalarFunctionBuilder;
+import org.duckdb.DuckDBWritableVector;
+import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.IpNetwork;
+import org.muster.data.engine.rows.Field;
+import org.muster.data.engine.rows.JsonRows;
+import org.muster.data.engine.rows.QueryException;
+import org.muster.data.engine.rows.Rows;
+import org.muster.data.engine.rows.Vector;
+
+/** The functions that our statements call and DuckDB does not have. */
+public final class Functions {
+  private interface RowFunction {
+    void apply(DuckDBDataChunkReader arguments, int row, DuckDBWritableVector result);
+  }
+
+  private Functions() {}
+
+  /** Once for each database. */
+  public static void register(Connection connection) throws SQLException {
+    try (var input = DuckDBFunctions.tableFunction()) {
+      input
+          .withName("input")
+          .withParameters(INTEGER, VARCHAR)
+          .withProjectionPushdown()
+          .withFunction(new InputFunction())
+          .register(connection);
+    }
+    for (Field field : Field.values()) {
+      try (var emit =
+          scalar("emit_" + field, BOOLEAN, INTEGER, DuckDBColumnType.valueOf(field.name()))) {
+        emit.withVolatile().withVectorizedFunction(Functions::emit).register(connection);
+      }
+    }
+    // These are volatile so that a kept statement cannot remember what they gave another site.
+    try (var siteName = scalar("site_name", VARCHAR);
+        var listed = scalar("listed", BOOLEAN, INTEGER, UTINYINT, UBIGINT, UBIGINT)) {
+      siteName.withVolatile().withVectorizedFunction(Functions::siteName).register(connection);
+      listed.withVolatile().withVectorizedFunction(Functions::listed).register(connection);
+    }
+    rowWise(connection, scalar("finite", DOUBLE, DOUBLE), Functions::finite);
+    rowWise(
+        connection,
+        scalar("address_text", VARCHAR, UTINYINT, UBIGINT, UBIGINT),
+        Functions::addressText);
+    rowWise(
+        connection,
+        scalar("interval_text", VARCHAR, BIGINT),
+        (arguments, row, result) ->
+            result.setString(row, JsonRows.interval(arguments.vector(0).getLong(row))));
+    rowWise(
+        connection,
+        scalar("address_part", UBIGINT, VARCHAR, INTEGER),
+        part(text -> IpNetwork.holding(IpAddress.parse(text), IpAddress.parse(text).width())));
+    rowWise(connection, scalar("network_part", UBIGINT, VARCHAR, INTEGER), part(IpNetwork::parse));
+  }
+
+  private static void emit(DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
+    Execution execution = Execution.current();
+    execution.inFunction(
+        () -> {
+          if (arguments.rowCount() > 0) {
+            execution.emit(arguments.vector(0).getInt(0), arguments.vector(1));
+          }
+          return true;
+        });
+  }
+
+  private static void siteName(DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
+    Vector names = new Vector(Field.VARCHAR);
+    names.intern(Execution.current().site());
+    names.grow((int) arguments.rowCount());
+    VectorMemory.write(names, 0, names.size(), result, 0);
+  }
+
+  private static void listed(DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
+    if (arguments.rowCount() > 0) {
+      Rows addresses = Rows.empty(List.of(Field.UTINYINT, Field.UBIGINT, Field.UBIGINT));
+      for (int part = 0; part < addresses.vectors().size(); part++) {
+        VectorMemory.read(arguments.vector(1 + part), addresses.vector(part));
+      }
+      Vector held = Execution.current().networkSet(arguments.vector(0).getInt(0)).holds(addresses);
+      VectorMemory.write(held, 0, held.size(), result, 0);
+    }
+  }
+
+  private static void finite(
+      DuckDBDataChunkReader arguments, int row, DuckDBWritableVector result) {
+    double value = arguments.vector(0).getDouble(row);
+    if (Double.isInfinite(value)) {
+      throw new QueryException("value out of range: overflow");
+    }
+    result.setDouble(row, value);
+  }
+
+  private static void addressText(
+      DuckDBDataChunkReader arguments, int row, DuckDBWritableVector result) {
+    IpAddress address =
+        new IpAddress(
+            arguments.vector(0).getUint8(row),
+            arguments.vector(1).getUint64(row).longValue(),
+            arguments.vector(2).getUint64(row).longValue());
+    result.setString(row, address.toString());
+  }
+
+  private static RowFunction part(Function<String, IpNetwork> parser) {
+    return (arguments, row, result) -> {
+      IpNetwork network = parser.apply(arguments.vector(0).getString(row));
+      IpAddress address = network.address();
+      long[] parts = {address.family(), address.high(), address.low(), network.bits()};
+      long part = parts[arguments.vector(1).getInt(row)];
+      result.setUint64(row, new BigInteger(Long.toUnsignedString(part)));
+    };
+  }
+
+  private static DuckDBScalarFunctionBuilder scalar(
+      String name, DuckDBColumnType result, DuckDBColumnType... parameters) throws SQLException {
+    return DuckDBFunctions.scalarFunction()
+        .withName(name)
+        .withParameters(parameters)
+        .withReturnType(result);
+  }
+
+  /** The result is NULL where the first argument is. */
+  private static void rowWise(
+      Connection connection, DuckDBScalarFunctionBuilder builder, RowFunction function)
+      throws SQLException {
+    try (builder) {
+      builder
+          .withVectorizedFunction(
+              (arguments, result) ->
+                  Execution.current().inFunction(() -> applyToRows(function, arguments, result)))
+          .register(connection);
+    }
+  }
+
+  private static boolean applyToRows(
+      RowFunction function, DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
+    for (int row = 0; row < arguments.rowCount(); row++) {
+      if (arguments.vector(0).isNull(row)) {
+        result.setNull(row);
+        continue;
+      }
+      try {
+        function.apply(arguments, row, result);
+      } catch (IllegalArgumentException e) {
+        throw new QueryException(String.valueOf(e.getMessage()));
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,122 @@
+package org.muster.data.engine.duckdb;
+
+import com.google.common.math.LongMath;
+import com.google.common.primitives.Ints;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Properties;
+import java.util.SequencedMap;
+import java.util.concurrent.Semaphore;
+import org.duckdb.DuckDBDriver;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One worker's own database, in memory and without tables, for work on rows from elsewhere. It can
+ * touch no file but those it spills to.
+ */
+public final class Workspace implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Workspace.class);
+  private static final String MEMORY_LIMIT = "512MiB";
+  private static final String SPILL_LIMIT = "8GiB";
+
+  private static final int MOST_STATEMENTS = 40;
+  private static final Duration IDLE = Duration.ofSeconds(60);
+
+  private record Prepared(PreparedStatement statement, long usedAtNanos) {}
+
+  private final SequencedMap<String, Prepared> statements = new LinkedHashMap<>();
+  private final Path spillDirectory;
+  private final Semaphore heapKilobytes;
+  private int reservedKilobytes;
+  private @Nullable Connection connection;
+
+  /** All the workers of a process share one allowance of heap, with a permit for each kilobyte. */
+  public Workspace(Path spillDirectory, Semaphore heapKilobytes) {
+    this.heapKilobytes = heapKilobytes;
+    this.spillDirectory = spillDirectory;
+  }
+
+  /** Whether this many rows may be held on the heap until {@link #tidy}. */
+  public boolean reserveHeap(long rows, int bytesPerRow) {
+    int kilobytes = Ints.saturatedCast(LongMath.saturatedMultiply(rows, bytesPerRow) >> 10);
+    boolean granted = rows >= 0 && heapKilobytes.tryAcquire(kilobytes);
+    reservedKilobytes += granted ? kilobytes : 0;
+    return granted;
+  }
+
+  /** Planning takes longer than running does on a few thousand rows, so plans are kept. */
+  PreparedStatement prepared(String sql) throws SQLException {
+    Prepared known = statements.remove(sql);
+    // The driver closes a statement that fails.
+    PreparedStatement statement =
+        known != null && !known.statement.isClosed()
+            ? known.statement
+            : connection().prepareStatement(sql);
+    statements.put(sql, new Prepared(statement, System.nanoTime()));
+    return statement;
+  }
+
+  /**
+   * Ends a piece of work. Closes statements that are not in use, as each holds rows of its last
+   * run.
+   */
+  public void tidy() {
+    heapKilobytes.release(reservedKilobytes);
+    reservedKilobytes = 0;
+    while (statements.size() > MOST_STATEMENTS
+        || (!statements.isEmpty()
+            && System.nanoTime() - statements.firstEntry().getValue().usedAtNanos
+                > IDLE.toNanos())) {
+      try {
+        statements.pollFirstEntry().getValue().statement.close();
+      } catch (SQLException e) {
+        LOG.warn("Could not close a statement: {}", e.getMessage());
+      }
+    }
+  }
+
+  /** Opens the database if it is not open. */
+  Connection connection() throws SQLException {
+    if (connection == null) {
+      Properties settings = new Properties();
+      settings.setProperty("threads", "1");
+      // In DuckDB 1.5.6 this optimizer fails internally on some nested filters of row_number().
+      settings.setProperty("disabled_optimizers", "top_n_window_elimination");
+      settings.setProperty("memory_limit", MEMORY_LIMIT);
+      settings.setProperty("temp_directory", spillDirectory.toString());
+      settings.setProperty("max_temp_directory_size", SPILL_LIMIT);
+      settings.setProperty("autoinstall_known_extensions", "false");
+      settings.setProperty("autoload_known_extensions", "false");
+      Connection opened = new DuckDBDriver().connect("jdbc:duckdb:", settings);
+      try (Statement statement = opened.createStatement()) {
+        Functions.register(opened);
+        statement.execute("SET enable_external_access = false; SET lock_configuration = true");
+      } catch (SQLException e) {
+        opened.close();
+        throw e;
+      }
+      connection = opened;
+    }
+    return connection;
+  }
+
+  @Override
+  public void close() {
+    try {
+      if (connection != null) {
+        connection.close();
+      }
+    } catch (SQLException e) {
+      LOG.warn("Could not close a worker's database: {}", e.getMessage());
+    }
+    connection = null;
+    statements.clear();
+  }
+}

@@ -1,0 +1,131 @@
+package org.muster.data.engine.memory;
+
+import com.google.common.collect.Iterators;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.muster.core.plan.Column;
+import org.muster.core.plan.Table;
+import org.muster.core.plan.Type;
+import org.muster.core.schema.Schema;
+import org.muster.data.engine.rows.Field;
+import org.muster.data.engine.rows.RowSource;
+import org.muster.data.engine.rows.Rows;
+
+/** An immutable copy of a table's later rows. Copies that follow one another share segments. */
+public final class RecentRows {
+  private final List<Type> types;
+  private final List<Segment> segments;
+  private final long bytes;
+
+  private RecentRows(List<Type> types, List<Segment> segments) {
+    this.types = types;
+    this.segments = segments;
+    bytes = segments.stream().mapToLong(Segment::bytes).sum();
+  }
+
+  static RecentRows none(Table table) {
+    return new RecentRows(
+        Schema.ingestedColumns(table).stream().map(Column::getType).toList(), List.of());
+  }
+
+  public RowSource select(Selection selection) {
+    List<Segment.Test> tests = testsOf(selection);
+    List<Segment> candidates = segments.stream().filter(segment -> segment.mayPass(tests)).toList();
+    int[] fields = fieldsOf(selection.columns());
+    return new RowSource() {
+      @Override
+      public long count() {
+        return candidates.stream().mapToLong(Segment::size).sum();
+      }
+
+      @Override
+      public Iterator<Rows> read() {
+        Segment.Picks picks = new Segment.Picks();
+        Rows page = emptyRows(fields);
+        return Iterators.transform(
+            candidates.iterator(),
+            segment -> {
+              segment.select(tests, picks);
+              page.clear();
+              for (int i = 0; i < fields.length; i++) {
+                segment.vector(fields[i]).appendTo(page.vector(i), picks.rows, picks.count);
+              }
+              return page;
+            });
+      }
+    };
+  }
+
+  List<Segment> segments() {
+    return segments;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /** Fills up the last segment first, so that many small batches do not make many segments. */
+  RecentRows plus(Rows more) {
+    List<Segment> longer = new ArrayList<>(segments);
+    int[] numbers = Rows.numbers(0, more.size());
+    Rows open = Rows.empty(more.fields());
+    if (!longer.isEmpty() && longer.getLast().size() < Segment.MOST_ROWS) {
+      Segment last = longer.removeLast();
+      open = rowsOf(last, Segment.EVERY_ROW, last.size());
+    }
+
+    for (int next = 0; next < more.size(); open.clear()) {
+      int taken = Math.min(Segment.MOST_ROWS - open.size(), more.size() - next);
+      open.append(more, numbers, next, next + taken);
+      longer.add(new Segment(open));
+      next += taken;
+    }
+    return new RecentRows(types, longer);
+  }
+
+  /** Without any row from before this time. */
+  RecentRows since(long micros) {
+    List<Segment.Test> later = List.of(new Segment.Test(0, micros, Long.MAX_VALUE));
+    List<Segment> kept = new ArrayList<>();
+    Segment.Picks picks = new Segment.Picks();
+    for (Segment segment : segments) {
+      if (segment.mayPass(later)) {
+        segment.select(later, picks);
+        kept.add(
+            picks.count == segment.size()
+                ? segment
+                : new Segment(rowsOf(segment, picks.rows, picks.count)));
+      }
+    }
+    return new RecentRows(types, kept);
+  }
+
+  private Rows rowsOf(Segment segment, int[] picks, int count) {
+    Rows rows = Rows.empty(Field.of(types));
+    for (int field = 0; field < rows.vectors().size(); field++) {
+      segment.vector(field).appendTo(rows.vector(field), picks, count);
+    }
+    return rows;
+  }
+
+  List<Segment.Test> testsOf(Selection selection) {
+    List<Segment.Test> tests = new ArrayList<>();
+    for (Range range : selection.allRanges()) {
+      int field = fieldsOf(List.of(range.column()))[range.part()];
+      tests.add(new Segment.Test(field, range.least(), range.greatest()));
+    }
+    return tests;
+  }
+
+  /** The copy has every column of the common schema but the first, which is {@code site}. */
+  int[] fieldsOf(List<Integer> columns) {
+    return Field.positions(types, columns.stream().map(column -> column - 1).toList());
+  }
+
+  Rows emptyRows(int[] fields) {
+    List<Field> all = Field.of(types);
+    return Rows.empty(Arrays.stream(fields).mapToObj(all::get).toList());
+  }
+}

@@ -1,0 +1,128 @@
+package org.muster.data.engine.rows;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Exchange;
+import org.muster.core.query.Batch;
+import org.muster.protocol.dataflow.Engine;
+
+/**
+ * Writes a batch as a sequence of pages.
+ *
+ * <p>A page is its number of rows and then each field: a byte of flags, which rows are NULL if any
+ * is, the dictionary if it is text, the values that are not NULL, and the carries if there are any.
+ */
+final class BatchWriter {
+  /** One of DuckDB's vectors. */
+  static final int PAGE_ROWS = 2048;
+
+  static final int HAS_NULLS = 1;
+  static final int HAS_CARRIES = 2;
+
+  private final Rows page;
+  private final NumberPacking packing;
+  private final ByteString.Output bytes = ByteString.newOutput();
+  private final CodedOutputStream out = CodedOutputStream.newInstance(bytes, 512);
+  private final FirstColumn firstColumn;
+  private long @Nullable [] last;
+  private boolean sorted;
+  private long rowCount;
+
+  /**
+   * The writers of one thread may share the page and the packing, which are only room to work in.
+   */
+  BatchWriter(Exchange exchange, Rows page, NumberPacking packing) {
+    this.page = page;
+    this.packing = packing;
+    firstColumn = FirstColumn.of(exchange.getTypesList());
+    sorted = exchange.getKeysCount() == 0 || exchange.getKeys(0) == 0;
+  }
+
+  /**
+   * Writes the first {@code count} rows that are picked, or the first of all if there are no picks.
+   * They must be in the exchange's order among themselves.
+   */
+  void write(Rows rows, int @Nullable [] picks, int count) {
+    try {
+      for (int start = 0; start < count; start += PAGE_ROWS) {
+        int end = Math.min(count, start + PAGE_ROWS);
+        page.clear();
+        if (picks == null) {
+          page.append(rows, start, end);
+        } else {
+          page.append(rows, picks, start, end);
+        }
+        sorted &=
+            firstColumn.isComparable(page)
+                && (last == null || firstColumn.compare(page, 0, last) >= 0);
+        last = firstColumn.valueAt(page, page.size() - 1);
+        out.writeUInt32NoTag(page.size());
+        for (Vector vector : page.vectors()) {
+          write(vector);
+        }
+        checkSize(out.getTotalBytesWritten());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    rowCount += count;
+  }
+
+  int size() {
+    return out.getTotalBytesWritten();
+  }
+
+  Batch.Builder finish(int exchange) {
+    try {
+      out.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Batch.newBuilder()
+        .setExchange(exchange)
+        .setRows(rowCount)
+        .setSorted(sorted)
+        .setData(bytes.toByteString());
+  }
+
+  static void checkSize(long bytes) {
+    if (bytes > Engine.MAX_BUNDLE_BYTES) {
+      throw new QueryException(
+          "the query would send more than %d MB between two sites; filter or group more"
+              .formatted(Engine.MAX_BUNDLE_BYTES >> 20));
+    }
+  }
+
+  /** Spoils the vector, which is the page's own copy. */
+  private void write(Vector vector) throws IOException {
+    boolean[] nulls = vector.nulls();
+    long[] carries = vector.carries();
+    long[] values = vector.values();
+    long[] marks = new long[nulls == null ? 0 : vector.size()];
+    int present = nulls == null ? vector.size() : 0;
+    for (int row = 0; nulls != null && row < marks.length; row++) {
+      marks[row] = nulls[row] ? 1 : 0;
+      values[present] = values[row];
+      present += 1 - (int) marks[row];
+    }
+    boolean hasNulls = present < vector.size();
+    out.writeUInt32NoTag((hasNulls ? HAS_NULLS : 0) | (carries == null ? 0 : HAS_CARRIES));
+    if (hasNulls) {
+      packing.write(marks, marks.length, out);
+    }
+
+    if (vector.field() == Field.VARCHAR) {
+      out.writeUInt32NoTag(vector.dictionary().size());
+      for (String text : vector.dictionary()) {
+        out.writeStringNoTag(text);
+      }
+    }
+    packing.write(values, present, out);
+    if (carries != null) {
+      packing.write(carries, vector.size(), out);
+    }
+  }
+}

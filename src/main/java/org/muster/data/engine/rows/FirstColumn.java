@@ -1,0 +1,40 @@
+package org.muster.data.engine.rows;
+
+import java.util.List;
+import org.muster.core.plan.Type;
+
+/** Compares rows by their first column, as {@link RowOrder} does when that has no NULL. */
+record FirstColumn(int width) {
+  static FirstColumn of(List<Type> types) {
+    return new FirstColumn(Field.of(types.getFirst()).size());
+  }
+
+  /** Whether the column's numbers alone say how its values are ordered. */
+  boolean isComparable(Rows rows) {
+    for (int field = 0; field < width; field++) {
+      Vector vector = rows.vector(field);
+      if (vector.field() == Field.VARCHAR || vector.nulls() != null || vector.carries() != null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  long[] valueAt(Rows rows, int row) {
+    long[] value = new long[width];
+    for (int field = 0; field < width; field++) {
+      value[field] = rows.vector(field).values()[row];
+    }
+    return value;
+  }
+
+  int compare(Rows rows, int row, long[] value) {
+    for (int field = 0; field < width; field++) {
+      int order = Long.compare(rows.vector(field).values()[row], value[field]);
+      if (order != 0) {
+        return order;
+      }
+    }
+    return 0;
+  }
+}

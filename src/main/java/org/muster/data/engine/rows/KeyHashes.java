@@ -1,0 +1,110 @@
+package org.muster.data.engine.rows;
+
+import com.google.common.hash.Hashing;
+import java.nio.charset.StandardCharsets;
+import org.muster.core.plan.Exchange;
+
+/**
+ * Hashes keys the same way at every peer. Changing it would split equal keys between partitions.
+ */
+final class KeyHashes {
+  private static final long OF_NULL = 0x6e756c6c6e756c6cL;
+
+  private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+  private static final int V4_PREFIX_BITS = 20;
+  private static final int V6_PREFIX_BITS = 48;
+
+  private final int[] keys;
+  private final boolean byPrefix;
+
+  KeyHashes(Exchange exchange) {
+    keys = Field.positions(exchange.getTypesList(), exchange.getKeysList());
+    byPrefix = exchange.getByPrefix();
+    QueryException.checkPlan(
+        !byPrefix || (exchange.getKeysCount() == 1 && keys.length > 1),
+        "only an address has a prefix");
+  }
+
+  /** An order that brings equal keys together. */
+  RowOrder order(Rows rows) {
+    return RowOrder.startingWith(rows, keys);
+  }
+
+  long[] of(Rows rows) {
+    return byPrefix ? ofPrefixes(rows) : ofValues(rows);
+  }
+
+  private long[] ofPrefixes(Rows rows) {
+    long[] families = rows.vector(keys[0]).values();
+    long[] highs = rows.vector(keys[1]).values();
+    long[] lows = rows.vector(keys[2]).values();
+    long[] hashes = new long[rows.size()];
+    for (int row = 0; row < hashes.length; row++) {
+      hashes[row] =
+          mix(
+              families[row] == 4
+                  ? ~(lows[row] >>> (Integer.SIZE - V4_PREFIX_BITS))
+                  : highs[row] >>> (Long.SIZE - V6_PREFIX_BITS));
+    }
+    return hashes;
+  }
+
+  private long[] ofValues(Rows rows) {
+    long[] hashes = new long[rows.size()];
+    for (int key : keys) {
+      Vector vector = rows.vector(key);
+      long[] values = comparable(vector);
+      boolean plain = vector.nulls() == null && vector.carries() == null;
+      for (int row = 0; row < hashes.length; row++) {
+        long value =
+            plain
+                ? values[row]
+                : vector.isNull(row) ? OF_NULL : values[row] + 31 * vector.carry(row);
+        long product = (hashes[row] + value) * GOLDEN_RATIO;
+        hashes[row] = product ^ (product >>> Integer.SIZE);
+      }
+    }
+    for (int row = 0; row < hashes.length; row++) {
+      hashes[row] = mix(hashes[row]);
+    }
+    return hashes;
+  }
+
+  static int partition(long hash, int partitions) {
+    return (int) (((hash >>> Integer.SIZE) * partitions) >>> Integer.SIZE);
+  }
+
+  /** Numbers that are equal whenever the values are, in any vector. */
+  private static long[] comparable(Vector vector) {
+    if (vector.field() != Field.VARCHAR && vector.field() != Field.DOUBLE) {
+      return vector.values();
+    }
+    long[] texts =
+        vector.dictionary().stream()
+            .mapToLong(
+                text ->
+                    Hashing.farmHashFingerprint64()
+                        .hashString(text, StandardCharsets.UTF_8)
+                        .asLong())
+            .toArray();
+    long[] numbers = new long[vector.size()];
+    for (int row = 0; row < numbers.length; row++) {
+      long value = vector.values()[row];
+      if (vector.field() == Field.DOUBLE) {
+        // Adding zero turns -0 into 0, and the conversion makes all NaNs one.
+        numbers[row] = Double.doubleToLongBits(Double.longBitsToDouble(value) + 0.0);
+      } else if (!vector.isNull(row)) {
+        numbers[row] = texts[(int) value];
+      }
+    }
+    return numbers;
+  }
+
+  /** SplitMix64's step. Guava's hashers would allocate for every row. */
+  private static long mix(long value) {
+    long mixed = value + GOLDEN_RATIO;
+    mixed = (mixed ^ (mixed >>> 30)) * 0xbf58476d1ce4e5b9L;
+    mixed = (mixed ^ (mixed >>> 27)) * 0x94d049bb133111ebL;
+    return mixed ^ (mixed >>> 31);
+  }
+}

@@ -1,0 +1,146 @@
+package org.muster.data.engine.rows;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+
+/**
+ * Packs numbers in blocks, each in the form that suits it.
+ *
+ * <p>A block holds either each number's excess over the least, or the gaps between neighbours,
+ * which is how sorted addresses get small. Those take a fixed number of bits each, or a code that
+ * fits their length: how many bits a number has beyond the block's usual count, in unary, and then
+ * the number without its leading one. That is within a quarter of a bit of the best for random
+ * gaps, and also bears the heavy tail of sums.
+ */
+final class NumberPacking {
+  private static final int BLOCK = 64;
+  private static final int WIDTH_BITS = 7;
+  private static final int MOST_BITS_PER_NUMBER = 128;
+  private static final int MOST_BITS_PER_BLOCK = 160;
+
+  private static final int GAPS = 1;
+  private static final int CODED = 2;
+
+  private final Bits bits = new Bits();
+  private final long[] block = new long[BLOCK];
+  private final int[] lengths = new int[BLOCK];
+
+  void write(long[] values, int count, CodedOutputStream out) throws IOException {
+    bits.start(mostBits(count));
+    // A family, or the high half of IPv4 addresses, is the same throughout most pages.
+    int step =
+        count > 1 && Arrays.mismatch(values, 0, count - 1, values, 1, count) < 0 ? count : BLOCK;
+    bits.write(step == BLOCK ? 0 : 1, 1);
+    for (int from = 0; from < count; from += step) {
+      writeBlock(values, from, Math.min(count, from + step));
+    }
+    bits.send(out);
+  }
+
+  void read(CodedInputStream in, long[] values, int count) throws IOException {
+    bits.receive(in, mostBits(count));
+    int step = bits.read(1) == 0 ? BLOCK : count;
+    for (int from = 0; from < count; from += step) {
+      readBlock(values, from, Math.min(count, from + step));
+    }
+    bits.checkAllRead();
+  }
+
+  private void writeBlock(long[] values, int from, int to) {
+    long before = from == 0 ? 0 : values[from - 1];
+    if (Arrays.mismatch(values, from, to - 1, values, from + 1, to) < 0) {
+      writeHeader(0, 0, values[from] - before);
+      return;
+    }
+    int count = to - from;
+    long[] numbers = block;
+    long descents = 0;
+    long previous = before;
+    for (int i = 0; i < count; i++) {
+      numbers[i] = values[from + i] - previous;
+      descents += numbers[i] >>> 63;
+      previous = values[from + i];
+    }
+    // A descent costs 128 bits. One may be the seam between two sorted runs of far-apart numbers.
+    if (descents == 0 || (descents == 1 && Math.abs(previous - values[from]) > 1 << 16)) {
+      writeNumbers(GAPS, 0, count);
+      return;
+    }
+    long least = previous;
+    for (int i = from; i < to; i++) {
+      least = values[i] < least ? values[i] : least;
+    }
+    for (int i = 0; i < count; i++) {
+      numbers[i] = values[from + i] - least;
+    }
+    writeNumbers(0, least - before, count);
+  }
+
+  private void writeNumbers(int form, long base, int count) {
+    long[] numbers = block;
+    long all = 0;
+    int total = count / 2 + Bits.measure(numbers, count, lengths);
+    for (int i = 0; i < count; i++) {
+      all |= numbers[i];
+    }
+    int width = Bits.length(all);
+    int usual = Math.max(1, total / count);
+    if (width <= usual + 2) {
+      writeHeader(form, width, base);
+      for (int i = 0; i < count; i++) {
+        bits.write(numbers[i], width);
+      }
+    } else {
+      writeHeader(form | CODED, usual, base);
+      bits.writeCoded(numbers, lengths, count, usual);
+    }
+  }
+
+  private void writeHeader(int form, int width, long base) {
+    long folded = CodedOutputStream.encodeZigZag64(base);
+    bits.write(form, 2);
+    bits.write(width, WIDTH_BITS);
+    bits.write(Bits.length(folded), WIDTH_BITS);
+    bits.write(folded, Bits.length(folded));
+  }
+
+  private void readBlock(long[] values, int from, int to) {
+    int form = (int) bits.read(2);
+    int width = readWidth();
+    long base =
+        (from == 0 ? 0 : values[from - 1])
+            + CodedInputStream.decodeZigZag64(bits.read(readWidth()));
+    if (width == 0) {
+      Arrays.fill(values, from, to, base);
+      return;
+    }
+    if ((form & CODED) == 0) {
+      for (int i = from; i < to; i++) {
+        values[i] = bits.read(width);
+      }
+    } else {
+      bits.readCoded(values, from, to, width);
+    }
+    // All ones if each number is the base of the next.
+    long accumulates = -(form & GAPS);
+    for (int i = from; i < to; i++) {
+      long number = values[i];
+      values[i] = base + number;
+      base += number & accumulates;
+    }
+  }
+
+  private int readWidth() {
+    int width = (int) bits.read(WIDTH_BITS);
+    if (width > Long.SIZE) {
+      throw QueryException.damagedBatch();
+    }
+    return width;
+  }
+
+  private static int mostBits(int count) {
+    return 1 + count * MOST_BITS_PER_NUMBER + Math.ceilDiv(count, BLOCK) * MOST_BITS_PER_BLOCK;
+  }
+}

@@ -1,0 +1,126 @@
+package org.muster.data.engine.run;
+
+import com.google.common.collect.Iterables;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.muster.core.plan.Column;
+import org.muster.core.plan.Exchange;
+import org.muster.core.plan.Relation;
+import org.muster.core.plan.Scan;
+import org.muster.core.plan.Table;
+import org.muster.core.plan.Type;
+import org.muster.core.schema.Schema;
+import org.muster.data.engine.duckdb.Execution;
+import org.muster.data.engine.duckdb.Interruption;
+import org.muster.data.engine.duckdb.Workspace;
+import org.muster.data.engine.memory.Selection;
+import org.muster.data.engine.memory.TableCopy;
+import org.muster.data.engine.rows.Combiner;
+import org.muster.data.engine.sql.Home;
+import org.muster.data.store.SiteStore;
+import org.muster.data.store.Snapshot;
+
+/**
+ * Stage 0. A statement whose scans can all be served from memory runs in the worker's own database,
+ * where its plan is kept. Any other runs in the site's.
+ */
+record AtSite(Site site, Workspace workspace, Interruption interruption) implements Place {
+  private record OfBlocklist(SiteStore store, long version, Exchange exchange, Class<?> form) {}
+
+  @Override
+  public Optional<Relation> supply(Relation relation, Inputs inputs) throws SQLException {
+    Optional<FilteredScan> scan = FilteredScan.match(relation);
+    if (scan.isEmpty()) {
+      Optional<ScanAggregate> aggregate = ScanAggregate.match(relation);
+      return aggregate.isPresent() ? aggregated(aggregate.get(), inputs) : Optional.empty();
+    }
+    Selection selection = scan.get().selection();
+    // The relation is given back as it is, or its scan would be tried again without the filter.
+    return Optional.of(
+        copyOf(selection.table())
+            .covering(selection, site.snapshot().head(), readerOf(selection.table()))
+            .map(recent -> inputs.add(selection.types(), recent.select(selection)))
+            .map(scan.get()::over)
+            .orElse(relation));
+  }
+
+  @Override
+  public void execute(Inputs inputs, List<Relation> shared, List<Target> targets)
+      throws SQLException {
+    String sql =
+        inputs.statement(
+            shared, targets, new Home(site.kind(), site.region(), site.snapshot()::relation));
+    Execution execution = inputs.execution(site.name(), targets, interruption);
+    if (Iterables.all(
+        Iterables.concat(shared, Iterables.transform(targets, Target::relation)),
+        relation ->
+            Trees.allLeaves(
+                relation, leaf -> !leaf.hasScan() || leaf.getScan().getTable() == Table.SITES))) {
+      execution.run(workspace, sql);
+    } else {
+      site.snapshot().read(connection -> execution.run(connection, sql));
+    }
+  }
+
+  @Override
+  public <T> Optional<T> kept(Exchange exchange, Class<T> form) {
+    return keyOf(exchange, form).flatMap(key -> site.memory().find(key, form));
+  }
+
+  @Override
+  public void keep(Exchange exchange, Object value, long bytes) {
+    keyOf(exchange, value.getClass())
+        .ifPresent(
+            key -> site.memory().keep(key, value, bytes + 10L * exchange.getSerializedSize()));
+  }
+
+  /** Logs change every few seconds, but a blocklist stays for hours. */
+  private Optional<OfBlocklist> keyOf(Exchange exchange, Class<?> form) {
+    long version = site.snapshot().head().blocklistSequence();
+    return Trees.allLeaves(
+            exchange.getSource(), leaf -> leaf.getScan().getTable() == Table.BLOCKLIST)
+        ? Optional.of(new OfBlocklist(site.store(), version, exchange, form))
+        : Optional.empty();
+  }
+
+  private Optional<Relation> aggregated(ScanAggregate aggregate, Inputs inputs)
+      throws SQLException {
+    Selection selection = aggregate.selection();
+    Combiner combiner = aggregate.combiner();
+    return copyOf(selection.table())
+        .indexed(aggregate.keys(), selection, site.snapshot().head(), readerOf(selection.table()))
+        .filter(index -> workspace.reserveHeap(index.keyCount(), combiner.bytesPerGroup()))
+        .map(index -> inputs.add(combiner.resultTypes(), index.aggregate(selection, combiner)));
+  }
+
+  private TableCopy copyOf(Table table) {
+    return site.memory().table(site.store(), table);
+  }
+
+  private TableCopy.Reader readerOf(Table table) {
+    return (condition, sink) -> {
+      Snapshot snapshot = site.snapshot();
+      String rows =
+          "(SELECT * FROM "
+              + Schema.name(table)
+              + " WHERE "
+              + snapshot.condition(table)
+              + " AND "
+              + condition
+              + ")";
+      List<Type> types = Schema.ingestedColumns(table).stream().map(Column::getType).toList();
+      Scan.Builder scan = Scan.newBuilder().setTable(table);
+      IntStream.rangeClosed(1, types.size()).forEach(scan::addColumns);
+      List<Target> targets =
+          List.of(new Target(Relation.newBuilder().setScan(scan).build(), types, sink));
+      Inputs none = new Inputs();
+      String sql =
+          none.statement(List.of(), targets, new Home(site.kind(), site.region(), _ -> rows));
+      // The rows serve the next query even if this one is cancelled, so the read goes on.
+      Execution execution = none.execution(site.name(), targets, new Interruption());
+      snapshot.read(connection -> execution.run(connection, sql));
+    };
+  }
+}

@@ -1,0 +1,131 @@
+package org.muster.data.engine.run;
+
+import static org.muster.data.engine.rows.QueryException.checkPlan;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.muster.core.plan.Call;
+import org.muster.core.plan.Exchange;
+import org.muster.core.plan.Expression;
+import org.muster.core.plan.Join;
+import org.muster.core.plan.Relation;
+import org.muster.core.plan.Type;
+import org.muster.data.engine.rows.NetworkSet;
+import org.muster.data.engine.sql.Statements;
+
+/** Computes some relations of one stage, in one statement and whatever must come before it. */
+final class Evaluation {
+  private static final List<Type> NETWORKS =
+      List.of(Type.newBuilder().setKind(Type.Kind.CIDR).setNullable(true).build());
+
+  private static final Set<Join.Kind> ASKS_IF_ANY =
+      EnumSet.of(Join.Kind.SEMI, Join.Kind.ANTI, Join.Kind.MARK);
+
+  private final Place place;
+  private final Inputs inputs = new Inputs();
+  private final List<Relation> shared = new ArrayList<>();
+
+  private Evaluation(Place place) {
+    this.place = place;
+  }
+
+  static void run(Place place, List<Relation> shared, List<Target> targets) throws SQLException {
+    if (targets.isEmpty()) {
+      return;
+    }
+    Evaluation evaluation = new Evaluation(place);
+    for (Relation relation : shared) {
+      evaluation.shared.add(evaluation.rewrite(relation));
+    }
+    List<Target> rewritten = new ArrayList<>();
+    for (Target target : targets) {
+      rewritten.add(
+          new Target(evaluation.rewrite(target.relation()), target.types(), target.sink()));
+    }
+    rewritten.removeIf(evaluation.inputs::handOver);
+    if (!rewritten.isEmpty()) {
+      place.execute(evaluation.inputs, evaluation.shared, rewritten);
+    }
+  }
+
+  private Relation rewrite(Relation relation) throws SQLException {
+    Optional<Relation> supplied = place.supply(relation, inputs);
+    if (supplied.isPresent()) {
+      return supplied.get();
+    }
+    int number = relation.getShared();
+    if (relation.hasShared()
+        && number >= 0
+        && number < shared.size()
+        && shared.get(number).hasReceive()) {
+      // An input can be read again, which costs less than DuckDB's copy of it.
+      return shared.get(number);
+    }
+    checkPlan(!relation.hasReceive(), "a stage reads an exchange that it does not receive");
+    if (relation.hasJoin()) {
+      return rewriteJoin(relation);
+    }
+    List<Relation> below = new ArrayList<>();
+    for (Relation input : Trees.inputsOf(relation)) {
+      below.add(rewrite(input));
+    }
+    Optional<Reshaping> held =
+        relation.hasProject() ? inputs.held(below.getFirst()) : Optional.empty();
+    return held.flatMap(rows -> rows.project(relation.getProject().getExpressionsList()))
+        .orElseGet(() -> Trees.withInputs(relation, below));
+  }
+
+  private Relation rewriteJoin(Relation relation) throws SQLException {
+    Join join = relation.getJoin();
+    Relation left = rewrite(join.getLeft());
+    Optional<NetworkSet> networks = networksToSearch(join, left);
+    if (networks.isEmpty()) {
+      return Trees.withInputs(relation, List.of(left, rewrite(join.getRight())));
+    }
+    Optional<Reshaping> held = inputs.held(left);
+    if (held.isEmpty() || join.getKind() == Join.Kind.MARK) {
+      return Trees.withInputs(relation, List.of(left, inputs.add(networks.get())));
+    }
+    int address = join.getConditions(0).getCall().getArguments(0).getColumn();
+    return held.get().search(address, networks.get(), join.getKind() == Join.Kind.SEMI);
+  }
+
+  /** A join that only asks whether each address is listed needs no pairs, just a search. */
+  private Optional<NetworkSet> networksToSearch(Join join, Relation left) throws SQLException {
+    Call call =
+        join.getConditionsCount() == 1
+            ? join.getConditions(0).getCall()
+            : Call.getDefaultInstance();
+    if (!ASKS_IF_ANY.contains(join.getKind())
+        || call.getOperator() != Call.Operator.IP_IN
+        || call.getArgumentsCount() != 2
+        || !call.getArgumentsList().stream().allMatch(Expression::hasColumn)
+        || !Trees.allLeaves(join.getRight(), leaf -> !leaf.hasShared())) {
+      return Optional.empty();
+    }
+    List<Type> leftTypes = Statements.typesOf(left, shared, inputs.described());
+    int address = call.getArguments(0).getColumn();
+    int network = call.getArguments(1).getColumn() - leftTypes.size();
+    if (network < 0
+        || address < 0
+        || address >= leftTypes.size()
+        || leftTypes.get(address).getKind() != Type.Kind.INET) {
+      return Optional.empty();
+    }
+    Relation listed = Trees.project(join.getRight(), List.of(Trees.column(network)));
+    Exchange name = Exchange.newBuilder().setSource(listed).build();
+    Optional<NetworkSet> kept = place.kept(name, NetworkSet.class);
+    if (kept.isPresent()) {
+      return kept;
+    }
+    NetworkSet networks = new NetworkSet();
+    run(place, List.of(), List.of(new Target(listed, NETWORKS, networks)));
+    networks.finish();
+    place.keep(name, networks, networks.bytes());
+    return Optional.of(networks);
+  }
+}

@@ -1,0 +1,78 @@
+package org.muster.data.engine.run;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.muster.core.plan.Expression;
+import org.muster.core.plan.Relation;
+import org.muster.core.plan.Type;
+import org.muster.data.engine.rows.Field;
+import org.muster.data.engine.rows.HeldRows;
+import org.muster.data.engine.rows.NetworkSet;
+import org.muster.data.engine.rows.Rows;
+import org.muster.data.engine.rows.Vector;
+
+/**
+ * Picks columns or rows of an input that is on the heap already. Copying it into DuckDB and out
+ * again would cost more than the aggregate that made it.
+ */
+record Reshaping(Inputs inputs, List<Type> types, HeldRows rows) {
+  /** Empty unless every expression is a column or a BIGINT constant. */
+  Optional<Relation> project(List<Expression> expressions) {
+    if (expressions.isEmpty() || !expressions.stream().allMatch(this::isPlain)) {
+      return Optional.empty();
+    }
+    HeldRows projected = new HeldRows();
+    rows.read()
+        .forEachRemaining(
+            run -> {
+              List<Vector> vectors = new ArrayList<>();
+              expressions.forEach(expression -> vectors.addAll(vectorsOf(expression, run)));
+              projected.accept(new Rows(vectors));
+            });
+    List<Type> projectedTypes =
+        expressions.stream()
+            .map(each -> each.hasColumn() ? types.get(each.getColumn()) : each.getType())
+            .toList();
+    return Optional.of(inputs.add(projectedTypes, projected));
+  }
+
+  /** The rows whose address is in the networks, or those whose address is not. */
+  Relation search(int column, NetworkSet networks, boolean keepListed) {
+    HeldRows kept = new HeldRows();
+    rows.read()
+        .forEachRemaining(
+            run -> {
+              long[] listed =
+                  networks.holds(new Rows(vectorsOf(Trees.column(column), run))).values();
+              int[] picks = new int[run.size()];
+              int count = 0;
+              for (int row = 0; row < picks.length; row++) {
+                picks[count] = row;
+                count += (int) (keepListed ? listed[row] : 1 - listed[row]);
+              }
+              kept.accept(run.pick(picks, count));
+            });
+    return inputs.add(types, kept);
+  }
+
+  private boolean isPlain(Expression expression) {
+    return expression.hasColumn()
+        ? expression.getColumn() >= 0 && expression.getColumn() < types.size()
+        : expression.getLiteral().hasInteger()
+            && expression.getType().getKind() == Type.Kind.BIGINT;
+  }
+
+  private List<Vector> vectorsOf(Expression expression, Rows run) {
+    if (expression.hasColumn()) {
+      return Arrays.stream(Field.positions(types, List.of(expression.getColumn())))
+          .mapToObj(run::vector)
+          .toList();
+    }
+    Vector constant = new Vector(Field.BIGINT);
+    constant.grow(run.size());
+    Arrays.fill(constant.values(), expression.getLiteral().getInteger());
+    return List.of(constant);
+  }
+}

@@ -1,0 +1,7 @@
+package org.muster.data.engine.sql;
+
+import java.util.function.Function;
+import org.muster.core.plan.Table;
+
+/** The site at which stage 0 runs. {@code relation} gives the SQL for its snapshot of a table. */
+public record Home(String kind, String region, Function<Table, String> relation) {}

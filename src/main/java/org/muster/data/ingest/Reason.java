@@ -1,0 +1,24 @@
+package org.muster.data.ingest;
+
+import com.google.common.base.Ascii;
+
+/** Why a record was not stored. */
+public enum Reason {
+  BAD_SYNTAX,
+  MISSING_FIELD,
+  BAD_VALUE,
+  NO_HEADER,
+  TOO_LONG,
+  TRUNCATED,
+  UNKNOWN_VERSION,
+  BAD_TEMPLATE,
+  NO_TEMPLATE,
+  SENDER_NOT_ALLOWED,
+  /** Records came faster than the disk took them. */
+  QUEUE_FULL;
+
+  @Override
+  public String toString() {
+    return Ascii.toLowerCase(name());
+  }
+}

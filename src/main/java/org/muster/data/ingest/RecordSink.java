@@ -1,0 +1,16 @@
+package org.muster.data.ingest;
+
+import org.muster.core.schema.Row;
+
+/** Takes what a decoder finds. */
+public interface RecordSink {
+  void row(Row row);
+
+  /** A sound record that is no row, such as an alert or an exporter's options. */
+  void skipped();
+
+  /**
+   * @param place a file and line, or a sender and byte
+   */
+  void malformed(String place, MalformedException problem);
+}

@@ -1,0 +1,59 @@
+package org.muster.data.ingest;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSortedMap;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+
+/** What became of a source's records. Thread-safe. */
+public final class Tally {
+  private final LongAdder stored = new LongAdder();
+  private final LongAdder skipped = new LongAdder();
+  private final Map<Reason, Long> malformed = new EnumMap<>(Reason.class);
+  private final Map<Reason, String> latest = new EnumMap<>(Reason.class);
+
+  public void addStored(long rows) {
+    stored.add(rows);
+  }
+
+  public void addSkipped() {
+    skipped.increment();
+  }
+
+  /** Returns how many there now are for that reason. */
+  public synchronized long addMalformed(String place, MalformedException problem) {
+    latest.put(problem.reason(), describe(place, problem));
+    return malformed.merge(problem.reason(), 1L, Long::sum);
+  }
+
+  public long stored() {
+    return stored.sum();
+  }
+
+  public long skipped() {
+    return skipped.sum();
+  }
+
+  public synchronized ImmutableSortedMap<Reason, Long> malformed() {
+    return ImmutableSortedMap.copyOf(malformed);
+  }
+
+  public long malformedInAll() {
+    return malformed().values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** The last problem of each reason, with its place. */
+  public synchronized ImmutableList<String> latestProblems() {
+    return ImmutableList.copyOf(latest.values());
+  }
+
+  /** Safe to print: the detail quotes input that an attacker may have chosen. */
+  public static String describe(String place, MalformedException problem) {
+    String detail = Ascii.truncate(String.valueOf(problem.getMessage()), 200, "...");
+    return CharMatcher.javaIsoControl()
+        .replaceFrom(place + ": " + detail + " (" + problem.reason() + ")", '?');
+  }
+}

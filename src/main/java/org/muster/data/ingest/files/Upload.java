@@ -1,0 +1,76 @@
+package org.muster.data.ingest.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import de.siegmar.fastcsv.writer.CsvWriter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.UUID;
+import org.muster.core.plan.Table;
+import org.muster.core.schema.Row;
+import org.muster.core.schema.RowText;
+
+/** One table's rows on their way to a peer, as batches of CSV. */
+public final class Upload {
+  private static final int BATCH_BYTES = 4 << 20;
+  private static final int LARGEST_BLOCKLIST_BYTES = 64 << 20;
+
+  /** Stores one batch at the peer. */
+  public interface Destination {
+    void send(Table table, byte[] csv, String idempotencyKey) throws IOException;
+  }
+
+  private final Table table;
+  private final Destination destination;
+  private final ByteArrayOutputStream csv = new ByteArrayOutputStream();
+  private CsvWriter writer;
+  private HashCode sentOfThisFile = HashCode.fromInt(0);
+  private int rows;
+
+  public Upload(Table table, Destination destination) {
+    this.table = table;
+    this.destination = destination;
+    writer = newBatch();
+  }
+
+  /** Returns how many rows have been sent by this call. */
+  public int add(Row row) throws IOException {
+    writer.writeRecord(RowText.format(row));
+    rows++;
+    if (table == Table.BLOCKLIST && csv.size() > LARGEST_BLOCKLIST_BYTES) {
+      throw new IOException("The blocklist is over 64 MB; make it a source of the peer instead.");
+    }
+    return table != Table.BLOCKLIST && csv.size() >= BATCH_BYTES ? send() : 0;
+  }
+
+  /** Sends the rest of a file's log records, or the whole blocklist. Returns how many rows. */
+  public int finish() throws IOException {
+    int sent = rows > 0 || table == Table.BLOCKLIST ? send() : 0;
+    sentOfThisFile = HashCode.fromInt(0);
+    return sent;
+  }
+
+  /**
+   * A key stands for all of the file up to its batch's end, so an import that was cut short can
+   * simply be run again. A blocklist's is random: going back to an earlier list is a change too.
+   */
+  private int send() throws IOException {
+    writer.close();
+    byte[] body = csv.toByteArray();
+    sentOfThisFile =
+        Hashing.sha256().newHasher().putBytes(sentOfThisFile.asBytes()).putBytes(body).hash();
+    destination.send(
+        table, body, "import-" + (table == Table.BLOCKLIST ? UUID.randomUUID() : sentOfThisFile));
+    int sent = rows;
+    writer = newBatch();
+    return sent;
+  }
+
+  private CsvWriter newBatch() {
+    csv.reset();
+    rows = 0;
+    return CsvWriter.builder().build(csv, UTF_8).writeRecord(RowText.header(table));
+  }
+}

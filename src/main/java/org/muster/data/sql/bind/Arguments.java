@@ -1,0 +1,58 @@
+package org.muster.data.sql.bind;
+
+import java.util.List;
+import org.muster.data.sql.syntax.Rejection;
+import org.muster.data.sql.tree.Constant;
+import org.muster.data.sql.tree.Folding;
+import org.muster.data.sql.tree.SqlType;
+import org.muster.data.sql.tree.Term;
+
+/** The arguments of a call, converted on request to what the function takes. */
+record Arguments(String function, List<Term> terms, Statement statement) {
+  int size() {
+    return terms.size();
+  }
+
+  Term get(int index) {
+    return terms.get(index);
+  }
+
+  Term as(int index, SqlType type) {
+    try {
+      return Conversions.coerce(get(index), type);
+    } catch (Rejection rejection) {
+      throw new Rejection(
+          "argument " + (index + 1) + " of " + function + ": " + rejection.getMessage());
+    }
+  }
+
+  Term text(int index) {
+    return as(index, SqlType.TEXT);
+  }
+
+  Term integer(int index) {
+    return as(index, SqlType.INTEGER);
+  }
+
+  Term number(int index) {
+    Term term = Conversions.read(get(index), SqlType.DOUBLE);
+    return term.type().isNumber() ? term : as(index, SqlType.DOUBLE);
+  }
+
+  /** An address or a network. */
+  Term address(int index) {
+    Term term = Conversions.read(get(index), SqlType.INET);
+    return term.type().isAddress() ? term : as(index, SqlType.INET);
+  }
+
+  Constant constant(int index, SqlType type) {
+    if (Folding.fold(as(index, type)) instanceof Constant constant && !constant.isNull()) {
+      return constant;
+    }
+    throw new Rejection("argument " + (index + 1) + " of " + function + " must be a constant");
+  }
+
+  String constantText(int index) {
+    return constant(index, SqlType.TEXT).asText();
+  }
+}

@@ -1,0 +1,157 @@
+package org.muster.data.sql.bind;
+
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Call.Operator;
+import org.muster.data.sql.syntax.Rejection;
+import org.muster.data.sql.tree.Apply;
+import org.muster.data.sql.tree.Constant;
+import org.muster.data.sql.tree.SqlType;
+import org.muster.data.sql.tree.Term;
+import org.muster.data.sql.tree.Terms;
+import org.muster.data.sql.tree.TimeText;
+
+/** The operators + - * / % on numbers and times, with PostgreSQL's result types. */
+final class Arithmetic {
+  private Arithmetic() {}
+
+  static Term add(Term left, Term right) {
+    return apply(Operator.ADD, left, right);
+  }
+
+  static Term subtract(Term left, Term right) {
+    return apply(Operator.SUBTRACT, left, right);
+  }
+
+  static Term multiply(Term left, Term right) {
+    return apply(Operator.MULTIPLY, left, right);
+  }
+
+  static Term divide(Term left, Term right) {
+    return apply(Operator.DIVIDE, left, right);
+  }
+
+  static Term modulo(Term left, Term right) {
+    return apply(Operator.MODULO, left, right);
+  }
+
+  /**
+   * A double as a numeric. Keeping 15 digits drops the noise of binary fractions, so that 0.1 * 3
+   * equals 0.3 and 2.675 rounds to 2.68, as they do in decimal.
+   */
+  static Term quotient(Term value) {
+    return Apply.of(Operator.SIGNIFICANT_DIGITS, SqlType.QUOTIENT, value);
+  }
+
+  static Term microseconds(Term interval) {
+    return Conversions.cast(interval, SqlType.BIGINT);
+  }
+
+  private static Term apply(Operator operator, Term writtenLeft, Term writtenRight) {
+    Term left = Conversions.read(writtenLeft, expected(operator, writtenRight.type()));
+    Term right = Conversions.read(writtenRight, expected(operator, left.type()));
+    if (left.type().isNumber() && right.type().isNumber()) {
+      return onNumbers(operator, left, right);
+    }
+    Term result = onTimes(operator, left, right);
+    if (result == null && (operator == Operator.ADD || operator == Operator.MULTIPLY)) {
+      result = onTimes(operator, right, left);
+    }
+    if (result == null) {
+      throw new Rejection(
+          "cannot "
+              + operator.name().toLowerCase(Locale.ROOT)
+              + " "
+              + left.type()
+              + " and "
+              + right.type());
+    }
+    return result;
+  }
+
+  /** What a quoted literal is taken to be, beside an operand of this type. */
+  private static SqlType expected(Operator operator, SqlType other) {
+    if (other.equals(SqlType.TIMESTAMP) && operator == Operator.ADD) {
+      return SqlType.INTERVAL;
+    }
+    if (other.equals(SqlType.INTERVAL)
+        && operator != Operator.ADD
+        && operator != Operator.SUBTRACT) {
+      return SqlType.DOUBLE;
+    }
+    return other.equals(SqlType.UNKNOWN) ? SqlType.INTEGER : other;
+  }
+
+  private static Term onNumbers(Operator operator, Term left, Term right) {
+    List<Term> pair = Conversions.unify(List.of(left, right));
+    SqlType type = pair.getFirst().type();
+    if (operator == Operator.MODULO && !type.isExact()) {
+      throw new Rejection("% takes exact numbers; round the operands first");
+    }
+    if (type.kind() == SqlType.Kind.NUMERIC && operator == Operator.MULTIPLY) {
+      int scale = left.type().scale() + right.type().scale();
+      if (scale <= SqlType.MAX_SCALE) {
+        return Apply.of(operator, SqlType.numeric(scale), asNumeric(left), asNumeric(right));
+      }
+      type = SqlType.QUOTIENT;
+    }
+    if (type.equals(SqlType.QUOTIENT)
+        || (type.kind() == SqlType.Kind.NUMERIC && operator == Operator.DIVIDE)) {
+      return quotient(
+          Terms.compute(
+              operator,
+              Conversions.cast(left, SqlType.DOUBLE),
+              Conversions.cast(right, SqlType.DOUBLE)));
+    }
+    return Apply.of(operator, type, pair);
+  }
+
+  private static Term asNumeric(Term exact) {
+    return Conversions.cast(exact, SqlType.numeric(exact.type().scale()));
+  }
+
+  private static @Nullable Term onTimes(Operator operator, Term left, Term right) {
+    boolean additive = operator == Operator.ADD || operator == Operator.SUBTRACT;
+    SqlType first = left.type();
+    SqlType second = right.type();
+    if (first.equals(SqlType.DATE) && second.equals(SqlType.INTEGER) && additive) {
+      Term days = multiply(new Constant(SqlType.INTERVAL, TimeText.DAY), right);
+      return Conversions.cast(apply(operator, left, days), SqlType.DATE);
+    }
+    if (isInstant(first) && second.equals(SqlType.INTERVAL) && additive) {
+      return Terms.compute(operator, Conversions.cast(left, SqlType.TIMESTAMP), right);
+    }
+    if (isInstant(first) && isInstant(second) && operator == Operator.SUBTRACT) {
+      Term span =
+          Apply.of(
+              operator,
+              SqlType.INTERVAL,
+              Conversions.cast(left, SqlType.TIMESTAMP),
+              Conversions.cast(right, SqlType.TIMESTAMP));
+      boolean inDays = first.equals(SqlType.DATE) && second.equals(SqlType.DATE);
+      return inDays
+          ? Terms.cast(divide(microseconds(span), Constant.bigint(TimeText.DAY)), SqlType.INTEGER)
+          : span;
+    }
+    if (first.equals(SqlType.INTERVAL) && second.equals(SqlType.INTERVAL) && additive) {
+      return Terms.compute(operator, left, right);
+    }
+    if (first.equals(SqlType.INTERVAL)
+        && second.isNumber()
+        && (operator == Operator.MULTIPLY || operator == Operator.DIVIDE)) {
+      Term factor =
+          operator == Operator.MULTIPLY && second.isInteger()
+              ? right
+              : Conversions.cast(right, SqlType.DOUBLE);
+      return Terms.cast(
+          Terms.cast(apply(operator, microseconds(left), factor), SqlType.BIGINT),
+          SqlType.INTERVAL);
+    }
+    return null;
+  }
+
+  private static boolean isInstant(SqlType type) {
+    return type.equals(SqlType.TIMESTAMP) || type.equals(SqlType.DATE);
+  }
+}

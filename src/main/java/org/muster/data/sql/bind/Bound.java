@@ -1,0 +1,25 @@
+package org.muster.data.sql.bind;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.muster.data.sql.tree.Node;
+import org.muster.data.sql.tree.Query;
+import org.muster.data.sql.tree.Term;
+import org.muster.data.sql.tree.Variable;
+
+/**
+ * A bound query. A value is one of the root's columns, or a literal whose type is still open, since
+ * a set operation may yet decide it.
+ */
+record Bound(Node root, List<Term> values, List<String> names) {
+  /** The query with open literals made text, and a column of its own for each value. */
+  Query close() {
+    Map<Variable, Term> assignments = new LinkedHashMap<>();
+    for (Term value : values) {
+      Term typed = Conversions.settle(value);
+      assignments.put(Variable.holding(typed), typed);
+    }
+    return new Query(new Node.Project(root, assignments), List.copyOf(assignments.keySet()), names);
+  }
+}

@@ -1,0 +1,114 @@
+package org.muster.data.sql.bind;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.muster.data.sql.syntax.Rejection;
+import org.muster.data.sql.tree.Constant;
+import org.muster.data.sql.tree.Folding;
+import org.muster.data.sql.tree.Parsing;
+import org.muster.data.sql.tree.SqlType;
+import org.muster.data.sql.tree.Term;
+import org.muster.data.sql.tree.Terms;
+
+/** PostgreSQL's rules for which type goes with which. */
+final class Conversions {
+  private Conversions() {}
+
+  /** A literal whose context gives it no type is text. */
+  static Term settle(Term term) {
+    return read(term, SqlType.TEXT);
+  }
+
+  /** A literal whose type is open, read as that type; any other term as it is. */
+  static Term read(Term term, SqlType type) {
+    if (term instanceof Constant literal && literal.type().equals(SqlType.UNKNOWN)) {
+      return literal.isNull() ? Constant.nullOf(type) : Parsing.parse(literal.asText(), type);
+    }
+    return term;
+  }
+
+  /** Converts as PostgreSQL does without being asked. */
+  static Term coerce(Term term, SqlType type) {
+    Term typed = read(term, type);
+    if (!common(typed.type(), type).equals(Optional.of(type))) {
+      throw new Rejection(type + " is needed here, not " + typed.type());
+    }
+    return cast(typed, type);
+  }
+
+  /** Converts values that become one column: branches of CASE, sides of UNION. */
+  static List<Term> unify(List<Term> terms) {
+    if (terms.stream()
+        .map(Term::type)
+        .collect(Collectors.toSet())
+        .containsAll(List.of(SqlType.INET, SqlType.CIDR))) {
+      return convertAll(
+          terms.stream()
+              .map(term -> term.type().isAddress() ? cast(term, SqlType.PREFIXED) : term)
+              .toList());
+    }
+    return convertAll(terms);
+  }
+
+  /** Converts values that are compared. A whole constant does not make a column wider. */
+  static List<Term> comparable(List<Term> terms) {
+    return convertAll(
+        terms.stream()
+            .map(
+                term ->
+                    term instanceof Constant constant
+                            && !constant.isNull()
+                            && constant.type().equals(SqlType.WHOLE)
+                            && constant.asDecimal().toBigInteger().bitLength() < Long.SIZE
+                        ? cast(term, SqlType.BIGINT)
+                        : term)
+            .toList());
+  }
+
+  /** Converts without asking whether that is allowed. */
+  static Term cast(Term term, SqlType type) {
+    Term cast = Terms.cast(read(term, type), type);
+    return term instanceof Constant ? Folding.fold(cast) : cast;
+  }
+
+  private static List<Term> convertAll(List<Term> terms) {
+    SqlType known = commonOf(terms);
+    // A literal may turn out to need more digits, or to be a network.
+    List<Term> typed = terms.stream().map(term -> read(term, known)).toList();
+    SqlType type = commonOf(typed);
+    return typed.stream().map(term -> cast(term, type)).toList();
+  }
+
+  private static SqlType commonOf(List<Term> terms) {
+    return terms.stream()
+        .map(Term::type)
+        .filter(type -> !type.equals(SqlType.UNKNOWN))
+        .reduce(
+            (one, other) ->
+                common(one, other)
+                    .orElseThrow(
+                        () ->
+                            new Rejection(
+                                one
+                                    + " and "
+                                    + other
+                                    + " do not go together; cast one of them, as in x::"
+                                    + (one.equals(SqlType.TEXT) ? other : one))))
+        .orElse(SqlType.TEXT);
+  }
+
+  private static Optional<SqlType> common(SqlType one, SqlType other) {
+    if (one.kind().compareTo(other.kind()) > 0) {
+      return common(other, one);
+    }
+    if (one.kind() == other.kind()) {
+      return Optional.of(one.scale() > other.scale() ? one : other);
+    }
+    boolean widens =
+        (one.isNumber() && other.isNumber())
+            || (one.isAddress() && other.isAddress())
+            || (one.equals(SqlType.DATE) && other.equals(SqlType.TIMESTAMP));
+    return widens ? Optional.of(other) : Optional.empty();
+  }
+}

@@ -1,0 +1,70 @@
+package org.muster.data.sql.bind;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.muster.data.sql.tree.Node;
+import org.muster.data.sql.tree.Nodes;
+import org.muster.data.sql.tree.Term;
+import org.muster.data.sql.tree.Terms;
+import org.muster.data.sql.tree.Variable;
+
+/**
+ * A subquery with its references to the outer query lifted out, as far as they can be: it equals
+ * {@code rest}, filtered by {@code conditions}, with its columns computed by {@code definitions}.
+ */
+record Hoisted(Node rest, List<Term> conditions, Map<Variable, Term> definitions) {
+  static Hoisted from(Node node, Set<Variable> outer) {
+    if (Collections.disjoint(Nodes.freeVariables(node), outer)) {
+      return new Hoisted(node, List.of(), ImmutableMap.of());
+    }
+    return switch (node) {
+      case Node.Filter filter ->
+          from(filter.input(), outer).filter(Terms.conjuncts(filter.condition()), outer);
+      case Node.Project project -> {
+        Hoisted input = from(project.input(), outer);
+        yield new Hoisted(
+            input.rest,
+            input.conditions,
+            Nodes.mapValues(project.assignments(), term -> term.substitute(input.definitions)));
+      }
+      case Node.Join join when join.kind() == Node.Join.Kind.INNER -> {
+        Hoisted left = from(join.left(), outer);
+        Hoisted right = from(join.right(), outer);
+        Map<Variable, Term> definitions = new LinkedHashMap<>(left.definitions);
+        definitions.putAll(right.definitions);
+        List<Term> conditions =
+            ImmutableList.copyOf(Iterables.concat(left.conditions, right.conditions));
+        yield new Hoisted(join.with(left.rest, right.rest, List.of()), conditions, definitions)
+            .filter(join.conditions(), outer);
+      }
+      case Node.Join join when join.kind() != Node.Join.Kind.FULL -> {
+        Hoisted left = from(join.left(), outer);
+        Node rest =
+            join.with(left.rest, join.right()).mapTerms(term -> term.substitute(left.definitions));
+        yield new Hoisted(rest, left.conditions, left.definitions);
+      }
+      default -> new Hoisted(node, List.of(), ImmutableMap.of());
+    };
+  }
+
+  boolean isFreeOf(Set<Variable> outer) {
+    return Collections.disjoint(Nodes.freeVariables(rest), outer);
+  }
+
+  private Hoisted filter(List<Term> more, Set<Variable> outer) {
+    List<Term> lifted = new ArrayList<>(conditions);
+    List<Term> kept = new ArrayList<>();
+    for (Term written : more) {
+      Term condition = written.substitute(definitions);
+      (Collections.disjoint(condition.variables(), outer) ? kept : lifted).add(condition);
+    }
+    return new Hoisted(rest.filter(kept), lifted, definitions);
+  }
+}

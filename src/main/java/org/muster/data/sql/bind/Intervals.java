@@ -1,0 +1,99 @@
+package org.muster.data.sql.bind;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.muster.core.plan.Call.Operator;
+import org.muster.data.sql.syntax.Rejection;
+import org.muster.data.sql.syntax.Syntax;
+import org.muster.data.sql.tree.Constant;
+import org.muster.data.sql.tree.Parsing;
+import org.muster.data.sql.tree.SqlType;
+import org.muster.data.sql.tree.Term;
+import org.muster.data.sql.tree.Terms;
+import org.muster.data.sql.tree.TimeText;
+
+/** The ways to write an interval that are not a plain literal. */
+final class Intervals {
+  private static final Pattern WITH_UNIT =
+      Pattern.compile("to_((?:micro|milli)?seconds|minutes|hours|days|weeks|months|years)");
+  private static final Pattern MONTHS =
+      Pattern.compile("(?i)\\s*(-?\\d{1,4})\\s*(?:(years?)|months?|mons?)\\s*");
+
+  private Intervals() {}
+
+  /** The call's meaning, if it is one of these. */
+  static Optional<Term> bind(Syntax call, TermBinder binder) {
+    List<Syntax> children = call.children("children");
+    String name = call.text("function_name");
+    if (name.equals("make_interval")) {
+      return Optional.of(make(children, binder));
+    }
+    if ((name.equals("+") || name.equals("-")) && children.size() == 2) {
+      return addMonths(children, name.equals("-") ? -1 : 1, binder);
+    }
+    return withUnit(call)
+        .map(
+            text -> {
+              long length = Parsing.parse(text, SqlType.INTERVAL).asLong();
+              String unit = name.substring("to_".length());
+              return new Constant(
+                  SqlType.INTERVAL,
+                  unit.endsWith("seconds") ? length : length - length % TimeText.unit(unit));
+            });
+  }
+
+  /** A month has no fixed length, so it has a meaning only beside a timestamp. */
+  private static Optional<Term> addMonths(List<Syntax> operands, int sign, TermBinder binder) {
+    Syntax interval = operands.getLast();
+    Optional<String> text =
+        interval.child("cast_type").is("id", "INTERVAL")
+            ? Optional.of(interval.child("child").child("value").text("value"))
+            : withUnit(interval);
+    return text.map(MONTHS::matcher)
+        .filter(Matcher::matches)
+        .map(
+            months ->
+                Terms.compute(
+                    Operator.ADD_MONTHS,
+                    Conversions.coerce(binder.bind(operands.getFirst()), SqlType.TIMESTAMP),
+                    Constant.integer(
+                        sign
+                            * Long.parseLong(months.group(1))
+                            * (months.group(2) == null ? 1 : 12))));
+  }
+
+  /** The parser writes INTERVAL '15' MINUTE as to_minutes(), around casts and a truncation. */
+  private static Optional<String> withUnit(Syntax call) {
+    Matcher unit = WITH_UNIT.matcher(call.text("function_name"));
+    if (!unit.matches() || call.children("children").size() != 1) {
+      return Optional.empty();
+    }
+    Syntax amount = call.children("children").getFirst();
+    while (amount.is("class", "CAST")
+        || (amount.is("function_name", "trunc") && amount.has("children"))) {
+      amount = amount.has("child") ? amount.child("child") : amount.children("children").getFirst();
+    }
+    if (!amount.is("class", "CONSTANT")) {
+      throw new Rejection("write a computed interval as n * INTERVAL '1 minute'");
+    }
+    return Optional.of(Literals.read(amount).value() + " " + unit.group(1));
+  }
+
+  private static Term make(List<Syntax> parts, TermBinder binder) {
+    Term total = new Constant(SqlType.INTERVAL, 0L);
+    for (Syntax part : parts) {
+      if (!part.has("alias")) {
+        throw new Rejection("name the units, as in make_interval(mins => 5)");
+      }
+      total =
+          Arithmetic.add(
+              total,
+              Arithmetic.multiply(
+                  new Constant(SqlType.INTERVAL, TimeText.unit(part.text("alias"))),
+                  binder.bind(part)));
+    }
+    return total;
+  }
+}

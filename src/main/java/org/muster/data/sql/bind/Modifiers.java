@@ -1,0 +1,149 @@
+package org.muster.data.sql.bind;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.muster.data.sql.syntax.Syntax;
+import org.muster.data.sql.tree.Constant;
+import org.muster.data.sql.tree.Node;
+import org.muster.data.sql.tree.Order;
+import org.muster.data.sql.tree.SqlType;
+import org.muster.data.sql.tree.Term;
+import org.muster.data.sql.tree.Terms;
+import org.muster.data.sql.tree.Variable;
+
+/** DISTINCT, ORDER BY, LIMIT and OFFSET. */
+final class Modifiers {
+  private final Syntax query;
+  private final Scope scope;
+  private final boolean nested;
+  private final List<Order> order = new ArrayList<>();
+  private final List<Term> distinctOn = new ArrayList<>();
+  private boolean distinct;
+  private long offset;
+  private @Nullable Long limit;
+
+  Modifiers(Syntax query, Scope scope, boolean nested) {
+    this.query = query;
+    this.scope = scope;
+    this.nested = nested;
+  }
+
+  static Order order(Syntax key, Term term) {
+    boolean descending = key.is("type", "DESCENDING");
+    return new Order(
+        Conversions.settle(term),
+        descending,
+        key.is("null_order", "ORDER_DEFAULT") ? descending : key.is("null_order", "NULLS FIRST"));
+  }
+
+  /** The place in the select list that a number stands for; -1 for anything but a number. */
+  static int ordinal(Syntax key, int count) {
+    if (!key.is("class", "CONSTANT")) {
+      return -1;
+    }
+    Constant constant = Literals.read(key);
+    if (!constant.type().isInteger() || constant.asLong() < 1 || constant.asLong() > count) {
+      throw key.reject("a constant here must be a position in the select list, from 1 to " + count);
+    }
+    return (int) constant.asLong() - 1;
+  }
+
+  /** The name, if the key is one unqualified name; otherwise the empty string. */
+  static String bareName(Syntax key) {
+    List<String> names = key.texts("column_names");
+    return names.size() == 1 ? names.getFirst() : "";
+  }
+
+  /** Binds the keys, which may name the query's results, or else are left to {@code binder}. */
+  void bindKeys(List<Term> values, List<String> names, Function<Syntax, Term> binder) {
+    Function<Syntax, Term> resolve =
+        key -> result(key, values, names).orElseGet(() -> binder.apply(key));
+    for (Syntax modifier : query.children("modifiers")) {
+      switch (modifier.text("type")) {
+        case "DISTINCT_MODIFIER" -> {
+          modifier
+              .children("distinct_on_targets")
+              .forEach(key -> distinctOn.add(Conversions.settle(resolve.apply(key))));
+          distinct = distinctOn.isEmpty();
+        }
+        case "ORDER_MODIFIER" ->
+            modifier
+                .children("orders")
+                .forEach(key -> order.add(order(key, resolve.apply(key.child("expression")))));
+        case "LIMIT_MODIFIER" -> {
+          limit = count(modifier, "limit");
+          offset = Objects.requireNonNullElse(count(modifier, "offset"), 0L);
+        }
+        default -> throw modifier.reject("LIMIT takes a number of rows");
+      }
+    }
+  }
+
+  /** Applies them to the input. Keys pass through {@code resolve}, as the values already have. */
+  Node apply(Node input, List<Term> values, UnaryOperator<Term> resolve) {
+    List<Order> keys = new ArrayList<>(Order.map(order, resolve));
+    Node node = input;
+    if (distinct) {
+      Set<Variable> columns = Terms.variables(values);
+      if (!keys.stream().allMatch(key -> key.term().readsOnly(columns))) {
+        throw query.reject(
+            "with SELECT DISTINCT, ORDER BY expressions must appear in the select list");
+      }
+      node = Node.Aggregate.distinct(node, columns, Node.Aggregate.Step.GROUPED);
+    }
+    // A subquery may be computed twice, so which of several tied rows it keeps must not be chance.
+    if (nested && (limit != null || offset > 0 || !distinctOn.isEmpty())) {
+      Terms.variables(values).forEach(column -> keys.add(Order.ascending(column)));
+    }
+    if (!distinctOn.isEmpty()) {
+      Map<Variable, Term> partition = new LinkedHashMap<>();
+      distinctOn.forEach(term -> Terms.assign(partition, resolve.apply(term)));
+      node = Ranking.keep(node.extend(partition), List.copyOf(partition.keySet()), keys, 0, 1L);
+    }
+    return order.isEmpty() && limit == null && offset == 0
+        ? node
+        : new Node.Sort(node, keys, offset, limit);
+  }
+
+  private static Optional<Term> result(Syntax key, List<Term> values, List<String> names) {
+    int ordinal = ordinal(key, values.size());
+    if (ordinal >= 0) {
+      return Optional.of(values.get(ordinal));
+    }
+    List<Term> named =
+        IntStream.range(0, names.size())
+            .filter(i -> names.get(i).equals(bareName(key)))
+            .mapToObj(values::get)
+            .distinct()
+            .toList();
+    if (named.size() > 1) {
+      throw key.reject("\"" + bareName(key) + "\" names more than one result column");
+    }
+    return named.stream().findFirst();
+  }
+
+  private @Nullable Long count(Syntax modifier, String field) {
+    if (!modifier.has(field)) {
+      return null;
+    }
+    Syntax syntax = modifier.child(field);
+    Constant count = TermBinder.constant(syntax, scope, SqlType.BIGINT);
+    if (count.isNull()) {
+      return null;
+    }
+    if (count.asLong() < 0) {
+      throw syntax.reject("LIMIT and OFFSET must not be negative");
+    }
+    // No input is this large, and now a limit and an offset can be added safely.
+    return Math.min(count.asLong(), 1L << 60);
+  }
+}

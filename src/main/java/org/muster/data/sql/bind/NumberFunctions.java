@@ -1,0 +1,185 @@
+package org.muster.data.sql.bind;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.muster.core.plan.Call.Operator;
+import org.muster.data.sql.syntax.Rejection;
+import org.muster.data.sql.tree.Apply;
+import org.muster.data.sql.tree.Constant;
+import org.muster.data.sql.tree.SqlType;
+import org.muster.data.sql.tree.Term;
+import org.muster.data.sql.tree.Terms;
+
+/** Arithmetic, bits and rounding. */
+final class NumberFunctions {
+  private NumberFunctions() {}
+
+  static void addTo(Functions functions) {
+    functions.add(
+        "+",
+        1,
+        2,
+        call -> call.size() == 1 ? call.number(0) : Arithmetic.add(call.get(0), call.get(1)));
+    functions.add(
+        "-",
+        1,
+        2,
+        call -> call.size() == 1 ? negate(call) : Arithmetic.subtract(call.get(0), call.get(1)));
+    functions.add("*", 2, call -> Arithmetic.multiply(call.get(0), call.get(1)));
+    functions.add("/", 2, call -> Arithmetic.divide(call.get(0), call.get(1)));
+    functions.add("% mod", 2, call -> Arithmetic.modulo(call.get(0), call.get(1)));
+    functions.add(
+        "div",
+        2,
+        call ->
+            Terms.compute(Operator.DIVIDE, call.as(0, SqlType.WHOLE), call.as(1, SqlType.WHOLE)));
+    functions.add("&", 2, call -> bitwise(Operator.BIT_AND, call));
+    functions.add("|", 2, call -> bitwise(Operator.BIT_OR, call));
+    functions.add(
+        "#",
+        2,
+        call ->
+            Arithmetic.subtract(bitwise(Operator.BIT_OR, call), bitwise(Operator.BIT_AND, call)));
+    functions.add("abs @", 1, call -> Terms.compute(Operator.ABS, call.number(0)));
+    functions.add("sign", 1, call -> sign(integerAsDouble(call.number(0))));
+    functions.add("ceil ceiling", 1, call -> rounding(Operator.CEIL, call));
+    functions.add("floor", 1, call -> rounding(Operator.FLOOR, call));
+    functions.add("round", 1, 2, call -> rounding(Operator.ROUND, call));
+    functions.add("trunc", 1, 2, call -> rounding(Operator.TRUNC, call));
+    functions.add("sqrt", 1, call -> inexact(call, real(Operator.SQRT, call, 0)));
+    functions.add("cbrt", 1, call -> real(Operator.CBRT, call, 0));
+    functions.add("exp", 1, call -> inexact(call, real(Operator.EXP, call, 0)));
+    functions.add("ln", 1, call -> inexact(call, real(Operator.LN, call, 0)));
+    functions.add(
+        "log log10",
+        1,
+        2,
+        call ->
+            call.size() == 1
+                ? inexact(call, real(Operator.LOG10, call, 0))
+                : Arithmetic.quotient(
+                    Arithmetic.divide(real(Operator.LN, call, 1), real(Operator.LN, call, 0))));
+    functions.add(
+        "power pow ^",
+        2,
+        call ->
+            inexact(
+                call,
+                Terms.compute(
+                    Operator.POWER, call.as(0, SqlType.DOUBLE), call.as(1, SqlType.DOUBLE))));
+    functions.add("pi", 0, _ -> Constant.floating(Math.PI));
+    functions.add("width_bucket", 4, NumberFunctions::widthBucket);
+  }
+
+  /** Rounds a numeric to so many digits after the point, in the operator's direction. */
+  static Term toDigits(Operator operator, Term number, int digits) {
+    if (Math.abs(digits) > SqlType.MAX_SCALE) {
+      throw new Rejection("a number can be rounded to at most " + SqlType.MAX_SCALE + " digits");
+    }
+    if (number.type().isExact() && digits >= number.type().scale()) {
+      return Conversions.cast(number, SqlType.numeric(digits));
+    }
+    if (digits == 0) {
+      return Apply.of(operator, SqlType.WHOLE, number);
+    }
+    Term shifted =
+        Arithmetic.multiply(number, Constant.numeric(BigDecimal.ONE.movePointRight(digits)));
+    return Arithmetic.multiply(
+        toDigits(operator, shifted, 0), Constant.numeric(BigDecimal.ONE.movePointLeft(digits)));
+  }
+
+  static Term shift(Operator operator, Arguments call) {
+    return Terms.compute(operator, whole(call, 0), call.integer(1));
+  }
+
+  static Term complement(Arguments call) {
+    return Arithmetic.subtract(Constant.integer(-1), whole(call, 0));
+  }
+
+  private static Term negate(Arguments call) {
+    return Terms.compute(
+        Operator.NEGATE,
+        call.get(0).type().equals(SqlType.INTERVAL) ? call.get(0) : call.number(0));
+  }
+
+  private static Term bitwise(Operator operator, Arguments call) {
+    List<Term> pair = Conversions.unify(List.of(whole(call, 0), whole(call, 1)));
+    return Apply.of(operator, pair.getFirst().type(), pair);
+  }
+
+  private static Term whole(Arguments call, int index) {
+    Term term = Conversions.read(call.get(index), SqlType.INTEGER);
+    return term.type().isInteger() ? term : call.as(index, SqlType.BIGINT);
+  }
+
+  private static Term sign(Term number) {
+    Term positive =
+        Terms.cast(
+            Comparisons.compare(Operator.GREATER, number, Constant.integer(0)), SqlType.INTEGER);
+    Term negative =
+        Terms.cast(
+            Comparisons.compare(Operator.LESS, number, Constant.integer(0)), SqlType.INTEGER);
+    return Terms.cast(
+        Arithmetic.subtract(positive, negative),
+        number.type().equals(SqlType.DOUBLE) ? SqlType.DOUBLE : SqlType.WHOLE);
+  }
+
+  private static Term rounding(Operator operator, Arguments call) {
+    Term number = call.size() == 1 ? integerAsDouble(call.number(0)) : call.number(0);
+    if (!number.type().equals(SqlType.DOUBLE)) {
+      return toDigits(
+          operator,
+          number,
+          call.size() == 1 ? 0 : (int) call.constant(1, SqlType.INTEGER).asLong());
+    }
+    if (call.size() == 2) {
+      throw new Rejection(
+          call.function()
+              + " with digits takes a numeric; write "
+              + call.function()
+              + "(x::numeric, n)");
+    }
+    return Terms.compute(operator == Operator.ROUND ? Operator.ROUND_TO_EVEN : operator, number);
+  }
+
+  /** Given an integer, PostgreSQL prefers a function's double form to its numeric one. */
+  private static Term integerAsDouble(Term number) {
+    return number.type().isInteger() ? Conversions.cast(number, SqlType.DOUBLE) : number;
+  }
+
+  private static Term real(Operator operator, Arguments call, int index) {
+    return Terms.compute(operator, call.as(index, SqlType.DOUBLE));
+  }
+
+  private static Term inexact(Arguments call, Term result) {
+    List<SqlType> types =
+        IntStream.range(0, call.size()).mapToObj(i -> call.number(i).type()).toList();
+    return types.contains(SqlType.DOUBLE) || types.stream().allMatch(SqlType::isInteger)
+        ? result
+        : Arithmetic.quotient(result);
+  }
+
+  private static Term widthBucket(Arguments call) {
+    Term value = call.as(0, SqlType.DOUBLE);
+    Constant low = call.constant(1, SqlType.DOUBLE);
+    Constant high = call.constant(2, SqlType.DOUBLE);
+    Constant count = call.constant(3, SqlType.INTEGER);
+    if (low.asDecimal().compareTo(high.asDecimal()) >= 0 || count.asLong() <= 0) {
+      throw new Rejection(
+          "width_bucket needs a low bound below the high one, and at least one bucket");
+    }
+    Term place =
+        Arithmetic.divide(
+            Arithmetic.multiply(count, Arithmetic.subtract(value, low)),
+            Arithmetic.subtract(high, low));
+    return Apply.of(
+        Operator.CASE,
+        SqlType.INTEGER,
+        Terms.test(Operator.LESS, value, low),
+        Constant.integer(0),
+        Terms.test(Operator.GREATER_OR_EQUAL, value, high),
+        Arithmetic.add(count, Constant.integer(1)),
+        Arithmetic.add(Apply.of(Operator.FLOOR, SqlType.INTEGER, place), Constant.integer(1)));
+  }
+}

@@ -1,0 +1,92 @@
+package org.muster.data.sql.bind;
+
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.muster.core.plan.Call.Operator;
+import org.muster.data.sql.syntax.Rejection;
+import org.muster.data.sql.tree.Constant;
+import org.muster.data.sql.tree.Term;
+import org.muster.data.sql.tree.Terms;
+
+/** LIKE, and the regular expressions that mean the same to PostgreSQL and to the engine. */
+final class Patterns {
+  private static final Pattern ESCAPE_OR_GROUP =
+      Pattern.compile("\\\\.|\\(\\?.|\\[\\[[.=]|[*+?}]\\+");
+  private static final Pattern COMMON = Pattern.compile("\\\\[dDsSwWnrt\\p{Punct} ]|\\(\\?:");
+  private static final Pattern CHOICE = Pattern.compile("(?<!\\\\)(\\||[*+?}]\\?|\\)[*?{])");
+  private static final Pattern CAPTURE = Pattern.compile("(?<!\\\\)\\((?!\\?)");
+
+  private Patterns() {}
+
+  static void addTo(Functions functions) {
+    functions.add("~~ like_escape", 2, 3, call -> like(call, false));
+    functions.add("!~~ not_like_escape", 2, 3, call -> Terms.not(like(call, false)));
+    functions.add("~~* ilike_escape", 2, 3, call -> like(call, true));
+    functions.add("!~~* not_ilike_escape", 2, 3, call -> Terms.not(like(call, true)));
+    // The first is the parser's name for the operator ~ between two operands.
+    functions.add("regexp_full_match regexp_like", 2, call -> matches(call, ""));
+    functions.add("!~", 2, call -> Terms.not(matches(call, "")));
+    functions.add("~*", 2, call -> matches(call, "i"));
+    functions.add("!~*", 2, call -> Terms.not(matches(call, "i")));
+    functions.add("~", 1, NumberFunctions::complement);
+    functions.add("regexp_replace", 3, 4, Patterns::replace);
+  }
+
+  /** substring(text FROM pattern): the first group if there is one, and otherwise the match. */
+  static Term extract(Arguments call) {
+    int group = CAPTURE.matcher(call.constantText(1)).find() ? 1 : 0;
+    Term part =
+        Terms.compute(
+            Operator.REGEX_EXTRACT, call.text(0), unambiguous(call, ""), Constant.integer(group));
+    return Terms.onlyIf(matches(call, ""), part);
+  }
+
+  private static Term like(Arguments call, boolean anyCase) {
+    String escape = call.size() > 2 ? call.constantText(2) : "\\";
+    if (!escape.matches("\\p{Punct}")) {
+      throw new Rejection("ESCAPE takes one punctuation mark");
+    }
+    UnaryOperator<Term> fold = anyCase ? TextFunctions::lower : text -> text;
+    return Terms.test(
+        Operator.LIKE, fold.apply(call.text(0)), fold.apply(call.text(1)), Constant.text(escape));
+  }
+
+  private static Term matches(Arguments call, String flags) {
+    return Terms.test(Operator.REGEX_MATCH, call.text(0), pattern(call, flags));
+  }
+
+  private static Term replace(Arguments call) {
+    String flags = call.size() > 3 ? call.constantText(3) : "";
+    String replacement = call.constantText(2);
+    if (!flags.matches("[gi]*") || !replacement.matches("(?s)(?:[^\\\\]++|\\\\[1-9&\\\\])*+")) {
+      throw new Rejection(
+          "regexp_replace supports the flags g and i, and \\1 to \\9 and \\& in the replacement");
+    }
+    return Terms.compute(
+        flags.contains("g") ? Operator.REGEX_REPLACE_ALL : Operator.REGEX_REPLACE,
+        call.text(0),
+        unambiguous(call, flags.contains("i") ? "i" : ""),
+        Constant.text(replacement.replace("\\&", "\\0")));
+  }
+
+  /** PostgreSQL takes the longest of several possible matches, and the engine the first. */
+  private static Constant unambiguous(Arguments call, String flags) {
+    if (CHOICE.matcher(call.constantText(1)).find()) {
+      throw new Rejection(
+          "alternatives, optional groups and lazy repeats are supported only with ~; use CASE");
+    }
+    return pattern(call, flags);
+  }
+
+  private static Constant pattern(Arguments call, String flags) {
+    String pattern = call.constantText(1);
+    Matcher special = ESCAPE_OR_GROUP.matcher(pattern);
+    while (special.find()) {
+      if (!COMMON.matcher(special.group()).matches()) {
+        throw new Rejection(special.group() + " is not supported in a regular expression");
+      }
+    }
+    return Constant.text("(?s" + flags + ")" + pattern);
+  }
+}

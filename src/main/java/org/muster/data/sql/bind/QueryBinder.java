@@ -1,0 +1,58 @@
+package org.muster.data.sql.bind;
+
+import java.time.Instant;
+import java.util.List;
+import org.muster.data.sql.syntax.Syntax;
+import org.muster.data.sql.tree.Nodes;
+import org.muster.data.sql.tree.Query;
+import org.muster.data.sql.tree.Term;
+
+/** Binds a query node of any kind, with its WITH clause. */
+public final class QueryBinder {
+  private QueryBinder() {}
+
+  public static Query bind(Syntax statement, Instant asOf) {
+    Scope scope = Scope.of(new Statement(asOf));
+    if (statement.child("from_table").is("type", "SHOW_REF")) {
+      return Listings.show(statement.child("from_table"), scope);
+    }
+    Query query = bind(statement, scope, false).close();
+    if (!Nodes.freeVariables(query.root()).isEmpty()) {
+      throw statement.reject(
+          "a window function or an aggregate is used where it cannot be computed; give it a name in a WITH query first");
+    }
+    return query;
+  }
+
+  static Bound bindNested(Syntax query, Scope outer) {
+    return bind(query, outer, true);
+  }
+
+  private static Bound bind(Syntax query, Scope outer, boolean nested) {
+    outer.statement().countQueryBlock();
+    Scope scope = outer;
+    for (Syntax definition : query.child("cte_map").children("map")) {
+      scope = scope.define(definition.text("key"), definition.child("value"));
+    }
+    Modifiers modifiers = new Modifiers(query, scope, nested);
+    return switch (query.text("type")) {
+      case "SELECT_NODE" -> new SelectBinder(query, scope).bind(modifiers);
+      case "SET_OPERATION_NODE" -> {
+        Query combined = SetOperations.bind(query, scope);
+        List<Term> values = List.copyOf(combined.columns());
+        modifiers.bindKeys(
+            values,
+            combined.names(),
+            key -> {
+              throw key.reject(
+                  "after a set operation, ORDER BY takes a result column's name or number");
+            });
+        yield new Bound(
+            modifiers.apply(combined.root(), values, term -> term), values, combined.names());
+      }
+      case "RECURSIVE_CTE_NODE" ->
+          throw query.reject("WITH RECURSIVE is not supported; write out each step as a join");
+      default -> throw query.reject("this kind of query is not supported");
+    };
+  }
+}

@@ -1,0 +1,77 @@
+package org.muster.data.sql.bind;
+
+import com.google.common.collect.ImmutableMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.muster.data.sql.syntax.Rejection;
+import org.muster.data.sql.syntax.Syntax;
+import org.muster.data.sql.tree.Variable;
+
+/** The names that an expression can see: its own query's columns, then those of enclosing ones. */
+record Scope(
+    @Nullable Scope outer,
+    List<Column> columns,
+    Map<String, Definition> definitions,
+    Statement statement) {
+  /** A column that USING has merged is {@code hidden}: only its qualified name reaches it. */
+  record Column(String table, String name, Variable variable, boolean hidden) {}
+
+  /** A WITH query. It is bound anew at each use, in the scope where it was written. */
+  record Definition(Syntax syntax, Scope scope) {}
+
+  static Scope of(Statement statement) {
+    return new Scope(null, List.of(), ImmutableMap.of(), statement);
+  }
+
+  Scope nest(List<Column> inner) {
+    return new Scope(this, inner, definitions, statement);
+  }
+
+  Scope define(String name, Syntax syntax) {
+    Map<String, Definition> more = new LinkedHashMap<>(definitions);
+    more.put(name, new Definition(syntax, this));
+    return new Scope(outer, columns, more, statement);
+  }
+
+  /** The columns that {@code table.*} stands for, or {@code *} if the table is empty. */
+  List<Column> visible(String table) {
+    return columns.stream()
+        .filter(column -> table.isEmpty() ? !column.hidden : column.table.equals(table))
+        .toList();
+  }
+
+  boolean owns(Variable variable) {
+    return columns.stream().anyMatch(column -> column.variable.equals(variable));
+  }
+
+  boolean hasOwn(String name) {
+    return visible("").stream().anyMatch(column -> column.name.equals(name));
+  }
+
+  Variable resolve(String table, String name) {
+    List<Column> candidates = new ArrayList<>();
+    List<String> tables = new ArrayList<>();
+    for (Scope scope = this; scope != null; scope = scope.outer) {
+      List<Column> visible = scope.visible(table);
+      List<Column> found = visible.stream().filter(column -> column.name.equals(name)).toList();
+      if (found.size() == 1) {
+        return found.getFirst().variable;
+      }
+      if (found.size() > 1) {
+        throw new Rejection("column \"" + name + "\" is ambiguous; put its table's name before it");
+      }
+      candidates.addAll(visible);
+      scope.columns.forEach(column -> tables.add(column.table));
+      if (!table.isEmpty() && !visible.isEmpty()) {
+        break;
+      }
+    }
+    if (!table.isEmpty() && candidates.isEmpty()) {
+      throw Spelling.unknown("table", table, tables);
+    }
+    throw Spelling.unknown("column", name, candidates.stream().map(Column::name).toList());
+  }
+}

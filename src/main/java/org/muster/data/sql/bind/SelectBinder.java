@@ -1,0 +1,145 @@
+package org.muster.data.sql.bind;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.muster.data.sql.syntax.Rejection;
+import org.muster.data.sql.syntax.Syntax;
+import org.muster.data.sql.tree.Constant;
+import org.muster.data.sql.tree.Node;
+import org.muster.data.sql.tree.Term;
+import org.muster.data.sql.tree.Terms;
+import org.muster.data.sql.tree.Variable;
+
+/** Binds one SELECT, clause by clause in the order in which they take effect. */
+final class SelectBinder {
+  /** A result column: an expression, or a column that a star stood for. */
+  private record Item(Syntax syntax, @Nullable Variable column, String name) {}
+
+  private final Syntax select;
+  private final FromBinder.Source source;
+  private final Scope scope;
+  private final Grouping grouping;
+  private final Windows windows = new Windows();
+  private final Subqueries ofGroups = new Subqueries();
+  private final Subqueries ofResults = new Subqueries();
+  private final List<Item> items = new ArrayList<>();
+  private final Map<Syntax, Term> groupKeys = new LinkedHashMap<>();
+
+  SelectBinder(Syntax select, Scope outer) {
+    this.select = select;
+    source = FromBinder.bind(select.child("from_table"), outer);
+    scope = outer.nest(source.columns());
+    grouping = new Grouping(scope);
+  }
+
+  Bound bind(Modifiers modifiers) {
+    if (select.has("qualify")
+        || select.has("sample")
+        || !select.is("aggregate_handling", "STANDARD_HANDLING")) {
+      throw select.reject(
+          "QUALIFY, SAMPLE and GROUP BY ALL are not PostgreSQL, and are not supported");
+    }
+    Node node = source.node();
+    if (select.has("where_clause")) {
+      Subqueries subqueries = new Subqueries();
+      node =
+          subqueries.filter(
+              node,
+              new TermBinder(scope, subqueries, null, null)
+                  .condition(select.child("where_clause")));
+    }
+    select.children("select_list").forEach(this::addItems);
+    select.children("group_expressions").forEach(this::addGroupKey);
+    List<Term> terms =
+        items.stream()
+            .map(item -> item.column != null ? item.column : bindResult(item.syntax))
+            .toList();
+    List<String> names = items.stream().map(Item::name).toList();
+    Term having =
+        select.has("having")
+            ? new TermBinder(scope, ofGroups, grouping, null).condition(select.child("having"))
+            : Constant.TRUE;
+    modifiers.bindKeys(terms, names, this::bindResult);
+
+    boolean grouped = select.has("group_sets") || select.has("having") || grouping.hasMeasures();
+    UnaryOperator<Term> regroup = grouped ? grouping::regroup : term -> term;
+    if (grouped) {
+      node = grouping.aggregate(node, select.children("group_sets"));
+      ofGroups.regroup(regroup);
+      ofResults.regroup(regroup);
+      node = ofGroups.filter(node, placed(select.child("having"), regroup, having));
+    }
+    node = windows.attach(ofResults.attach(node), regroup);
+
+    Map<Variable, Term> results = Terms.identity(node.outputs());
+    Map<Term, Term> columns = new HashMap<>();
+    List<Term> values = new ArrayList<>();
+    for (int i = 0; i < terms.size(); i++) {
+      Term term = placed(items.get(i).syntax, regroup, terms.get(i));
+      values.add(term instanceof Constant ? term : Terms.assign(results, term));
+      columns.put(term, values.getLast());
+    }
+    UnaryOperator<Term> resolve =
+        key -> columns.getOrDefault(regroup.apply(key), regroup.apply(key));
+    return new Bound(
+        modifiers.apply(new Node.Project(node, results), values, resolve), values, names);
+  }
+
+  private static Term placed(Syntax syntax, UnaryOperator<Term> regroup, Term term) {
+    try {
+      return regroup.apply(term);
+    } catch (Rejection rejection) {
+      throw rejection.at(syntax);
+    }
+  }
+
+  private Term bindResult(Syntax syntax) {
+    // A subquery that is bound twice gives two columns, which grouping could not see to be equal.
+    for (Map.Entry<Syntax, Term> key : groupKeys.entrySet()) {
+      if (key.getKey().sameAs(syntax)) {
+        return key.getValue();
+      }
+    }
+    return new TermBinder(scope, ofResults, grouping, windows).bind(syntax);
+  }
+
+  private void addItems(Syntax item) {
+    if (!item.is("class", "STAR")) {
+      items.add(new Item(item, null, ColumnNames.of(item)));
+      return;
+    }
+    if (item.flag("columns")
+        || Stream.of("exclude_list", "qualified_exclude_list", "replace_list", "rename_list")
+            .anyMatch(item::has)) {
+      throw item.reject("only a plain * is supported");
+    }
+    List<Scope.Column> columns = scope.visible(item.text("relation_name"));
+    if (columns.isEmpty()) {
+      throw item.reject("there is no table here for * to stand for");
+    }
+    columns.forEach(column -> items.add(new Item(item, column.variable(), column.name())));
+  }
+
+  /** In GROUP BY, unlike in ORDER BY, an input column's name comes before a result's. */
+  private void addGroupKey(Syntax key) {
+    int position = Modifiers.ordinal(key, items.size());
+    String name = Modifiers.bareName(key);
+    if (!name.isEmpty() && !scope.hasOwn(name)) {
+      position = items.stream().map(Item::name).toList().indexOf(name);
+    }
+    Item item = position >= 0 ? items.get(position) : new Item(key, null, name);
+    if (item.column != null) {
+      grouping.addKey(item.column);
+    } else {
+      Term term = Conversions.settle(grouping.rowBinder().bind(item.syntax));
+      grouping.addKey(term);
+      groupKeys.put(item.syntax, term);
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package org.muster.data.sql.bind;
+
+import com.google.common.collect.ImmutableMap;
+import java.math.BigDecimal;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.muster.core.plan.Call.Operator;
+import org.muster.data.sql.syntax.Rejection;
+import org.muster.data.sql.tree.Apply;
+import org.muster.data.sql.tree.Constant;
+import org.muster.data.sql.tree.SqlType;
+import org.muster.data.sql.tree.Term;
+import org.muster.data.sql.tree.Terms;
+import org.muster.data.sql.tree.TimeText;
+
+/** Functions on timestamps and intervals. */
+final class TimeFunctions {
+  private static final Constant EPOCH = new Constant(SqlType.TIMESTAMP, 0L);
+  private static final Constant FIRST_MONDAY = new Constant(SqlType.TIMESTAMP, 4 * TimeText.DAY);
+  private static final Pattern FORMAT_PART =
+      Pattern.compile(
+          "\\G(?:YYYY|HH24|HH12|MM|DD(?!D)|MI|SS(?!S)|MS|US|Dy|Mon(?!th)|\"[^\"%\\\\]*\"|[-:/., ])");
+  private static final Map<String, String> FORMATS =
+      ImmutableMap.<String, String>builder()
+          .put("YYYY", "%Y")
+          .put("MM", "%m")
+          .put("DD", "%d")
+          .put("HH24", "%H")
+          .put("HH12", "%I")
+          .put("MI", "%M")
+          .put("SS", "%S")
+          .put("MS", "%g")
+          .put("US", "%f")
+          .put("Dy", "%a")
+          .put("Mon", "%b")
+          .buildOrThrow();
+
+  private TimeFunctions() {}
+
+  static void addTo(Functions functions) {
+    functions.add(
+        "now transaction_timestamp statement_timestamp", 0, call -> call.statement().now());
+    functions.add(
+        "time_bucket",
+        2,
+        call -> bucket(call.as(0, SqlType.INTERVAL), call.as(1, SqlType.TIMESTAMP)));
+    functions.add(
+        "date_bin",
+        3,
+        call ->
+            bucket(
+                call.as(0, SqlType.INTERVAL),
+                call.as(1, SqlType.TIMESTAMP),
+                call.as(2, SqlType.TIMESTAMP)));
+    functions.add("date_trunc", 2, TimeFunctions::truncate);
+    functions.add("date", 1, call -> Casts.cast(call.get(0), SqlType.DATE));
+    functions.add("extract", 2, TimeFunctions::extract);
+    functions.add("date_part", 2, call -> Terms.cast(extract(call), SqlType.DOUBLE));
+    functions.add(
+        "to_timestamp",
+        1,
+        call ->
+            Arithmetic.add(EPOCH, Arithmetic.multiply(interval(TimeText.SECOND), call.number(0))));
+    functions.add("to_char", 2, TimeFunctions::format);
+    functions.add(
+        "timezone",
+        2,
+        call -> {
+          if (!call.constantText(0).equalsIgnoreCase("UTC")) {
+            throw new Rejection("the only time zone is UTC; add an interval instead");
+          }
+          return call.as(1, SqlType.TIMESTAMP);
+        });
+  }
+
+  private static Term truncate(Arguments call) {
+    String unit = call.constantText(0).toLowerCase(Locale.ROOT);
+    if (call.get(1).type().equals(SqlType.INTERVAL)) {
+      Term length = Arithmetic.microseconds(call.get(1));
+      return Terms.cast(
+          Arithmetic.subtract(
+              length, Arithmetic.modulo(length, Constant.bigint(TimeText.unit(unit)))),
+          SqlType.INTERVAL);
+    }
+    Term time = call.as(1, SqlType.TIMESTAMP);
+    return switch (unit) {
+      case "month", "quarter", "year" ->
+          Apply.of(Operator.DATE_TRUNC, SqlType.TIMESTAMP, Constant.text(unit), time);
+      case "week" -> bucket(interval(TimeText.unit(unit)), time, FIRST_MONDAY);
+      default -> bucket(interval(TimeText.unit(unit)), time);
+    };
+  }
+
+  private static Term extract(Arguments call) {
+    String field = call.constantText(0).toLowerCase(Locale.ROOT).replaceFirst("s$", "");
+    boolean ofInterval = call.get(1).type().equals(SqlType.INTERVAL);
+    Term time = ofInterval ? call.get(1) : call.as(1, SqlType.TIMESTAMP);
+    Term total = Arithmetic.microseconds(ofInterval ? time : Arithmetic.subtract(time, EPOCH));
+    Term ofDay =
+        ofInterval
+            ? total
+            : Arithmetic.microseconds(
+                Arithmetic.subtract(time, bucket(interval(TimeText.DAY), time)));
+    return switch (field) {
+      case "epoch" -> scaled(total, 6);
+      case "microsecond" -> scaled(within(ofDay, TimeText.MINUTE, 1), 0);
+      case "millisecond" -> scaled(within(ofDay, TimeText.MINUTE, 1), 3);
+      case "second" -> scaled(within(ofDay, TimeText.MINUTE, 1), 6);
+      case "minute" -> scaled(within(ofDay, TimeText.HOUR, TimeText.MINUTE), 0);
+      case "hour" -> scaled(within(ofDay, TimeText.DAY, TimeText.HOUR), 0);
+      case "day", "dow", "isodow", "doy", "week", "month", "quarter", "year", "isoyear" -> {
+        if (ofInterval && !field.equals("day")) {
+          throw new Rejection("an interval has no " + field);
+        }
+        yield ofInterval
+            ? scaled(Arithmetic.divide(total, Constant.bigint(TimeText.DAY)), 0)
+            : Apply.of(Operator.DATE_PART, SqlType.WHOLE, Constant.text(field), time);
+      }
+      default -> throw new Rejection("the field \"" + field + "\" is not supported");
+    };
+  }
+
+  private static Term format(Arguments call) {
+    String written = call.constantText(1);
+    StringBuilder format = new StringBuilder();
+    Matcher part = FORMAT_PART.matcher(written);
+    int end = 0;
+    while (part.find()) {
+      format.append(FORMATS.getOrDefault(part.group(), part.group().replace("\"", "")));
+      end = part.end();
+    }
+    if (end < written.length()) {
+      throw new Rejection(
+          "to_char supports timestamps, with " + String.join(", ", FORMATS.keySet()));
+    }
+    return Apply.of(
+        Operator.FORMAT_TIME,
+        SqlType.TEXT,
+        call.as(0, SqlType.TIMESTAMP),
+        Constant.text(format.toString()));
+  }
+
+  private static Term within(Term microseconds, long period, long unit) {
+    return Arithmetic.divide(
+        Arithmetic.modulo(microseconds, Constant.bigint(period)), Constant.bigint(unit));
+  }
+
+  private static Term scaled(Term whole, int scale) {
+    return scale == 0
+        ? Terms.cast(whole, SqlType.WHOLE)
+        : Arithmetic.multiply(whole, Constant.numeric(BigDecimal.ONE.movePointLeft(scale)));
+  }
+
+  private static Term bucket(Term width, Term time) {
+    return Apply.of(Operator.TIME_BUCKET, SqlType.TIMESTAMP, width, time);
+  }
+
+  private static Term bucket(Term width, Term time, Term origin) {
+    Term shift = Arithmetic.subtract(origin, EPOCH);
+    return Arithmetic.add(bucket(width, Arithmetic.subtract(time, shift)), shift);
+  }
+
+  private static Constant interval(long microseconds) {
+    return new Constant(SqlType.INTERVAL, microseconds);
+  }
+}

@@ -1,0 +1,39 @@
+package org.muster.data.sql.distribute;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.muster.core.plan.Relation;
+
+/** Traverses the relations of a finished plan. */
+public final class Relations {
+  private Relations() {}
+
+  public static List<Relation> inputs(Relation relation) {
+    return switch (relation.getKindCase()) {
+      case SCAN, RECEIVE, SHARED, VALUES, KIND_NOT_SET -> List.of();
+      case FILTER -> List.of(relation.getFilter().getInput());
+      case PROJECT -> List.of(relation.getProject().getInput());
+      case AGGREGATE -> List.of(relation.getAggregate().getInput());
+      case JOIN -> List.of(relation.getJoin().getLeft(), relation.getJoin().getRight());
+      case SORT -> List.of(relation.getSort().getInput());
+      case UNION -> relation.getUnion().getInputsList();
+      case WINDOW -> List.of(relation.getWindow().getInput());
+    };
+  }
+
+  static Relation mapInputs(Relation relation, UnaryOperator<Relation> change) {
+    List<Relation> inputs = inputs(relation).stream().map(change).toList();
+    Relation.Builder changed = relation.toBuilder();
+    switch (relation.getKindCase()) {
+      case SCAN, RECEIVE, SHARED, VALUES, KIND_NOT_SET -> {}
+      case FILTER -> changed.getFilterBuilder().setInput(inputs.getFirst());
+      case PROJECT -> changed.getProjectBuilder().setInput(inputs.getFirst());
+      case AGGREGATE -> changed.getAggregateBuilder().setInput(inputs.getFirst());
+      case JOIN -> changed.getJoinBuilder().setLeft(inputs.getFirst()).setRight(inputs.getLast());
+      case SORT -> changed.getSortBuilder().setInput(inputs.getFirst());
+      case UNION -> changed.getUnionBuilder().clearInputs().addAllInputs(inputs);
+      case WINDOW -> changed.getWindowBuilder().setInput(inputs.getFirst());
+    }
+    return changed.build();
+  }
+}

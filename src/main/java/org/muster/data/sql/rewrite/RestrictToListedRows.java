@@ -1,0 +1,33 @@
+package org.muster.data.sql.rewrite;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.muster.data.sql.tree.Home;
+import org.muster.data.sql.tree.Node;
+import org.muster.data.sql.tree.Node.Join.Kind;
+import org.muster.data.sql.tree.Nodes;
+import org.muster.data.sql.tree.Variable;
+
+/**
+ * A join that keeps every row of a list of indicators cannot run at home, since each site would
+ * report the unmatched ones. But the sites need only send rows that match something on the list.
+ */
+final class RestrictToListedRows implements Rule {
+  @Override
+  public Node apply(Node node) {
+    if (!(node instanceof Node.Join join)
+        || join.kind() == Kind.INNER
+        || join.kind() == Kind.FULL
+        || join.conditions().isEmpty()
+        || !Home.isConstant(join.left())
+        || Home.isConstant(join.right())) {
+      return node;
+    }
+    Map<Variable, Variable> renamed = new HashMap<>();
+    Node list = Nodes.copy(join.left(), renamed);
+    Node listed =
+        new Node.Join(Kind.SEMI, join.right(), list, join.conditions())
+            .mapTerms(term -> term.substitute(renamed));
+    return join.with(join.left(), listed);
+  }
+}

@@ -1,0 +1,152 @@
+package org.muster.data.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import org.duckdb.DuckDBAppender;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.schema.BlockedNetwork;
+import org.muster.core.schema.FirewallEvent;
+import org.muster.core.schema.Flow;
+import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.Row;
+
+/** Appends one batch's rows, and hashes each value as it goes, so that none can be left out. */
+final class RowWriter {
+  /** Stands for NULL in the hash. No integer column, time or length can have this value. */
+  private static final long NULL = Long.MIN_VALUE;
+
+  private final DuckDBAppender appender;
+  private final long sequence;
+  private final Hasher hasher = Hashing.sha256().newHasher();
+  private final ByteBuffer unhashed = ByteBuffer.allocate(1024);
+  private long rows;
+  private long newestMillis = Head.NEVER;
+
+  RowWriter(DuckDBAppender appender, long sequence) {
+    this.appender = appender;
+    this.sequence = sequence;
+  }
+
+  void write(Row row) throws SQLException {
+    appender.beginRow();
+    switch (row) {
+      case Flow flow -> {
+        recordTime(flow.timeMillis());
+        integer(flow.durationMillis());
+        address(flow.source());
+        address(flow.destination());
+        integer(flow.sourcePort());
+        integer(flow.destinationPort());
+        integer(flow.protocol());
+        bigint(flow.packets());
+        bigint(flow.bytes());
+        integer(flow.tcpFlags());
+      }
+      case FirewallEvent event -> {
+        recordTime(event.timeMillis());
+        address(event.source());
+        address(event.destination());
+        integer(event.sourcePort());
+        integer(event.destinationPort());
+        integer(event.protocol());
+        text(event.action());
+        text(event.rule());
+      }
+      case BlockedNetwork blocked -> {
+        address(blocked.network().address());
+        tinyint(blocked.network().bits());
+        text(blocked.reason());
+        if (blocked.addedAtMillis() == null) {
+          absent();
+        } else {
+          time(blocked.addedAtMillis());
+        }
+      }
+    }
+    appender.append(sequence).endRow();
+    rows++;
+  }
+
+  long rows() {
+    return rows;
+  }
+
+  long newestMillis() {
+    return newestMillis;
+  }
+
+  /** Ends the writer's work. */
+  HashCode contentHash() {
+    drain();
+    return hasher.hash();
+  }
+
+  private void recordTime(long millis) throws SQLException {
+    newestMillis = Math.max(newestMillis, millis);
+    time(millis);
+  }
+
+  private void time(long millis) throws SQLException {
+    appender.appendEpochMicros(millis * 1000);
+    hash(millis);
+  }
+
+  private void address(IpAddress address) throws SQLException {
+    tinyint(address.family());
+    bigint(address.high());
+    bigint(address.low());
+  }
+
+  private void tinyint(int value) throws SQLException {
+    appender.append((byte) value);
+    hash(value);
+  }
+
+  private void integer(@Nullable Integer value) throws SQLException {
+    if (value == null) {
+      absent();
+    } else {
+      appender.append(value.intValue());
+      hash(value);
+    }
+  }
+
+  private void bigint(long value) throws SQLException {
+    appender.append(value);
+    hash(value);
+  }
+
+  private void text(@Nullable String value) throws SQLException {
+    if (value == null) {
+      absent();
+      return;
+    }
+    byte[] bytes = value.getBytes(UTF_8);
+    appender.append(value);
+    hash(bytes.length);
+    drain();
+    hasher.putBytes(bytes);
+  }
+
+  private void absent() throws SQLException {
+    appender.appendNull();
+    hash(NULL);
+  }
+
+  private void hash(long value) {
+    if (!unhashed.hasRemaining()) {
+      drain();
+    }
+    unhashed.putLong(value);
+  }
+
+  private void drain() {
+    hasher.putBytes(unhashed.flip());
+    unhashed.clear();
+  }
+}

@@ -1,0 +1,300 @@
+package org.muster.data.store;
+
+import com.google.protobuf.ByteString;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.duckdb.DuckDBConnection;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Table;
+import org.muster.core.query.CoveredSite;
+import org.muster.core.schema.Row;
+import org.muster.core.schema.Schema;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One site's logs and blocklist. Thread-safe. {@link #pin} and {@link #head} return at once; the
+ * other methods take turns, and wait for the disk.
+ */
+public final class SiteStore implements Closeable {
+  /** Replaced blocklists stay for a while, so that the site can replay its contributions. */
+  static final int KEPT_BLOCKLISTS = 24;
+
+  private static final Logger LOG = LoggerFactory.getLogger(SiteStore.class);
+
+  private record Open(Database database, Ledger ledger) {}
+
+  private interface Work<T> {
+    T run(Open open) throws SQLException, IOException;
+  }
+
+  private final Folder folder;
+  private final String site;
+  private final Limits limits;
+  private final Pins pins;
+
+  /** Null once closed, and while a failed disk keeps the database from opening again. */
+  private volatile @Nullable Open open;
+
+  private boolean closed;
+  private long blocklistsDeletedBefore;
+  private long recordsDeletedBefore = Head.NEVER;
+
+  private SiteStore(Folder folder, String site, Limits limits) {
+    this.folder = folder;
+    this.site = site;
+    this.limits = limits;
+    pins = new Pins(Head.empty(site));
+  }
+
+  public static SiteStore open(Path folder, String site) throws StoreException {
+    return open(folder, site, Limits.DEFAULT);
+  }
+
+  /** Makes the folder if there is none, and locks it. */
+  public static SiteStore open(Path folder, String site, Limits limits) throws StoreException {
+    SiteStore store = new SiteStore(Folder.lock(folder), site, limits);
+    try {
+      store.ensureOpen();
+      return store;
+    } catch (StoreException e) {
+      store.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Appends log records, or replaces the blocklist. On return the batch is on disk, and in every
+   * snapshot opened from then on. After a {@link StoreException} the batch is stored whole or not
+   * at all; sending it again under the same key is safe.
+   */
+  public Receipt append(LogBatch batch) throws StoreException {
+    return exclusively(
+        open -> {
+          Optional<Receipt> earlier =
+              batch.key() == null ? Optional.empty() : open.ledger.receiptFor(batch.key());
+          if (earlier.isPresent()) {
+            return earlier.get();
+          }
+          checkRoom();
+          boolean logIsNew = !Files.exists(folder.writeAheadLog());
+          deleteReplacedBlocklists(open);
+          Ledger.Commit commit = open.ledger.commit(head(), batch, System.currentTimeMillis());
+          if (logIsNew) {
+            folder.syncNames();
+          }
+          pins.publish(commit.head());
+          return new Receipt(commit.rows(), commit.head().sequence(), commit.head().snapshot());
+        });
+  }
+
+  /**
+   * Appends RFC 4180 text with a header line. Other batches wait while the stream is read, so it
+   * must not depend on a client.
+   *
+   * @throws BadRowException naming the first bad line; nothing has been stored
+   */
+  public Receipt appendCsv(Table table, InputStream csv, @Nullable String key)
+      throws StoreException {
+    Iterable<Row> rows = () -> CsvRows.strict(table, csv);
+    return append(LogBatch.of(table, rows).withKey(key));
+  }
+
+  /** Opens the newest snapshot, without running a statement. The caller must close it. */
+  public Snapshot pin() throws StoreException {
+    return snapshot(pins::pin);
+  }
+
+  /**
+   * Opens a snapshot that a manifest lists, less whatever retention has dropped since. Empty if
+   * this store never had it, or has forgotten it or its blocklist.
+   */
+  public Optional<Snapshot> pin(CoveredSite listed) throws StoreException {
+    long mark = listed.hasRetainedFromMillis() ? listed.getRetainedFromMillis() : Head.NEVER;
+    Optional<Head> pinned =
+        exclusively(
+            open -> {
+              long oldestBlocklist = open.ledger.oldestBlocklist(KEPT_BLOCKLISTS);
+              Optional<Head> found =
+                  listed.getSequence() == 0
+                      ? Optional.of(Head.empty(site))
+                      : open.ledger.headAt(listed.getSequence());
+              return found
+                  .filter(head -> head.retainingFrom(mark).snapshot().equals(listed.getSnapshot()))
+                  .filter(
+                      head ->
+                          head.blocklistSequence() == 0
+                              || head.blocklistSequence() >= oldestBlocklist)
+                  .map(head -> pins.pin(head.retainingFrom(head().retainedFromMillis())));
+            });
+    return pinned.isPresent() ? Optional.of(snapshot(pinned::get)) : Optional.empty();
+  }
+
+  private Snapshot snapshot(Supplier<Head> pin) throws StoreException {
+    Open current = open;
+    Database database = (current != null ? current : ensureOpen()).database;
+    DuckDBConnection connection;
+    try {
+      connection = database.borrow();
+    } catch (SQLException e) {
+      throw failure(e);
+    }
+    Head head = pin.get();
+    return new Snapshot(
+        site,
+        head,
+        connection,
+        () -> {
+          database.giveBack(connection);
+          pins.release(head);
+        });
+  }
+
+  public Head head() {
+    return pins.newest();
+  }
+
+  /** {@link Head#chain} as it was after an earlier batch; empty once retention has forgotten it. */
+  public Optional<ByteString> chainAt(long sequence) throws StoreException {
+    return exclusively(open -> open.ledger.headAt(sequence).map(Head::chain));
+  }
+
+  /** The position in the last {@link Bookmark} that was committed for the source. */
+  public Optional<String> position(String source) throws StoreException {
+    return exclusively(open -> open.ledger.position(source));
+  }
+
+  /** Hides older log records from snapshots that are opened from now on. */
+  void retainFrom(long millis) throws StoreException {
+    exclusively(
+        open -> {
+          if (millis > head().retainedFromMillis()) {
+            Head head = head().retainingFrom(millis);
+            open.ledger.recordRetention(head, System.currentTimeMillis());
+            pins.publish(head);
+          }
+          return millis;
+        });
+  }
+
+  /** Frees the room of records that retention has hidden. False if a snapshot still reads some. */
+  boolean deleteHiddenRecords() throws StoreException {
+    return exclusively(
+        open -> {
+          long mark = pins.oldest().retainedFromMillis();
+          if (mark > recordsDeletedBefore) {
+            for (Table table : Tables.LOGS) {
+              open.database.execute(
+                  "DELETE FROM " + Schema.name(table) + " WHERE ts < " + Tables.timestamp(mark));
+            }
+            open.database.execute("CHECKPOINT");
+            recordsDeletedBefore = mark;
+          }
+          return mark == head().retainedFromMillis();
+        });
+  }
+
+  /** Their idempotency keys go with them. */
+  void forgetBatchesBefore(long millis) throws StoreException {
+    exclusively(open -> open.ledger.trim(head(), millis));
+  }
+
+  long createdAtMillis() throws StoreException {
+    return ensureOpen().database.createdAtMillis();
+  }
+
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    closeDatabase();
+    try {
+      folder.close();
+    } catch (IOException e) {
+      LOG.warn("Could not unlock the logs of {}: {}", site, e.getMessage());
+    }
+  }
+
+  private synchronized <T> T exclusively(Work<T> work) throws StoreException {
+    Open current = ensureOpen();
+    try {
+      return work.run(current);
+    } catch (StoreException e) {
+      throw e;
+    } catch (SQLException | IOException e) {
+      // DuckDB may now refuse everything, and only the files know whether a failed commit counts.
+      closeDatabase();
+      StoreException failure = failure(e);
+      try {
+        ensureOpen();
+      } catch (StoreException stillFailing) {
+        failure.addSuppressed(stillFailing);
+      }
+      throw failure;
+    }
+  }
+
+  private synchronized Open ensureOpen() throws StoreException {
+    if (closed) {
+      throw new StoreException("The site is shutting down: try again when it is back.", null);
+    }
+    if (open != null) {
+      return open;
+    }
+    Database database = null;
+    try {
+      database = Database.open(folder, site, limits);
+      Ledger ledger = new Ledger(database);
+      pins.publish(ledger.lastHead().orElse(Head.empty(site)));
+      Open opened = new Open(database, ledger);
+      open = opened;
+      return opened;
+    } catch (SQLException | IOException e) {
+      if (database != null) {
+        database.close();
+      }
+      throw e instanceof StoreException clear ? clear : failure(e);
+    }
+  }
+
+  private void closeDatabase() {
+    Open current = open;
+    open = null;
+    if (current != null) {
+      current.database.close();
+    }
+  }
+
+  private void checkRoom() throws StoreException {
+    long free = folder.freeBytes();
+    if (free < limits.reservedDiskBytes()) {
+      throw new StoreException(
+          "The disk of %s is full (%d MB free): make room, or keep fewer logs."
+              .formatted(folder.database(), free >> 20),
+          null);
+    }
+  }
+
+  private void deleteReplacedBlocklists(Open current) throws SQLException {
+    long oldestInUse = pins.oldest().blocklistSequence();
+    if (oldestInUse > blocklistsDeletedBefore) {
+      long oldestKept = Math.min(oldestInUse, current.ledger.oldestBlocklist(KEPT_BLOCKLISTS));
+      current.database.execute("DELETE FROM blocklist WHERE batch < " + oldestKept);
+      blocklistsDeletedBefore = oldestInUse;
+    }
+  }
+
+  private StoreException failure(Exception cause) {
+    String reason = String.valueOf(cause.getMessage()).lines().findFirst().orElse("");
+    return new StoreException(
+        "Cannot use " + folder.database() + " (" + reason + "): check its disk.", cause);
+  }
+}

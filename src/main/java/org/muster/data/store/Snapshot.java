@@ -1,0 +1,92 @@
+package org.muster.data.store;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.duckdb.DuckDBConnection;
+import org.muster.core.plan.Table;
+import org.muster.core.query.CoveredSite;
+import org.muster.core.schema.Schema;
+
+/**
+ * One fixed, durable state of a site's tables, and a connection to read it with. Any number of
+ * statements see the same rows until it is closed. For one thread at a time.
+ */
+public final class Snapshot implements AutoCloseable {
+  /** Statements that only read. */
+  public interface Reading {
+    void run(DuckDBConnection connection) throws SQLException;
+  }
+
+  private final String site;
+  private final Head head;
+  private final DuckDBConnection connection;
+  private final Runnable release;
+  private boolean closed;
+
+  Snapshot(String site, Head head, DuckDBConnection connection, Runnable release) {
+    this.site = site;
+    this.head = head;
+    this.connection = connection;
+    this.release = release;
+  }
+
+  /** The snapshot's line in a manifest. */
+  public CoveredSite covered() {
+    return head.describe(site);
+  }
+
+  public Head head() {
+    return head;
+  }
+
+  /**
+   * Runs statements over this snapshot's rows, in one transaction.
+   *
+   * <p>DuckDB drops a filter that its statistics show to pass every row, when it prepares a
+   * statement. Without a transaction it then runs the statement in a later one, and a batch that
+   * was committed in between gets past {@link #condition}.
+   */
+  public void read(Reading reading) throws SQLException {
+    execute("BEGIN");
+    try {
+      reading.run(connection);
+    } finally {
+      execute("ROLLBACK");
+    }
+  }
+
+  /**
+   * For what need not be exact: see {@link #read}. Lent from a pool: do not close it, and leave no
+   * transaction or temporary table behind.
+   */
+  public DuckDBConnection connection() {
+    return connection;
+  }
+
+  /** A subquery in parentheses, with the table's stored columns and this snapshot's rows. */
+  public String relation(Table table) {
+    return "(SELECT * FROM " + Schema.name(table) + " WHERE " + condition(table) + ")";
+  }
+
+  /** The WHERE clause of {@link #relation}, for those who name the table themselves. */
+  public String condition(Table table) {
+    checkArgument(Tables.STORED.contains(table), "%s is not stored", table);
+    return head.condition(table);
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      closed = true;
+      release.run();
+    }
+  }
+
+  private void execute(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package org.muster.data.store;
+
+import org.muster.protocol.recovery.History;
+
+/** Shows a store's batches to the recovery protocol. Retention does not change what it shows. */
+public record StoreHistory(SiteStore store) implements History {
+  @Override
+  public Mark newest() {
+    Head head = store.head();
+    return new Mark(head.sequence(), head.chain());
+  }
+
+  @Override
+  public boolean contradicts(Mark earlier) throws StoreException {
+    return store
+        .chainAt(earlier.sequence())
+        .filter(own -> !own.equals(earlier.chain()))
+        .isPresent();
+  }
+}

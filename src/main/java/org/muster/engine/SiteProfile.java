@@ -1,4 +1,0 @@
-package org.muster.engine;
-
-/** A site's row in the {@code sites} table. */
-public record SiteProfile(String site, String kind, String region) {}

@@ -1,7 +1,0 @@
-package org.muster.engine.sql;
-
-import java.util.function.Function;
-import org.muster.plan.Table;
-
-/** The site at which stage 0 runs. {@code relation} gives the SQL for its snapshot of a table. */
-public record Home(String kind, String region, Function<Table, String> relation) {}

@@ -1,4 +1,0 @@
-package org.muster.postgres.wire;
-
-/** One column of a result. */
-public record Field(String name, ValueType type) {}

@@ -1,0 +1,101 @@
+package org.muster.protocol.answers;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HexFormat;
+import java.util.Locale;
+import org.muster.core.plan.Column;
+import org.muster.core.query.Attestation;
+import org.muster.core.query.CoveredSite;
+import org.muster.core.query.Manifest;
+import org.muster.core.query.MissingSite;
+import org.muster.core.query.Query;
+import org.muster.core.schema.Timestamps;
+
+/** Writes an answer as clients see it, but for its ID and salt. */
+final class AnswerJson {
+  private static final JsonFactory JSON = new JsonFactory();
+
+  private AnswerJson() {}
+
+  static ByteString write(Query query, Manifest manifest, ByteString rows) {
+    ByteString.Output output =
+        ByteString.newOutput(rows.size() + 160 * manifest.getCoveredCount() + 2_048);
+    try (JsonGenerator json = JSON.createGenerator(output)) {
+      json.writeStartObject();
+      json.writeStringField("sql", query.getSql());
+      json.writeStringField("as_of", Timestamps.format(query.getAsOfMillis()));
+      json.writeStringField("query", HexFormat.of().toHexDigits(query.getKey()));
+      json.writeStringField("asked_by", query.getAskingSite());
+      json.writeArrayFieldStart("columns");
+      for (Column column : query.getPlan().getColumnsList()) {
+        json.writeStartObject();
+        json.writeStringField("name", column.getName());
+        json.writeStringField("type", column.getTypeName());
+        json.writeEndObject();
+      }
+      json.writeEndArray();
+      json.writeFieldName("rows");
+      json.writeRawValue(rows.toStringUtf8());
+      json.writeFieldName("manifest");
+      write(manifest, json);
+      json.writeEndObject();
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+    return output.toByteString();
+  }
+
+  private static void write(Manifest manifest, JsonGenerator json) throws IOException {
+    json.writeStartObject();
+    json.writeNumberField("members", manifest.getCoveredCount() + manifest.getMissingCount());
+    json.writeArrayFieldStart("covered");
+    for (CoveredSite site : manifest.getCoveredList()) {
+      json.writeStartObject();
+      json.writeStringField("site", site.getSite());
+      json.writeStringField("snapshot", HexFormat.of().formatHex(site.getSnapshot().toByteArray()));
+      json.writeNumberField("sequence", site.getSequence());
+      json.writeStringField(
+          "newest_record",
+          site.hasNewestRecordMillis() ? Timestamps.format(site.getNewestRecordMillis()) : null);
+      json.writeStringField(
+          "retained_from",
+          site.hasRetainedFromMillis() ? Timestamps.format(site.getRetainedFromMillis()) : null);
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    json.writeArrayFieldStart("missing");
+    for (MissingSite site : manifest.getMissingList()) {
+      json.writeStartObject();
+      json.writeStringField("site", site.getSite());
+      json.writeStringField("reason", site.getReason().name().toLowerCase(Locale.ROOT));
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    json.writeArrayFieldStart("seals");
+    for (Attestation seal : manifest.getSealsList()) {
+      write(seal, json);
+    }
+    json.writeEndArray();
+    json.writeFieldName("root");
+    write(manifest.getRoot(), json);
+    json.writeEndObject();
+  }
+
+  private static void write(Attestation attestation, JsonGenerator json) throws IOException {
+    json.writeStartObject();
+    json.writeStringField("site", attestation.getSite());
+    json.writeBinaryField("key", attestation.getPublicKey().toByteArray());
+    json.writeBinaryField("signature", attestation.getSignature().toByteArray());
+    if (!attestation.getEvidence().isEmpty()) {
+      json.writeBinaryField("evidence", attestation.getEvidence().toByteArray());
+      json.writeFieldName("covers");
+      json.writeArray(Ints.toArray(attestation.getCoversList()), 0, attestation.getCoversCount());
+    }
+    json.writeEndObject();
+  }
+}

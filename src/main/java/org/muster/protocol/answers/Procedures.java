@@ -1,0 +1,36 @@
+package org.muster.protocol.answers;
+
+import com.google.protobuf.Empty;
+import org.muster.protocol.answers.wire.Copy;
+import org.muster.protocol.answers.wire.CopyRequest;
+import org.muster.protocol.answers.wire.Kept;
+import org.muster.protocol.answers.wire.ListRequest;
+import org.muster.protocol.answers.wire.Listing;
+import org.muster.protocol.answers.wire.Offer;
+import org.muster.protocol.overlay.Procedure;
+import org.muster.protocol.overlay.Vigilance;
+
+/** The calls that store, find and repair answers. */
+final class Procedures {
+  static final Procedure<Copy, Kept> KEEP =
+      new Procedure<>("keep", Copy.parser(), Kept.parser(), Vigilance.NORMAL);
+
+  static final Procedure<CopyRequest, Copy> GET =
+      new Procedure<>("get", CopyRequest.parser(), Copy.parser(), Vigilance.NORMAL);
+
+  /** Has the callee get a copy from any member of its cell. */
+  static final Procedure<CopyRequest, Copy> SEARCH_CELL =
+      new Procedure<>("search-cell", CopyRequest.parser(), Copy.parser(), Vigilance.NORMAL);
+
+  static final Procedure<Offer, Empty> OFFER =
+      new Procedure<>("offer", Offer.parser(), Empty.parser(), Vigilance.PATIENT);
+
+  /** For a peer that has just started, and will not wait for the next offers. */
+  static final Procedure<Empty, Offer> ASK_FOR_OFFER =
+      new Procedure<>("ask-for-offer", Empty.parser(), Offer.parser(), Vigilance.NORMAL);
+
+  static final Procedure<ListRequest, Listing> LIST =
+      new Procedure<>("list", ListRequest.parser(), Listing.parser(), Vigilance.PATIENT);
+
+  private Procedures() {}
+}

@@ -1,0 +1,210 @@
+package org.muster.protocol.answers;
+
+import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.muster.core.roster.Member;
+import org.muster.core.runtime.Scope;
+import org.muster.protocol.answers.wire.Copy;
+import org.muster.protocol.answers.wire.CopyRequest;
+import org.muster.protocol.answers.wire.ListRequest;
+import org.muster.protocol.answers.wire.Listing;
+import org.muster.protocol.answers.wire.Offer;
+import org.muster.protocol.overlay.Calls;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.overlay.Procedure;
+import org.muster.protocol.overlay.ReplyListener;
+
+/**
+ * Keeps every answer on enough disks. Each holder offers digests of its shelves to their keepers,
+ * and a keeper whose digest differs fetches what it lacks.
+ *
+ * <p>That one exchange serves a lost disk, a damaged file, a new keeper and a stand-in handing
+ * back. It remembers nothing between turns, so there is nothing to get out of step. The receiver
+ * fetches, rather than the holders sending, so that fifteen holders do not each send the same copy.
+ */
+final class Repair {
+  private static final long TURN_MILLIS = 20_000;
+  private static final int SCRUBBED_EACH_TURN = 32;
+  private static final int ASKED_AT_START = 24;
+  private static final int FETCHES_AT_ONCE = 8;
+  private static final int MOST_WANTED = 100_000;
+
+  private final Overlay overlay;
+  private final Keepers keepers;
+  private final Shelves shelves;
+  private final Map<String, String> sourceByWanted = new LinkedHashMap<>();
+  private final Set<String> fetching = new HashSet<>();
+  private int openCalls;
+  private boolean started;
+  private boolean caughtUp;
+
+  Repair(Overlay overlay, Keepers keepers, Shelves shelves) {
+    this.overlay = overlay;
+    this.keepers = keepers;
+    this.shelves = shelves;
+    Calls calls = overlay.calls();
+    calls.serve(
+        Procedures.OFFER,
+        (offer, responder) -> {
+          responder.reply(Empty.getDefaultInstance());
+          compare(responder.caller(), offer);
+        });
+    calls.serve(
+        Procedures.ASK_FOR_OFFER,
+        (_, responder) ->
+            responder.reply(offers().getOrDefault(responder.caller(), Offer.newBuilder()).build()));
+    calls.serve(Procedures.LIST, (request, responder) -> responder.reply(list(request)));
+  }
+
+  void start() {
+    long point = overlay.roster().find(overlay.self()).map(Member::id).orElse(0L);
+    for (Member member : overlay.nearest(point, ASKED_AT_START)) {
+      String site = member.site();
+      call(
+          site,
+          Procedures.ASK_FOR_OFFER,
+          Empty.getDefaultInstance(),
+          offer -> offer.ifPresent(given -> compare(site, given)));
+    }
+    started = true;
+    overlay
+        .loop()
+        .schedule(TURN_MILLIS / 2 + overlay.loop().random().nextLong(TURN_MILLIS), this::turn);
+  }
+
+  /** Whether this peer has fetched what the members around it offered when it started. */
+  boolean isCaughtUp() {
+    return caughtUp;
+  }
+
+  private void turn() {
+    overlay.loop().schedule(TURN_MILLIS, this::turn);
+    shelves.scrub(SCRUBBED_EACH_TURN);
+    offers().forEach((site, offer) -> call(site, Procedures.OFFER, offer.build(), _ -> {}));
+  }
+
+  private Map<String, Offer.Builder> offers() {
+    Map<String, Offer.Builder> offers = new TreeMap<>();
+    shelves
+        .digests()
+        .forEach(
+            (shelf, digest) -> {
+              for (String site : keepers.inReach(shelf)) {
+                offers
+                    .computeIfAbsent(site, _ -> Offer.newBuilder())
+                    .putDigestByShelf(shelf, digest);
+              }
+            });
+    offers.remove(overlay.self());
+    return offers;
+  }
+
+  private void compare(String holder, Offer offer) {
+    var differing = ListRequest.newBuilder();
+    offer
+        .getDigestByShelfMap()
+        .forEach(
+            (shelf, digest) -> {
+              if (!digest.equals(shelves.digests().get(shelf))) {
+                differing.addShelves(shelf);
+              }
+            });
+    if (differing.getShelvesCount() > 0) {
+      call(
+          holder,
+          Procedures.LIST,
+          differing.build(),
+          listing -> listing.ifPresent(given -> want(holder, given)));
+    }
+  }
+
+  private Listing list(ListRequest request) {
+    var listing = Listing.newBuilder();
+    for (int shelf : request.getShelvesList()) {
+      if (listing.getLocatorsCount() < MOST_WANTED) {
+        listing.addAllLocators(shelves.locators(shelf));
+      }
+    }
+    return listing.build();
+  }
+
+  private void want(String holder, Listing listing) {
+    for (String locator : listing.getLocatorsList()) {
+      if (!shelves.holds(locator)
+          && !fetching.contains(locator)
+          && AnswerCodec.isLocator(locator)
+          && sourceByWanted.size() < MOST_WANTED) {
+        sourceByWanted.put(locator, holder);
+      }
+    }
+    fetchMore();
+  }
+
+  private void fetchMore() {
+    while (fetching.size() < FETCHES_AT_ONCE && !sourceByWanted.isEmpty()) {
+      String locator = sourceByWanted.keySet().iterator().next();
+      String holder = Optional.ofNullable(sourceByWanted.remove(locator)).orElseThrow();
+      if (!shelves.holds(locator)) {
+        fetching.add(locator);
+        call(
+            holder,
+            Procedures.GET,
+            CopyRequest.newBuilder().setLocator(locator).build(),
+            copy -> keep(locator, copy));
+      }
+    }
+    caughtUp |= started && openCalls == 0 && fetching.isEmpty();
+  }
+
+  private void keep(String locator, Optional<Copy> copy) {
+    if (copy.isEmpty() || copy.get().getCiphertext().isEmpty()) {
+      fetching.remove(locator);
+      return;
+    }
+    shelves.write(
+        locator,
+        copy.get().getCiphertext(),
+        stored -> {
+          fetching.remove(locator);
+          if (!stored) {
+            // The rest would fail too. They are offered again next turn.
+            sourceByWanted.clear();
+          }
+          fetchMore();
+        });
+  }
+
+  /** Gives up on a silent site, with an empty reply: the next turn will do as well. */
+  private <Q extends MessageLite, R extends MessageLite> void call(
+      String site, Procedure<Q, R> procedure, Q request, Consumer<Optional<R>> done) {
+    Scope call = new Scope();
+    Consumer<Optional<R>> end =
+        reply -> {
+          call.cancel();
+          done.accept(reply);
+          openCalls--;
+          fetchMore();
+        };
+    var listener =
+        new ReplyListener<R>() {
+          @Override
+          public void replied(R reply) {
+            end.accept(Optional.of(reply));
+          }
+
+          @Override
+          public void silent() {
+            end.accept(Optional.empty());
+          }
+        };
+    openCalls++;
+    call.add(overlay.calls().call(site, procedure, request, Calls.BACKGROUND, listener));
+  }
+}

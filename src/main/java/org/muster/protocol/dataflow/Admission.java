@@ -1,0 +1,159 @@
+package org.muster.protocol.dataflow;
+
+import com.google.protobuf.Empty;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.muster.core.query.Terms;
+import org.muster.core.roster.Member;
+import org.muster.protocol.dataflow.wire.Backlog;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.overlay.Responder;
+
+/**
+ * Decides whether a new query could still finish in time.
+ *
+ * <p>Every site serves every query in one order, so a query taken on too late is not merely lost:
+ * it uses up the time of those behind it. The largest sites and the thinnest links fall behind
+ * first, and a root may be neither. So a site that is behind tells its neighbours, and a root takes
+ * its own neighbours as a sample of the pact. Replies would bring that news too late, since they
+ * wait in the very queue that they would report.
+ */
+final class Admission {
+  private static final double SHARE_OF_DEADLINE = 0.75;
+
+  /**
+   * A long queue spares a surge its 429s. In a flood most get one anyway, and a long queue only
+   * brings the rest so near their deadlines that any slowing loses them all.
+   */
+  private static final double SHARE_IN_A_FLOOD = 0.4;
+
+  /** A flood is when this many more queries have lately been turned away than taken on. */
+  private static final double FLOOD = 3;
+
+  /** With fewer in custody, as at each peer of a large pact, their turnover is mostly noise. */
+  private static final int LEAST_OPEN = 20;
+
+  private static final int LEAST_OPEN_IN_A_FLOOD = 10;
+  private static final double EXCESS_HALF_LIFE_MILLIS = 10_000;
+  private static final long WORTH_REPORTING_MILLIS = 2_000;
+
+  /** A custodian speaks up far sooner, since its roles can go to someone else. */
+  private static final long WORTH_SPARING_MILLIS = 150;
+
+  private static final long REPORT_GAP_MILLIS = 1_000;
+
+  /** Cancelled work vanishes from a queue, so old news cannot be trusted to run its course. */
+  private static final long REPORT_LIFETIME_MILLIS = 3_000;
+
+  /**
+   * Of the sites that a query could do without. The rest is for the sample's error, and for churn.
+   */
+  private static final double SHARE_OF_SLACK = 1 / 3.0;
+
+  /** A client that accepts less coverage than this still does not ask for it. */
+  private static final double LEAST_COVERAGE = 0.8;
+
+  /** Up to here a peer's neighbours are too few to stand for the pact, so everyone is told. */
+  private static final int SMALL_PACT = 64;
+
+  private record Report(long heardAt, long millis) {}
+
+  private final Overlay overlay;
+  private final Engine engine;
+  private final Map<String, Report> reports = new LinkedHashMap<>();
+  private final Turnover turnover;
+  private double excessRefusals;
+  private long decidedAt = Long.MIN_VALUE / 2;
+  private long reportedAt = Long.MIN_VALUE / 2;
+
+  Admission(Overlay overlay, Engine engine) {
+    this.overlay = overlay;
+    this.engine = engine;
+    this.turnover = new Turnover(overlay.loop());
+  }
+
+  /** Call it when work arrives. Costs nothing unless this site is behind. */
+  void reportBacklog() {
+    long now = overlay.loop().now();
+    long millis = ownBacklogMillis();
+    long worthReporting = turnover.open() > 0 ? WORTH_SPARING_MILLIS : WORTH_REPORTING_MILLIS;
+    if (millis >= worthReporting && now - reportedAt >= REPORT_GAP_MILLIS) {
+      reportedAt = now;
+      Backlog backlog = Backlog.newBuilder().setMillis(millis).build();
+      sample().forEach(site -> overlay.calls().notice(site, Procedures.BUSY, backlog));
+    }
+  }
+
+  void heard(Backlog backlog, Responder<Empty> sender) {
+    long millis = Math.clamp(backlog.getMillis(), 0, Timetable.LONGEST_MILLIS);
+    reports.put(sender.caller(), new Report(overlay.loop().now(), millis));
+    sender.reply(Empty.getDefaultInstance());
+  }
+
+  boolean admits(Terms terms, long remainingMillis) {
+    long now = overlay.loop().now();
+    excessRefusals *= StrictMath.pow(0.5, (now - decidedAt) / EXCESS_HALF_LIFE_MILLIS);
+    decidedAt = now;
+    double share = isFlooded() ? SHARE_IN_A_FLOOD : SHARE_OF_DEADLINE;
+    boolean admitted = finishesWithin(Math.max(0, remainingMillis) * share, terms);
+    excessRefusals = Math.max(0, excessRefusals + (admitted ? -1 : 1));
+    return admitted;
+  }
+
+  /**
+   * Whether the site is better spared a new role. Merging and reducing are most of a custodian's
+   * work, and one slow machine would otherwise hold up every query on its tracks. When many are
+   * behind, moving roles about only costs handshakes.
+   */
+  boolean isBehindOthers(String site) {
+    forgetOldReports();
+    return reports.containsKey(site) && 3 * reports.size() <= sample().size();
+  }
+
+  Turnover turnover() {
+    return turnover;
+  }
+
+  private boolean finishesWithin(double limit, Terms terms) {
+    long now = overlay.loop().now();
+    forgetOldReports();
+    long behind =
+        reports.values().stream()
+            .filter(report -> report.millis() - (now - report.heardAt()) > limit)
+            .count();
+    double slack = 1 - Math.max(LEAST_COVERAGE, terms.getMinCoverage());
+    long tolerated = Math.round(SHARE_OF_SLACK * slack * (sample().size() + 1));
+    // Queries also pile up behind a cut, and there a refusal that names the missing says more.
+    boolean busy =
+        reports.values().stream().anyMatch(report -> report.millis() >= WORTH_REPORTING_MILLIS)
+            || ownBacklogMillis() >= WORTH_REPORTING_MILLIS;
+    boolean telling =
+        isFlooded()
+            ? turnover.open() >= LEAST_OPEN_IN_A_FLOOD
+            : busy && turnover.open() >= LEAST_OPEN;
+    return behind <= Math.max(0, tolerated)
+        && ownBacklogMillis() <= limit
+        && (turnover.expectedMillis() <= limit || !telling);
+  }
+
+  private void forgetOldReports() {
+    long now = overlay.loop().now();
+    reports.values().removeIf(report -> now - report.heardAt() > REPORT_LIFETIME_MILLIS);
+  }
+
+  private boolean isFlooded() {
+    return excessRefusals >= FLOOD;
+  }
+
+  private List<String> sample() {
+    List<Member> members = overlay.roster().members();
+    return members.size() > SMALL_PACT
+        ? overlay.neighbours()
+        : members.stream().map(Member::site).filter(site -> !site.equals(overlay.self())).toList();
+  }
+
+  private long ownBacklogMillis() {
+    return Math.max(engine.backlogMillis(), overlay.links().backlogMillis());
+  }
+}

@@ -1,0 +1,172 @@
+package org.muster.protocol.dataflow;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.muster.core.query.MissingSite;
+import org.muster.core.query.Outcome;
+import org.muster.core.query.Progress;
+import org.muster.core.query.Query;
+import org.muster.core.roster.Member;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Scope;
+import org.muster.protocol.dataflow.Counters.Counter;
+import org.muster.protocol.dataflow.wire.ProgressRequest;
+import org.muster.protocol.dataflow.wire.RunRequest;
+import org.muster.protocol.dataflow.wire.SignedQuery;
+import org.muster.protocol.overlay.Calls;
+import org.muster.protocol.overlay.Cells;
+import org.muster.protocol.overlay.ReplyListener;
+import org.muster.protocol.overlay.Succession;
+
+/**
+ * One query at the peer where it was asked. It keeps the query put at a live root, which is the
+ * key's owner in this peer's own cell, and has an outcome by the deadline whatever happens.
+ */
+public final class Asking implements Cancellable {
+  /** For the root's refusal, which can name who is missing, to get here before this peer's own. */
+  private static final long GRACE_MILLIS = 400;
+
+  private final Context context;
+  private final Query query;
+  private final SignedQuery signed;
+  private final long deadline;
+  private final Consumer<Outcome> done;
+  private final Succession succession;
+  private final Scope scope = new Scope();
+  private final List<String> liveRoots = new ArrayList<>();
+  private boolean oneHasResigned;
+  private Cancellable progressCall = Cancellable.NOTHING;
+
+  Asking(Context context, Question question, long remainingMillis, Consumer<Outcome> done) {
+    Cells cells = Cells.of(context.overlay().roster());
+    String self = context.overlay().self();
+    this.context = context;
+    this.done = done;
+    this.deadline = context.loop().now() + remainingMillis;
+    this.query =
+        Query.newBuilder()
+            .setKey(context.loop().random().nextLong())
+            .setAskingSite(self)
+            .setAnalyst(question.analyst())
+            .setIssuedAtMillis(context.loop().wallClock())
+            .setCellBits(cells.bits())
+            .setPlan(question.plan())
+            .setSql(question.sql())
+            .setAsOfMillis(question.asOfMillis())
+            .setTerms(question.terms())
+            .build();
+    this.signed = context.signatures().sign(query);
+    int home = cells.cellOf(self);
+    this.succession = new Succession(context.overlay(), cells.bits(), query.getKey(), home);
+  }
+
+  void start() {
+    context.counters().add(Counter.QUERIES_ASKED, 1);
+    long patience = Math.max(0, deadline + GRACE_MILLIS - context.loop().now());
+    scope.add(context.loop().schedule(patience, this::giveUp));
+    scope.add(() -> progressCall.cancel());
+    appointRoot();
+  }
+
+  /**
+   * Asks the root how far it is. No reply comes if the query ends, or this is called again, first.
+   */
+  public void progress(Consumer<Progress> reply) {
+    progressCall.cancel();
+    if (!scope.isCancelled() && !liveRoots.isEmpty()) {
+      var request = ProgressRequest.newBuilder().setKey(query.getKey()).build();
+      progressCall =
+          context
+              .calls()
+              .call(
+                  liveRoots.getFirst(),
+                  Procedures.PROGRESS,
+                  request,
+                  Calls.BACKGROUND,
+                  reply::accept);
+    }
+  }
+
+  /** Stops the query across the pact: each role that loses its call cancels those it made. */
+  @Override
+  public void cancel() {
+    scope.cancel();
+  }
+
+  private void appointRoot() {
+    succession.next(context.admission()::isBehindOthers).ifPresent(this::putAt);
+  }
+
+  private void putAt(String root) {
+    liveRoots.add(root);
+    var request =
+        RunRequest.newBuilder()
+            .setQuery(signed)
+            .setRemainingMillis(remainingMillis())
+            .setMayResign(!oneHasResigned)
+            .build();
+    var listener =
+        new ReplyListener<Outcome>() {
+          @Override
+          public void replied(Outcome outcome) {
+            liveRoots.remove(root);
+            if (outcome.getRefusal().getResigned() && liveRoots.isEmpty()) {
+              // If the next is cut off too then so is this peer, and that root's refusal will say
+              // so.
+              oneHasResigned = true;
+              context.counters().add(Counter.ROOT_FAILOVERS, 1);
+              putAt(
+                  succession
+                      .next(context.admission()::isBehindOthers)
+                      .orElse(context.overlay().self()));
+            } else if (!outcome.hasRefusal() || liveRoots.isEmpty()) {
+              // A root that was paused refuses on waking, while its successor may yet answer.
+              finish(outcome);
+            }
+          }
+
+          @Override
+          public void silent() {
+            liveRoots.remove(root);
+            if (liveRoots.isEmpty()) {
+              context.counters().add(Counter.ROOT_FAILOVERS, 1);
+              appointRoot();
+            }
+          }
+
+          @Override
+          public void back() {
+            liveRoots.add(root);
+          }
+        };
+    scope.add(
+        context.calls().call(root, Procedures.RUN, request, query.getIssuedAtMillis(), listener));
+  }
+
+  private long remainingMillis() {
+    return Math.max(0, deadline - context.loop().now());
+  }
+
+  private void giveUp() {
+    var refusal =
+        Outcome.Refusal.newBuilder()
+            .setMessage("No peer that could run the query replied by the deadline.");
+    context.overlay().roster().members().stream()
+        .map(Member::site)
+        .sorted()
+        .forEach(site -> refusal.addMissingBuilder().setSite(site).setReason(reasonFor(site)));
+    finish(Outcome.newBuilder().setRefusal(refusal).build());
+  }
+
+  private MissingSite.Reason reasonFor(String site) {
+    return context.overlay().links().isLinked(site)
+        ? MissingSite.Reason.LATE
+        : MissingSite.Reason.UNREACHABLE;
+  }
+
+  private void finish(Outcome outcome) {
+    scope.cancel();
+    done.accept(outcome);
+  }
+}

@@ -1,0 +1,198 @@
+package org.muster.protocol.dataflow;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Query;
+import org.muster.core.runtime.Cancellable;
+import org.muster.protocol.dataflow.Counters.Counter;
+import org.muster.protocol.dataflow.wire.CollectReply;
+import org.muster.protocol.dataflow.wire.CollectRequest;
+import org.muster.protocol.dataflow.wire.Round;
+import org.muster.protocol.dataflow.wire.Seal;
+import org.muster.protocol.overlay.ReplyListener;
+import org.muster.protocol.overlay.Succession;
+
+/**
+ * The root's hold on one cell: it keeps a live custodian there, and has that custodian's newest
+ * seal.
+ *
+ * <p>A call for the next seal stays open until the query ends. It is the custodian's lease, and the
+ * root's way of watching it. A silent custodian is succeeded but not dismissed, since it may be
+ * back before its successor is done.
+ */
+final class CellSeat implements Cancellable {
+  /** The root. */
+  interface Listener {
+    void changed();
+
+    void failed(String message);
+  }
+
+  /** A seal, and where its rows are. */
+  record Sealed(int cell, String custodian, Seal seal) {
+    Round.Source source() {
+      return Round.Source.newBuilder().setCustodian(custodian).setSeal(seal.getId()).build();
+    }
+  }
+
+  private final Context context;
+  private final Query query;
+  private final int cell;
+  private final Supplier<CollectRequest.Builder> request;
+  private final Listener listener;
+  private final Succession succession;
+  private final List<Custodian> custodians = new ArrayList<>();
+
+  CellSeat(
+      Context context,
+      Query query,
+      int cell,
+      Supplier<CollectRequest.Builder> request,
+      Listener listener) {
+    this.context = context;
+    this.query = query;
+    this.cell = cell;
+    this.request = request;
+    this.listener = listener;
+    this.succession = new Succession(context.overlay(), query.getCellBits(), query.getKey(), cell);
+  }
+
+  /** The root is its own cell's custodian. */
+  void fillWithSelf() {
+    appoint(succession.appoint(context.overlay().self()));
+  }
+
+  /** Appoints a custodian unless there is a live one, or nobody is left to try. */
+  void fill() {
+    if (!isFilled()) {
+      succession.next(context.admission()::isBehindOthers).ifPresent(this::appoint);
+    }
+  }
+
+  boolean isFilled() {
+    return custodians.stream().anyMatch(custodian -> custodian.live);
+  }
+
+  boolean hasMetSilence() {
+    return custodians.stream().anyMatch(custodian -> custodian.wasSilent);
+  }
+
+  /** The widest seal of a live custodian. */
+  Optional<Sealed> sealed() {
+    return custodians.stream()
+        .filter(custodian -> custodian.live)
+        .flatMap(custodian -> custodian.sealed().stream())
+        .max(Comparator.comparingInt(held -> held.seal().getCoveredCount()));
+  }
+
+  /** Whether the rows of that seal can still be had, as far as the root can tell. */
+  boolean stillHolds(Sealed chosen) {
+    long custody = chosen.seal().getId().getCustody();
+    return custodians.stream()
+        .anyMatch(
+            custodian ->
+                custodian.live
+                    && custodian.seal != null
+                    && custodian.seal.getId().getCustody() == custody);
+  }
+
+  /** Replaces a custodian that the root can reach, and the other custodians cannot. */
+  void dismiss(String site) {
+    for (Custodian custodian : List.copyOf(custodians)) {
+      if (custodian.site.equals(site)) {
+        custodian.dismissed = true;
+        custodian.lose();
+      }
+    }
+  }
+
+  @Override
+  public void cancel() {
+    custodians.forEach(custodian -> custodian.call.cancel());
+  }
+
+  private void appoint(String site) {
+    if (!custodians.isEmpty()) {
+      context.counters().add(Counter.CUSTODIAN_FAILOVERS, 1);
+    }
+    Custodian custodian = new Custodian(site);
+    custodians.add(custodian);
+    custodian.askForNextSeal();
+  }
+
+  private final class Custodian implements ReplyListener<CollectReply> {
+    private final String site;
+    private boolean live = true;
+    private boolean dismissed;
+    private boolean wasSilent;
+    private @Nullable Seal seal;
+    private Cancellable call = Cancellable.NOTHING;
+
+    Custodian(String site) {
+      this.site = site;
+    }
+
+    @Override
+    public void replied(CollectReply reply) {
+      switch (reply.getKindCase()) {
+        case SEAL -> {
+          if (!context.attestations().isSealedBy(site, query, reply.getSeal())) {
+            lose();
+            return;
+          }
+          live = !dismissed;
+          seal = reply.getSeal();
+          askForNextSeal();
+          listener.changed();
+        }
+        case FAILURE -> listener.failed(reply.getFailure());
+        case RESIGNED, KIND_NOT_SET -> lose();
+      }
+    }
+
+    @Override
+    public void silent() {
+      wasSilent = true;
+      lose();
+    }
+
+    private void lose() {
+      live = false;
+      fill();
+      listener.changed();
+    }
+
+    /** A needless successor costs one cell's work; a late one costs the whole query its time. */
+    @Override
+    public void overdue() {
+      if (live && custodians.stream().filter(custodian -> custodian.live).count() == 1) {
+        succession.next(context.admission()::isBehindOthers).ifPresent(CellSeat.this::appoint);
+      }
+    }
+
+    @Override
+    public void back() {
+      live = !dismissed;
+      listener.changed();
+    }
+
+    private Optional<Sealed> sealed() {
+      return Optional.ofNullable(seal).map(newest -> new Sealed(cell, site, newest));
+    }
+
+    private void askForNextSeal() {
+      CollectRequest.Builder next = request.get();
+      if (seal != null) {
+        next.setKnown(seal.getId());
+      }
+      call =
+          context
+              .calls()
+              .call(site, Procedures.COLLECT, next.build(), query.getIssuedAtMillis(), this);
+    }
+  }
+}

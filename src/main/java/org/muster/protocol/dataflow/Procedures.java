@@ -1,0 +1,46 @@
+package org.muster.protocol.dataflow;
+
+import com.google.protobuf.Empty;
+import org.muster.core.query.Outcome;
+import org.muster.core.query.Progress;
+import org.muster.protocol.dataflow.wire.Backlog;
+import org.muster.protocol.dataflow.wire.CollectReply;
+import org.muster.protocol.dataflow.wire.CollectRequest;
+import org.muster.protocol.dataflow.wire.ContributeReply;
+import org.muster.protocol.dataflow.wire.ContributeRequest;
+import org.muster.protocol.dataflow.wire.ProgressRequest;
+import org.muster.protocol.dataflow.wire.ReduceReply;
+import org.muster.protocol.dataflow.wire.ReduceRequest;
+import org.muster.protocol.dataflow.wire.RunRequest;
+import org.muster.protocol.dataflow.wire.SliceReply;
+import org.muster.protocol.dataflow.wire.SliceRequest;
+import org.muster.protocol.overlay.Procedure;
+import org.muster.protocol.overlay.Vigilance;
+
+/** The calls between a query's roles, in the order in which they are made. */
+final class Procedures {
+  static final Procedure<RunRequest, Outcome> RUN =
+      new Procedure<>("run", RunRequest.parser(), Outcome.parser(), Vigilance.CLOSE);
+
+  static final Procedure<CollectRequest, CollectReply> COLLECT =
+      new Procedure<>("collect", CollectRequest.parser(), CollectReply.parser(), Vigilance.CLOSE);
+
+  static final Procedure<ContributeRequest, ContributeReply> CONTRIBUTE =
+      new Procedure<>(
+          "contribute", ContributeRequest.parser(), ContributeReply.parser(), Vigilance.NORMAL);
+
+  static final Procedure<ReduceRequest, ReduceReply> REDUCE =
+      new Procedure<>("reduce", ReduceRequest.parser(), ReduceReply.parser(), Vigilance.PATIENT);
+
+  static final Procedure<SliceRequest, SliceReply> SLICE =
+      new Procedure<>("slice", SliceRequest.parser(), SliceReply.parser(), Vigilance.PATIENT);
+
+  static final Procedure<ProgressRequest, Progress> PROGRESS =
+      new Procedure<>("progress", ProgressRequest.parser(), Progress.parser(), Vigilance.PATIENT);
+
+  /** Only ever a notice. */
+  static final Procedure<Backlog, Empty> BUSY =
+      new Procedure<>("busy", Backlog.parser(), Empty.parser(), Vigilance.PATIENT);
+
+  private Procedures() {}
+}

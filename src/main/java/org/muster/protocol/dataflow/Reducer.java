@@ -1,0 +1,201 @@
+package org.muster.protocol.dataflow;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.muster.core.plan.Plan;
+import org.muster.core.query.Batch;
+import org.muster.core.query.Bundle;
+import org.muster.protocol.dataflow.Counters.Counter;
+import org.muster.protocol.dataflow.wire.Effort;
+import org.muster.protocol.dataflow.wire.ReduceReply;
+import org.muster.protocol.dataflow.wire.ReduceRequest;
+import org.muster.protocol.dataflow.wire.Round;
+import org.muster.protocol.dataflow.wire.SliceRequest;
+
+/**
+ * Runs one partition of every stage after the sites'.
+ *
+ * <p>A stage runs when it has one slice, even an empty one, from each producer that the round
+ * names, and never on less. If one is gone it waits for ever: the root starts another round.
+ */
+final class Reducer {
+  /** Long enough for a relay to be found, where one link alone is cut. */
+  private static final long WATCH_GAP_MILLIS = 800;
+
+  private record Output(int round, int stage) {}
+
+  private final Job job;
+  private final long attempt;
+  private final Plan plan;
+  private final Map<Integer, Eventual<ReduceReply>> repliesByRound = new HashMap<>();
+  private final Map<Output, Eventual<List<Bundle>>> outputs = new HashMap<>();
+
+  /** A request for a slice of a seal names no round, so later rounds find it here. */
+  private final Map<SliceRequest, Eventual<Bundle>> inputs = new HashMap<>();
+
+  /** By round: this partition's own, and those of the partitions that it has had slices from. */
+  private final SetMultimap<Integer, Effort> efforts = LinkedHashMultimap.create();
+
+  Reducer(Job job, long attempt) {
+    this.job = job;
+    this.attempt = attempt;
+    this.plan = job.query().getPlan();
+  }
+
+  /** Starts the round unless it has been started. Only partition 0 ever gets the answer's rows. */
+  Eventual<ReduceReply> run(ReduceRequest request) {
+    Round round = request.getRound();
+    Eventual<ReduceReply> reply = new Eventual<>();
+    Eventual<ReduceReply> known = repliesByRound.putIfAbsent(round.getNumber(), reply);
+    if (known != null) {
+      return known;
+    }
+    job.context().counters().add(Counter.PARTITIONS_REDUCED, 1);
+    for (int source = 0;
+        source < Math.min(request.getSlicesCount(), round.getSourcesCount());
+        source++) {
+      Eventual<Bundle> slice = new Eventual<>();
+      slice.set(request.getSlices(source));
+      inputs.put(sliceRequest(request, 0, source), slice);
+      job.rowsCameFrom(round.getSources(source).getCustodian());
+    }
+    for (int stage = 1; stage < plan.getStagesCount(); stage++) {
+      if (request.getPartition() < width(round, stage)) {
+        runStage(request, stage, reply);
+      }
+    }
+    if (request.getPartition() > 0) {
+      watchSources(round, List.of(), reply);
+    }
+    return reply;
+  }
+
+  /** One slice for each partition. It may be asked for before this peer has heard of the round. */
+  Eventual<List<Bundle>> output(int round, int stage) {
+    return outputs.computeIfAbsent(new Output(round, stage), _ -> new Eventual<>());
+  }
+
+  /** For EXPLAIN ANALYZE. Partition 0 runs every stage, so in the end it has heard from all. */
+  Iterable<Effort> efforts(int round) {
+    return efforts.get(round);
+  }
+
+  /** The root watches every custodian too, but it may still hear one that this peer cannot. */
+  private void watchSources(Round round, List<String> silentBefore, Eventual<ReduceReply> reply) {
+    List<String> silent =
+        round.getSourcesList().stream()
+            .map(Round.Source::getCustodian)
+            .filter(job.context().overlay().links()::suspects)
+            .toList();
+    if (silent.stream().anyMatch(silentBefore::contains)) {
+      reply.set(ReduceReply.newBuilder().addAllSilentSources(silent).build());
+    } else {
+      job.schedule(WATCH_GAP_MILLIS, () -> watchSources(round, silent, reply));
+    }
+  }
+
+  private void runStage(ReduceRequest request, int stage, Eventual<ReduceReply> reply) {
+    Round round = request.getRound();
+    Engine engine = job.context().engine();
+    Eventual.all(inputsOf(request, stage))
+        .then(
+            slices -> {
+              long startedAt = job.context().loop().now();
+              if (stage == plan.getStagesCount() - 1) {
+                job.<ByteString>compute(
+                    done -> engine.finish(job.query(), slices, done),
+                    rows -> {
+                      note(round, stage, startedAt, slices, List.of());
+                      reply.set(
+                          ReduceReply.newBuilder()
+                              .setRows(rows)
+                              .addAllEfforts(efforts(round.getNumber()))
+                              .build());
+                    });
+              } else {
+                job.<List<Bundle>>compute(
+                    done -> engine.reduce(job.query(), stage, slices, round.getLayout(), done),
+                    result -> {
+                      note(round, stage, startedAt, slices, result);
+                      output(round.getNumber(), stage).set(result);
+                    });
+              }
+            });
+  }
+
+  private void note(Round round, int stage, long startedAt, List<Bundle> read, List<Bundle> made) {
+    if (Analysis.isWanted(plan)) {
+      long millis = job.context().loop().now() - startedAt;
+      efforts.put(
+          round.getNumber(),
+          Analysis.effort(stage, job.context().overlay().self(), millis, read, made));
+    }
+  }
+
+  private List<Eventual<Bundle>> inputsOf(ReduceRequest request, int stage) {
+    List<Eventual<Bundle>> slices = new ArrayList<>();
+    int[] producers =
+        plan.getStages(stage).getReadsList().stream()
+            .mapToInt(exchange -> plan.getExchanges(exchange).getStage())
+            .distinct()
+            .toArray();
+    for (int producer : producers) {
+      for (int source = 0; source < width(request.getRound(), producer); source++) {
+        String custodian = request.getRound().getSources(source).getCustodian();
+        slices.add(
+            inputs.computeIfAbsent(
+                sliceRequest(request, producer, source), slice -> fetch(custodian, slice)));
+      }
+    }
+    return slices;
+  }
+
+  /** How many of the round's sources, from the first on, run the stage. */
+  private int width(Round round, int stage) {
+    if (stage == 0) {
+      return round.getSourcesCount();
+    }
+    return plan.getStages(stage).getSingle() ? 1 : round.getLayout().getPartitions();
+  }
+
+  private SliceRequest sliceRequest(ReduceRequest request, int producer, int source) {
+    Round round = request.getRound();
+    return SliceRequest.newBuilder()
+        .setAttempt(attempt)
+        .setSeal(round.getSources(source).getSeal())
+        .setPartition(request.getPartition())
+        .setStage(producer)
+        .setLayout(round.getLayout())
+        .setRound(producer == 0 ? 0 : round.getNumber())
+        .build();
+  }
+
+  private Eventual<Bundle> fetch(String custodian, SliceRequest request) {
+    Eventual<Bundle> slice = new Eventual<>();
+    job.call(
+        custodian,
+        Procedures.SLICE,
+        request,
+        reply -> {
+          if (reply.hasSlice()) {
+            count(custodian, request, reply.getSlice());
+            efforts.putAll(request.getRound(), reply.getEffortsList());
+            slice.set(reply.getSlice());
+          }
+        });
+    return slice;
+  }
+
+  private void count(String custodian, SliceRequest request, Bundle slice) {
+    job.rowsCameFrom(custodian);
+    if (request.getStage() == 0) {
+      long rows = slice.getBatchesList().stream().mapToLong(Batch::getRows).sum();
+      job.context().counters().add(Counter.REHASHED_ROWS_IN, rows);
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package org.muster.protocol.dataflow;
+
+/**
+ * The latest moments, on this peer's clock, for each step of a query. They are ceilings: nothing
+ * waits for one when it could go on.
+ *
+ * <p>Each leaves what the later steps need rather than a fixed share of the deadline. In a surge
+ * nearly all of a query's time is queueing at the sites, and sealing earlier would only leave out
+ * healthy ones.
+ *
+ * @param sealBy custodians go on without sites that are still working
+ * @param chooseBy the root goes on without cells that have not sealed
+ * @param coverBy the root stops hoping for enough sites
+ * @param replyBy the root refuses, wherever it has got to
+ */
+record Timetable(long sealBy, long chooseBy, long coverBy, long replyBy) {
+  static final long LONGEST_MILLIS = 3_600_000;
+
+  static Timetable of(long now, long remainingMillis) {
+    long total = Math.clamp(remainingMillis, 0, LONGEST_MILLIS);
+    long deadline = now + total;
+    return new Timetable(
+        deadline - Math.min(total * 40 / 100, 3_500),
+        deadline - Math.min(total * 25 / 100, 2_500),
+        deadline - Math.min(total * 10 / 100, 1_000),
+        deadline);
+  }
+}

@@ -1,0 +1,108 @@
+package org.muster.protocol.membership;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.muster.core.runtime.Cancellable;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.overlay.Procedure;
+
+/**
+ * One level of a roll call: asks several parties, learns what each knows, and adds up who attended.
+ * It ends when all have replied or fallen silent, and waits for stragglers only so long.
+ */
+final class Gathering {
+  /** Gives the next site to try for one party. */
+  interface Party {
+    Optional<String> nextSite();
+
+    Summons summons();
+  }
+
+  private final Overlay overlay;
+  private final Gossip gossip;
+  private final Procedure<Summons, Attendance> procedure;
+  private final Consumer<Attendance> done;
+  private final Attendance.Builder attendance = Attendance.newBuilder();
+  private final List<Cancellable> underWay = new ArrayList<>();
+  private int parties;
+  private int replied;
+  private int lost;
+  private boolean impatient;
+  private boolean ended;
+
+  Gathering(
+      Overlay overlay,
+      Gossip gossip,
+      Procedure<Summons, Attendance> procedure,
+      Consumer<Attendance> done) {
+    this.overlay = overlay;
+    this.gossip = gossip;
+    this.procedure = procedure;
+    this.done = done;
+  }
+
+  void start(List<Party> all, long patienceMillis) {
+    parties = all.size();
+    underWay.add(
+        overlay
+            .loop()
+            .schedule(
+                patienceMillis,
+                () -> {
+                  impatient = true;
+                  endIfDue();
+                }));
+    all.forEach(this::ask);
+    endIfDue();
+  }
+
+  private void ask(Party party) {
+    if (ended) {
+      return;
+    }
+    party
+        .nextSite()
+        .ifPresentOrElse(
+            site ->
+                underWay.add(
+                    Attempt.call(
+                        overlay,
+                        site,
+                        procedure,
+                        party.summons(),
+                        reply -> count(party, site, reply),
+                        () -> ask(party))),
+            () -> {
+              lost++;
+              endIfDue();
+            });
+  }
+
+  /** A member counts only once what it knows is known here. */
+  private void count(Party party, String site, Attendance reply) {
+    gossip.absorb(
+        site,
+        reply.getDigest(),
+        absorbed -> {
+          if (!absorbed) {
+            ask(party);
+            return;
+          }
+          attendance.mergeFrom(reply);
+          replied++;
+          endIfDue();
+        });
+  }
+
+  /** Where all are slow, the machine or the network is, and to end early would only start again. */
+  private void endIfDue() {
+    int awaited = parties - replied - lost;
+    if (!ended && (awaited == 0 || (impatient && replied >= 4 * awaited))) {
+      ended = true;
+      underWay.forEach(Cancellable::cancel);
+      done.accept(attendance.setDigest(gossip.digest()).build());
+    }
+  }
+}

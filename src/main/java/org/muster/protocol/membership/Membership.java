@@ -1,0 +1,176 @@
+package org.muster.protocol.membership;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.muster.core.roster.Directory;
+import org.muster.core.roster.Roster;
+import org.muster.core.roster.SiteRecords;
+import org.muster.core.runtime.Disk;
+import org.muster.protocol.overlay.Overlay;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One peer's part in keeping the roster. After every start it has a roll call held, which both
+ * spreads its own records and brings it all that it missed, or lost with a disk. Only then is it
+ * ready.
+ */
+public final class Membership {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final long RETRY_STEP_MILLIS = 200;
+  private static final long LONGEST_RETRY_GAP_MILLIS = 1_500;
+  private static final long SOLITUDE_MILLIS = 5_000;
+
+  /** About ten seconds' worth; a record that is not confirmed by then still spreads by gossip. */
+  private static final int PUBLISHING_ATTEMPTS = 10;
+
+  private final Overlay overlay;
+  private final Directory directory;
+  private final RosterFiles files;
+  private final Gossip gossip;
+  private final RollCalls rollCalls;
+  private final Resignations resignations;
+  private final List<Runnable> awaitingReady = new ArrayList<>();
+  private long startedAt;
+  private volatile boolean caughtUp;
+  private volatile Tally lastTally = Tally.getDefaultInstance();
+
+  private Membership(Overlay overlay, Directory directory, RosterFiles files) {
+    this.overlay = overlay;
+    this.directory = directory;
+    this.files = files;
+    this.gossip = new Gossip(overlay, directory);
+    this.rollCalls = new RollCalls(overlay, gossip, files, this::isEstablished);
+    this.resignations = new Resignations(overlay, records -> publish(records, _ -> {}));
+  }
+
+  /** Reads the stored records into the directory. Blocks; call it before the overlay starts. */
+  public static Membership open(Overlay overlay, Directory directory, Disk disk)
+      throws IOException {
+    RosterFiles files = new RosterFiles(overlay.loop(), disk, directory);
+    files.load();
+    return new Membership(overlay, directory, files);
+  }
+
+  /**
+   * Joins, or catches up.
+   *
+   * @param seekContacts runs when too few members answer, and may bring more into the directory
+   */
+  public void start(Runnable seekContacts) {
+    directory.onChange(() -> overlay.loop().execute(() -> files.flush(_ -> {})));
+    startedAt = overlay.loop().now();
+    gossip.start();
+    catchUp(0, seekContacts);
+  }
+
+  /** Whether this site is a member, known to a majority, and knows what they do. Thread-safe. */
+  public boolean isReady() {
+    return caughtUp && directory.get().find(directory.site()).isPresent();
+  }
+
+  /** Runs the task when the peer first becomes ready, or now if it has. */
+  public void whenReady(Runnable task) {
+    if (caughtUp) {
+      task.run();
+    } else {
+      awaitingReady.add(task);
+    }
+  }
+
+  /** How the latest roll call for this peer's own start went. Thread-safe. */
+  public Tally lastTally() {
+    return lastTally;
+  }
+
+  /**
+   * Spreads a record, and says whether a majority has stored it. For this site's own resignation it
+   * says whether another member has taken it over.
+   *
+   * @throws org.muster.core.roster.InvalidRecordException if the record is forged or malformed
+   */
+  public void publish(SiteRecords records, Consumer<Boolean> done) {
+    Roster after = directory.get().with(List.of(records));
+    if (records.getSite().equals(directory.site()) && after.hasDeparted(directory.site())) {
+      resignations.handOver(
+          records,
+          taken -> {
+            if (taken) {
+              directory.learn(List.of(records));
+              files.flush(_ -> done.accept(true));
+            } else {
+              done.accept(false);
+            }
+          });
+      return;
+    }
+    directory.learn(List.of(records));
+    files.flush(_ -> spread(records, 1, done));
+  }
+
+  private void spread(SiteRecords records, int attempt, Consumer<Boolean> done) {
+    rollCalls.request(
+        List.of(records),
+        tally -> {
+          boolean reached = tally.filter(Quorum::isReached).isPresent();
+          if (reached || attempt == PUBLISHING_ATTEMPTS) {
+            done.accept(reached);
+          } else {
+            retry(attempt, () -> spread(records, attempt + 1, done));
+          }
+        });
+  }
+
+  private void catchUp(int attempt, Runnable seekContacts) {
+    if (directory.get().hasDeparted(directory.site())) {
+      LOG.warn("{} has resigned or been expelled, and takes no part", directory.site());
+      return;
+    }
+    Standing standing =
+        Standing.newBuilder()
+            .setGeneration(directory.get().generationOf(directory.site()))
+            .setIntroduction(directory.introduction())
+            .build();
+    List<SiteRecords> news =
+        standing.equals(files.standing())
+            ? List.of()
+            : directory.get().recordsOf(directory.site()).stream().toList();
+    rollCalls.request(
+        news,
+        tally -> {
+          tally.ifPresent(counted -> lastTally = counted);
+          if (tally.filter(Quorum::isReached).filter(this::isCredible).isPresent()) {
+            files.keep(standing);
+            becomeReady();
+          } else {
+            seekContacts.run();
+            retry(attempt, () -> catchUp(attempt + 1, seekContacts));
+          }
+        });
+  }
+
+  /**
+   * A sole founder that has lost its disk knows nobody to ask. It waits for long enough that any
+   * neighbours will have dialled it, before it believes that it is the whole pact.
+   */
+  private boolean isCredible(Tally tally) {
+    return tally.getAnswered() > 0 || overlay.loop().now() - startedAt >= SOLITUDE_MILLIS;
+  }
+
+  private void becomeReady() {
+    caughtUp = true;
+    awaitingReady.forEach(Runnable::run);
+    awaitingReady.clear();
+  }
+
+  private void retry(int attempt, Runnable task) {
+    overlay.loop().schedule(Math.min(LONGEST_RETRY_GAP_MILLIS, attempt * RETRY_STEP_MILLIS), task);
+  }
+
+  /** Whether a majority has ever stored this site's admission. True of founders from the start. */
+  private boolean isEstablished() {
+    return files.standing().getGeneration() == directory.get().generationOf(directory.site());
+  }
+}

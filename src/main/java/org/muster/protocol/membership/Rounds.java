@@ -1,0 +1,36 @@
+package org.muster.protocol.membership;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * Does one piece of work for all who are waiting. Whoever comes during a round waits for the next,
+ * so each is served by work that began after it asked.
+ */
+final class Rounds<W> {
+  private final BiConsumer<List<W>, Runnable> work;
+  private List<W> waiting = new ArrayList<>();
+  private boolean running;
+
+  /** The work gets the waiters, and something to run when it has served them. */
+  Rounds(BiConsumer<List<W>, Runnable> work) {
+    this.work = work;
+  }
+
+  void join(W waiter) {
+    waiting.add(waiter);
+    if (!running) {
+      next();
+    }
+  }
+
+  private void next() {
+    running = !waiting.isEmpty();
+    if (running) {
+      List<W> served = waiting;
+      waiting = new ArrayList<>();
+      work.accept(served, this::next);
+    }
+  }
+}

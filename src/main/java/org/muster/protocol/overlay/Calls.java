@@ -1,0 +1,132 @@
+package org.muster.protocol.overlay;
+
+import com.google.protobuf.MessageLite;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
+import org.muster.core.transport.Frame;
+import org.muster.core.transport.Transport;
+
+/**
+ * Requests that may take long, and that outlast lost frames and a restart of the callee.
+ *
+ * <p>A call is soft state. The caller <em>puts</em> a request with a lifetime, and <em>renews</em>
+ * it with probes until the reply is pushed back. A renewal that finds the call gone has it put
+ * again, and one that gets no answer tells of silence. So one mechanism repairs every kind of loss,
+ * nothing large is sent twice merely for being slow, and a dead caller's work is dropped. The price
+ * is that a handler may run more than once. A call has no timeout: its caller cancels it.
+ */
+public final class Calls {
+  /** An order for calls that carry little. */
+  public static final long URGENT = Transport.URGENT;
+
+  /** An order for work that no query waits on. */
+  public static final long BACKGROUND = Long.MAX_VALUE;
+
+  /** A body of up to this size never queues behind rows, whatever its order. */
+  public static final int CONTROL_BYTES = 16 << 10;
+
+  static final long NOTICE = 0;
+
+  private static final long LIFETIME_MILLIS = 12_000;
+
+  private final Loop loop;
+  private final Links links;
+  private final IncomingCalls incoming;
+  private final Map<String, OutgoingCalls> outgoing = new HashMap<>();
+  private long lastNumber;
+
+  Calls(String self, Loop loop, Transport transport, Supplier<List<String>> neighbours) {
+    this.loop = loop;
+    this.links = new Links(self, loop, transport, new Inbound(), neighbours);
+    this.incoming = new IncomingCalls(loop, links);
+    // Random, so that a reply meant for this peer before a restart matches no call made after it.
+    this.lastNumber = loop.random().nextLong() >>> 2;
+  }
+
+  /** Handles calls and notices of a procedure. Requests that come before this are put again. */
+  public <Q extends MessageLite, R extends MessageLite> void serve(
+      Procedure<Q, R> procedure, BiConsumer<Q, Responder<R>> handler) {
+    incoming.serve(procedure, handler);
+  }
+
+  /**
+   * Calls a site, which may be this one.
+   *
+   * @param order the place in the send queues of a large request or reply: lower goes first
+   */
+  public <Q extends MessageLite, R extends MessageLite> Cancellable call(
+      String site, Procedure<Q, R> procedure, Q request, long order, ReplyListener<R> listener) {
+    return outgoing
+        .computeIfAbsent(
+            site, _ -> new OutgoingCalls(site, loop, links, () -> outgoing.remove(site)))
+        .open(procedure, request(++lastNumber, procedure, request, order), listener);
+  }
+
+  /** Sends a request once, unless the site is suspected. It may be lost, and gets no reply. */
+  public <Q extends MessageLite> void notice(String site, Procedure<Q, ?> procedure, Q request) {
+    if (!links.suspects(site)) {
+      Frame frame =
+          Frame.newBuilder().setRequest(request(NOTICE, procedure, request, URGENT)).build();
+      links.send(site, frame, URGENT, Router.IGNORE);
+    }
+  }
+
+  /** How many calls of other peers are held here. */
+  public int held() {
+    return incoming.size();
+  }
+
+  Links links() {
+    return links;
+  }
+
+  private static Frame.Request request(
+      long number, Procedure<?, ?> procedure, MessageLite body, long order) {
+    return Frame.Request.newBuilder()
+        .setCall(number)
+        .setProcedure(procedure.name())
+        .setBody(body.toByteString())
+        .setLifetimeMillis(LIFETIME_MILLIS)
+        .setOrder(order)
+        .build();
+  }
+
+  private final class Inbound implements Links.Listener {
+    @Override
+    public void received(Route route, Frame frame) {
+      String site = route.site();
+      switch (frame.getKindCase()) {
+        case REQUEST -> incoming.requested(route, frame.getRequest());
+        case CANCEL -> incoming.cancelled(site, frame.getCancel());
+        case PROBE -> incoming.probed(route, frame.getProbe());
+        case REPLY -> withCallsTo(site, calls -> calls.replied(frame.getReply()));
+        case PROBE_REPLY ->
+            withCallsTo(site, calls -> calls.unknown(frame.getProbeReply().getUnknownCallsList()));
+        case DOUBT, TO_RELAY, FROM_RELAY, KIND_NOT_SET -> {}
+      }
+    }
+
+    @Override
+    public void suspected(String site) {
+      withCallsTo(site, OutgoingCalls::suspected);
+    }
+
+    @Override
+    public void reconnected(String site) {
+      withCallsTo(site, OutgoingCalls::reconnected);
+    }
+
+    private void withCallsTo(String site, Consumer<OutgoingCalls> action) {
+      OutgoingCalls calls = outgoing.get(site);
+      if (calls != null) {
+        action.accept(calls);
+      }
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package org.muster.protocol.overlay;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.muster.core.roster.Member;
+import org.muster.core.roster.Roster;
+
+/**
+ * A roster divided into about √N cells, by the leading bits of the members' IDs.
+ *
+ * <p>A key has an owner in every cell. Keys fall into a few <em>tracks</em>, and all keys of a
+ * track have the same owners. Those keep links to one another, so that the peers with a role in one
+ * query are all one hop apart, though no peer has links to more than a few times √N others.
+ */
+public record Cells(Roster roster, int bits) {
+  public static final int MOST_BITS = 10;
+
+  private static final int MOST_TRACKS = 32;
+
+  /** A cell's contributions to one question are megabytes: too much for a slower link. */
+  private static final int FAST_MEGABITS = 100;
+
+  public static Cells of(Roster roster) {
+    double halfLogarithm = StrictMath.log(roster.members().size()) / StrictMath.log(4);
+    return new Cells(roster, Math.clamp(Math.round(halfLogarithm), 1, MOST_BITS));
+  }
+
+  public int count() {
+    return 1 << bits;
+  }
+
+  public int tracks() {
+    return Math.min(count(), MOST_TRACKS);
+  }
+
+  public int trackOf(long key) {
+    return (int) key & (tracks() - 1);
+  }
+
+  public int cellOf(long id) {
+    return (int) (id >>> (Long.SIZE - bits));
+  }
+
+  /** A site that has left the roster is given the first cell. */
+  public int cellOf(String site) {
+    return cellOf(roster.find(site).map(Member::id).orElse(0L));
+  }
+
+  public List<Member> members(int cell) {
+    return roster.members().subList(firstIndex(cell), firstIndex(cell + 1));
+  }
+
+  /** The first of {@link #ranked} that is usable. */
+  public Optional<Member> owner(int track, int cell, Predicate<String> usable) {
+    return firstOwner(track, members(cell))
+        .filter(first -> usable.test(first.site()))
+        .or(
+            () ->
+                ranked(track, cell).stream()
+                    .filter(member -> usable.test(member.site()))
+                    .findFirst());
+  }
+
+  /** The cell's members in the order in which they take over the track. */
+  public List<Member> ranked(int track, int cell) {
+    List<Member> members = new ArrayList<>(members(cell));
+    members.sort(Comparator.comparingLong((Member member) -> rank(track, member)).reversed());
+    firstOwner(track, members(cell))
+        .ifPresent(
+            first -> {
+              members.remove(first);
+              members.addFirst(first);
+            });
+    return members;
+  }
+
+  /**
+   * Each track in turn takes its favourite among the members with the fewest tracks so far. By rank
+   * alone some would own five and most none, and the queue at the busiest would set every wait.
+   */
+  private static Optional<Member> firstOwner(int track, List<Member> members) {
+    long[] ids = fastest(members).stream().mapToLong(Member::id).toArray();
+    if (ids.length == 0) {
+      return Optional.empty();
+    }
+    // Each pass deals one track to every member, so earlier passes do not matter.
+    int left = ids.length;
+    long taken = 0;
+    for (int turn = track - track % ids.length; turn <= track; turn++) {
+      int best = 0;
+      long bestLiking = -1;
+      for (int index = 0; index < left; index++) {
+        long liking = liking(turn, ids[index]);
+        if (liking > bestLiking) {
+          best = index;
+          bestLiking = liking;
+        }
+      }
+      taken = ids[best];
+      ids[best] = ids[--left];
+    }
+    long owner = taken;
+    return members.stream().filter(member -> member.id() == owner).findFirst();
+  }
+
+  private static List<Member> fastest(List<Member> members) {
+    List<Member> fast = members.stream().filter(Cells::isFast).toList();
+    return fast.isEmpty() ? members : fast;
+  }
+
+  private static boolean isFast(Member member) {
+    return member.linkMegabits() >= FAST_MEGABITS;
+  }
+
+  private static long rank(int track, Member member) {
+    return (isFast(member) ? 1L << 62 : 0) | liking(track, member.id());
+  }
+
+  /** A rendezvous hash, so that a site that joins or leaves moves few tracks. */
+  private static long liking(int track, long id) {
+    long hash = id + (track + 1) * 0x9e3779b97f4a7c15L;
+    hash = (hash ^ (hash >>> 30)) * 0xbf58476d1ce4e5b9L;
+    hash = (hash ^ (hash >>> 27)) * 0x94d049bb133111ebL;
+    return (hash ^ (hash >>> 31)) >>> 2;
+  }
+
+  private int firstIndex(int cell) {
+    List<Member> members = roster.members();
+    int low = 0;
+    int high = members.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (cellOf(members.get(middle).id()) < cell) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

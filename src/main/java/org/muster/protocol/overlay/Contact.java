@@ -1,0 +1,60 @@
+package org.muster.protocol.overlay;
+
+import org.muster.core.runtime.Cancellable;
+
+/** What this peer believes about one other. */
+final class Contact {
+  static final long NEVER = Long.MIN_VALUE / 2;
+
+  private static final long ASSUMED_ROUND_TRIP_MILLIS = 250;
+
+  final String site;
+  Route route;
+  boolean linked;
+  boolean suspected;
+  long heardAt = NEVER;
+  long wantedAt;
+  long dialledAt;
+  long suspectedAt;
+
+  /** When it was first heard, or last came back from a real absence. */
+  long arrivedAt;
+
+  int retries;
+
+  /** While a probe is unanswered, the verdict; while suspected, the next retry. */
+  Cancellable timer = Cancellable.NOTHING;
+
+  boolean awaited;
+
+  private double roundTripMillis = -1;
+  private double variationMillis;
+
+  Contact(String site) {
+    this.site = site;
+    this.route = Route.direct(site);
+  }
+
+  /** Smooths as TCP does, and returns by how much the sample was above the usual. */
+  double sampleRoundTrip(long millis) {
+    if (roundTripMillis < 0) {
+      roundTripMillis = Math.min(millis, ASSUMED_ROUND_TRIP_MILLIS);
+    }
+    double excess = millis - roundTripMillis;
+    variationMillis += (Math.abs(excess) - variationMillis) / 4;
+    roundTripMillis += excess / 8;
+    return excess;
+  }
+
+  long longRoundTripMillis() {
+    return roundTripMillis < 0
+        ? ASSUMED_ROUND_TRIP_MILLIS
+        : (long) (roundTripMillis + 2 * variationMillis);
+  }
+
+  void stopTimer() {
+    timer.cancel();
+    timer = Cancellable.NOTHING;
+    awaited = false;
+  }
+}

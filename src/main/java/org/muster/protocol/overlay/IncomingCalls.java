@@ -1,0 +1,149 @@
+package org.muster.protocol.overlay;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
+import org.muster.core.transport.Frame;
+import org.muster.core.transport.Messages;
+import org.muster.core.transport.Transport;
+import org.slf4j.LoggerFactory;
+
+/** The calls that other peers have put here. Each lives for as long as its caller renews it. */
+final class IncomingCalls {
+  private static final long LONGEST_LIFETIME_MILLIS = 60_000;
+
+  /** Beyond this a request is not taken. Its caller finds it unknown, and puts it again. */
+  private static final int MOST_CALLS = 100_000;
+
+  private record Key(String caller, long number) {}
+
+  private record Service<Q extends MessageLite, R extends MessageLite>(
+      Procedure<Q, R> procedure, BiConsumer<Q, Responder<R>> handler) {}
+
+  private final Links links;
+  private final Map<String, Service<?, ?>> services = new HashMap<>();
+  private final SoftTable<Key, Call<?>> calls;
+
+  IncomingCalls(Loop loop, Links links) {
+    this.links = links;
+    this.calls = new SoftTable<>(loop, Call::abandon);
+  }
+
+  <Q extends MessageLite, R extends MessageLite> void serve(
+      Procedure<Q, R> procedure, BiConsumer<Q, Responder<R>> handler) {
+    if (services.putIfAbsent(procedure.name(), new Service<>(procedure, handler)) != null) {
+      throw new IllegalStateException("Two handlers for " + procedure.name());
+    }
+  }
+
+  int size() {
+    return calls.size();
+  }
+
+  void requested(Route route, Frame.Request request) {
+    Service<?, ?> service = services.get(request.getProcedure());
+    Key key = new Key(route.site(), request.getCall());
+    if (service != null && calls.get(key) == null && calls.size() < MOST_CALLS) {
+      run(service, key, route, request);
+    }
+  }
+
+  void cancelled(String caller, long number) {
+    calls.expire(new Key(caller, number));
+  }
+
+  void probed(Route route, Frame.Probe probe) {
+    var reply = Frame.ProbeReply.newBuilder().setProbeSentAt(probe.getSentAt());
+    for (long number : probe.getCallsList()) {
+      Call<?> call = calls.renew(new Key(route.site(), number));
+      if (call == null) {
+        reply.addUnknownCalls(number);
+      } else {
+        call.route = route;
+      }
+    }
+    Frame frame = Frame.newBuilder().setProbeReply(reply).build();
+    links.sendBack(route, frame, Transport.URGENT, Router.IGNORE);
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> void run(
+      Service<Q, R> service, Key key, Route route, Frame.Request request) {
+    Q body;
+    try {
+      body = Messages.parse(service.procedure().request(), request.getBody());
+    } catch (InvalidProtocolBufferException malformed) {
+      LoggerFactory.getLogger(Calls.class)
+          .warn("{} sent a malformed {}", route.site(), request.getProcedure());
+      return;
+    }
+    Call<R> call = new Call<>(key, route, request.getOrder());
+    if (key.number() == Calls.NOTICE) {
+      call.ended = true;
+    } else {
+      calls.put(key, call, Math.clamp(request.getLifetimeMillis(), 0, LONGEST_LIFETIME_MILLIS));
+    }
+    service.handler().accept(body, call);
+  }
+
+  private final class Call<R extends MessageLite> implements Responder<R> {
+    private final Key key;
+    private final long order;
+    private Route route;
+    private Runnable onAbandoned = Router.IGNORE;
+    private Cancellable queuedReply = Cancellable.NOTHING;
+    private boolean ended;
+
+    Call(Key key, Route route, long order) {
+      this.key = key;
+      this.route = route;
+      this.order = order;
+    }
+
+    @Override
+    public String caller() {
+      return key.caller();
+    }
+
+    @Override
+    public void reply(R reply) {
+      if (ended) {
+        return;
+      }
+      ended = true;
+      ByteString body = reply.toByteString();
+      var frame = Frame.Reply.newBuilder().setCall(key.number()).setBody(body);
+      // The call is held until its reply has left, or a probe would have a large one sent twice.
+      queuedReply =
+          links.sendBack(
+              route,
+              Frame.newBuilder().setReply(frame).build(),
+              body.size() > Calls.CONTROL_BYTES ? order : Transport.URGENT,
+              () -> calls.remove(key, this));
+    }
+
+    @Override
+    public void putOff() {
+      ended = true;
+      calls.remove(key, this);
+    }
+
+    @Override
+    public void onAbandoned(Runnable action) {
+      onAbandoned = action;
+    }
+
+    private void abandon() {
+      // On a line that is behind, replies that nobody wants would keep it behind for ever.
+      queuedReply.cancel();
+      if (!ended) {
+        ended = true;
+        onAbandoned.run();
+      }
+    }
+  }
+}

@@ -1,0 +1,375 @@
+package org.muster.protocol.overlay;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
+import org.muster.core.transport.Frame;
+import org.muster.core.transport.Transport;
+
+/**
+ * Keeps a local, fallible opinion of who is alive, and of the way to reach each.
+ *
+ * <p>A site is suspected when a probe goes unanswered or a dial fails, and cleared by any sign of
+ * life. The opinion outlasts the query that formed it, so only the first query pays for a stall.
+ * Suspected sites are tried again in the background, also through a neighbour, in case only the
+ * direct link is cut.
+ */
+public final class Links {
+  private static final long LONGEST_RETRY_GAP_MILLIS = 4_000;
+
+  /** TCP backs off for ever longer on a dead link, so a fresh dial sees a healed cut sooner. */
+  private static final long REDIAL_AFTER_MILLIS = 6_000;
+
+  private static final long FORGET_AFTER_MILLIS = 60_000;
+
+  /** A timer this late means that this peer was not running, so it could not have heard. */
+  private static final long OWN_STALL_MILLIS = 100;
+
+  /** A shorter silence may have been no more than a busy moment. */
+  private static final long ABSENCE_MILLIS = 3_000;
+
+  private static final int DOUBTS_PER_SECOND = 4;
+  private static final long UNTIMED = Long.MIN_VALUE;
+
+  /** The layer above. */
+  interface Listener {
+    void received(Route route, Frame frame);
+
+    void suspected(String site);
+
+    /** The site is back, or reached by a new link or route: frames may have been lost. */
+    void reconnected(String site);
+  }
+
+  private final String self;
+  private final Loop loop;
+  private final Transport transport;
+  private final Listener listener;
+  private final Supplier<List<String>> neighbours;
+  private final Inbound inbound = new Inbound();
+  private final Router router;
+  private final Patience patience = new Patience();
+  private final Map<String, Contact> contacts = new LinkedHashMap<>();
+  private long doubtSecond;
+  private int doubtsThisSecond;
+
+  Links(
+      String self,
+      Loop loop,
+      Transport transport,
+      Listener listener,
+      Supplier<List<String>> neighbours) {
+    this.self = self;
+    this.loop = loop;
+    this.transport = transport;
+    this.listener = listener;
+    this.neighbours = neighbours;
+    this.router = new Router(self, loop, transport, inbound);
+  }
+
+  void start() {
+    transport.start(inbound);
+  }
+
+  /** False for a site that has never been tried. Asking keeps the background retries going. */
+  public boolean suspects(String site) {
+    Contact contact = contacts.get(site);
+    if (contact == null || !contact.suspected) {
+      return false;
+    }
+    contact.wantedAt = loop.now();
+    return true;
+  }
+
+  /** Whether the site has been heard on a link that is still thought to be good. */
+  public boolean isLinked(String site) {
+    Contact contact = contacts.get(site);
+    return contact != null && contact.linked && !contact.suspected;
+  }
+
+  /** About how long rows that are sent now would wait for this site's line. */
+  public long backlogMillis() {
+    return transport.backlogMillis();
+  }
+
+  /** Whether the site joined, or came back from an absence, within this time. */
+  public boolean hasJustArrived(String site, long millis) {
+    Contact contact = contacts.get(site);
+    return contact != null
+        && contact.heardAt != Contact.NEVER
+        && loop.now() - contact.arrivedAt < millis;
+  }
+
+  /** Makes sure of a link that will soon be needed, unless the site was heard this recently. */
+  public void check(String site, long freshMillis) {
+    if (site.equals(self)) {
+      return;
+    }
+    Contact contact = wanted(site);
+    boolean fresh = contact.linked && loop.now() - contact.heardAt <= freshMillis;
+    if (!fresh && !contact.suspected && !contact.awaited) {
+      probe(site, List.of());
+    }
+  }
+
+  void send(String site, Frame frame, long order, Runnable left) {
+    router.send(site.equals(self) ? Route.direct(self) : wanted(site).route, frame, order, left);
+  }
+
+  /** Replies go back the way the request came, which is known to work in one direction at least. */
+  Cancellable sendBack(Route route, Frame frame, long order, Runnable left) {
+    return router.send(route, frame, order, left);
+  }
+
+  void probe(String site, List<Long> calls) {
+    if (site.equals(self)) {
+      sendProbe(Route.direct(self), UNTIMED, calls);
+      return;
+    }
+    Contact contact = wanted(site);
+    if (contact.route.relay() != null && loop.now() - contact.dialledAt > REDIAL_AFTER_MILLIS) {
+      redial(contact);
+      sendProbe(Route.direct(site), UNTIMED, List.of());
+    }
+    sendProbe(contact.route, contact.linked ? loop.now() : UNTIMED, calls);
+    await(contact, true);
+  }
+
+  /** Runs the task if the probe that has just been sent takes clearly longer than usual. */
+  void unlessHeardSoon(String site, Runnable task) {
+    Contact contact = contacts.get(site);
+    if (contact != null && contact.linked) {
+      long sentAt = loop.now();
+      loop.schedule(
+          patience.usualMillis(contact, sentAt),
+          () -> {
+            if (contact.heardAt < sentAt) {
+              task.run();
+            }
+          });
+    }
+  }
+
+  void forgetIdle() {
+    long horizon = loop.now() - FORGET_AFTER_MILLIS;
+    for (Contact contact : List.copyOf(contacts.values())) {
+      if (!contact.linked && contact.wantedAt < horizon) {
+        contact.stopTimer();
+        contacts.remove(contact.site);
+      }
+    }
+  }
+
+  private Contact wanted(String site) {
+    Contact contact = contacts.computeIfAbsent(site, Contact::new);
+    contact.wantedAt = loop.now();
+    return contact;
+  }
+
+  private void sendProbe(Route route, long sentAt, List<Long> calls) {
+    var probe = Frame.Probe.newBuilder().setSentAt(sentAt).addAllCalls(calls);
+    router.send(route, Frame.newBuilder().setProbe(probe).build(), Transport.URGENT, Router.IGNORE);
+  }
+
+  private void await(Contact contact, boolean firstHand) {
+    if (contact.awaited || contact.suspected) {
+      return;
+    }
+    long wait = patience.millis(contact, loop.now());
+    long due = loop.now() + wait;
+    contact.awaited = true;
+    contact.timer =
+        loop.schedule(
+            wait,
+            () -> {
+              contact.awaited = false;
+              if (loop.now() - due > OWN_STALL_MILLIS) {
+                await(contact, firstHand);
+                return;
+              }
+              suspect(contact);
+              if (firstHand) {
+                shareDoubt(contact.site);
+              }
+            });
+  }
+
+  private void suspect(Contact contact) {
+    if (contact.suspected) {
+      return;
+    }
+    contact.stopTimer();
+    contact.suspected = true;
+    contact.suspectedAt = loop.now();
+    contact.route = Route.direct(contact.site);
+    contact.dialledAt = loop.now();
+    contact.retries = 0;
+    retry(contact);
+    listener.suspected(contact.site);
+  }
+
+  private void retry(Contact contact) {
+    if (loop.now() - contact.dialledAt > REDIAL_AFTER_MILLIS) {
+      redial(contact);
+    }
+    if (contact.retries > 0) {
+      sendProbe(Route.direct(contact.site), UNTIMED, List.of());
+    }
+    if (contact.retries < 2 || contact.retries % 4 == 0) {
+      probeThroughNeighbour(contact.site);
+    }
+    contact.retries++;
+    long gap = Math.min(LONGEST_RETRY_GAP_MILLIS, 500L * contact.retries);
+    contact.timer = loop.schedule(gap, () -> retry(contact));
+  }
+
+  private void redial(Contact contact) {
+    transport.disconnect(contact.site);
+    contact.linked = false;
+    contact.dialledAt = loop.now();
+  }
+
+  private void probeThroughNeighbour(String site) {
+    List<String> relays = linkedNeighbours();
+    if (!relays.isEmpty()) {
+      String relay = relays.get(loop.random().nextInt(relays.size()));
+      sendProbe(new Route(site, relay), UNTIMED, List.of());
+    }
+  }
+
+  /** A stall closes no socket, so without this every neighbour would lose a query's time to it. */
+  private void shareDoubt(String site) {
+    long second = loop.now() / 1_000;
+    doubtsThisSecond = second == doubtSecond ? doubtsThisSecond + 1 : 1;
+    doubtSecond = second;
+    if (doubtsThisSecond <= DOUBTS_PER_SECOND) {
+      Frame doubt = Frame.newBuilder().setDoubt(site).build();
+      for (String neighbour : linkedNeighbours()) {
+        router.send(Route.direct(neighbour), doubt, Transport.URGENT, Router.IGNORE);
+      }
+    }
+  }
+
+  private List<String> linkedNeighbours() {
+    List<String> linked = new ArrayList<>(neighbours.get());
+    linked.removeIf(site -> !isLinked(site));
+    return linked;
+  }
+
+  private final class Inbound implements Transport.Receiver {
+    @Override
+    public void received(String site, Frame frame) {
+      Route route = Route.direct(site);
+      if (!site.equals(self)) {
+        heard(site);
+      }
+      switch (frame.getKindCase()) {
+        case DOUBT -> doubted(frame.getDoubt());
+        case TO_RELAY -> {
+          if (!suspects(frame.getToRelay().getSite())) {
+            router.forward(site, frame.getToRelay());
+          }
+        }
+        case FROM_RELAY -> {
+          String origin = frame.getFromRelay().getSite();
+          if (!origin.equals(self)) {
+            Router.unwrap(frame.getFromRelay())
+                .ifPresent(inner -> deliver(new Route(origin, site), inner));
+          }
+        }
+        default -> deliver(route, frame);
+      }
+    }
+
+    @Override
+    public void heard(String site) {
+      Contact contact = contacts.computeIfAbsent(site, Contact::new);
+      boolean wasLinked = contact.linked;
+      contact.linked = true;
+      // Behind a relay, a direct frame shows only that the link works towards this peer.
+      if (contact.route.relay() == null) {
+        alive(contact, !wasLinked);
+      }
+    }
+
+    @Override
+    public void broken(String site) {
+      Contact contact = contacts.get(site);
+      if (contact == null) {
+        return;
+      }
+      boolean wasLinked = contact.linked;
+      contact.linked = false;
+      if (contact.route.relay() != null || contact.suspected) {
+        return;
+      }
+      if (!wasLinked) {
+        suspect(contact);
+      } else if (loop.now() - contact.wantedAt < FORGET_AFTER_MILLIS) {
+        // Live peers close links too. A dead one will refuse the dial.
+        contact.stopTimer();
+        probe(site, List.of());
+      }
+    }
+
+    private void deliver(Route route, Frame frame) {
+      Contact contact = contacts.get(route.site());
+      if (contact != null && frame.hasProbeReply()) {
+        answered(contact, route, frame.getProbeReply().getProbeSentAt());
+      } else if (contact != null && route.relay() != null && route.equals(contact.route)) {
+        alive(contact, false);
+      } else if (contact != null && route.relay() != null && contact.suspected) {
+        // It has found a relay, which may be the only one that there is.
+        sendProbe(route, UNTIMED, List.of());
+      } else if (contact != null
+          && route.relay() == null
+          && contact.route.relay() != null
+          && frame.hasProbe()) {
+        // A relay is one more peer that can fail, so leave it as soon as the direct link may work.
+        sendProbe(route, UNTIMED, List.of());
+      }
+      listener.received(route, frame);
+    }
+
+    /** A probe's reply proves its route in both directions. */
+    private void answered(Contact contact, Route route, long sentAt) {
+      if (sentAt != UNTIMED && route.relay() == null) {
+        patience.replied(contact, loop.now() - sentAt, loop.now());
+      }
+      boolean better = contact.suspected || route.relay() == null;
+      boolean moved = better && !route.equals(contact.route);
+      if (moved) {
+        contact.route = route;
+      }
+      if (route.equals(contact.route)) {
+        alive(contact, moved);
+      }
+    }
+
+    private void alive(Contact contact, boolean newWay) {
+      boolean wasSuspected = contact.suspected;
+      if (contact.heardAt == Contact.NEVER
+          || (wasSuspected && loop.now() - contact.suspectedAt > ABSENCE_MILLIS)) {
+        contact.arrivedAt = loop.now();
+      }
+      contact.heardAt = loop.now();
+      contact.suspected = false;
+      contact.stopTimer();
+      if (wasSuspected || newWay) {
+        listener.reconnected(contact.site);
+      }
+    }
+
+    private void doubted(String site) {
+      Contact contact = contacts.get(site);
+      if (contact != null && contact.linked && !contact.suspected && !contact.awaited) {
+        sendProbe(contact.route, loop.now(), List.of());
+        await(contact, false);
+      }
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package org.muster.protocol.overlay;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
+import org.muster.core.transport.Frame;
+import org.muster.core.transport.Messages;
+import org.muster.core.transport.Transport;
+import org.slf4j.LoggerFactory;
+
+/** The calls that this peer has open with one other. One probe renews them all. */
+final class OutgoingCalls {
+  private final String site;
+  private final Loop loop;
+  private final Links links;
+  private final Runnable onIdle;
+  private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
+  private Cancellable renewal = Cancellable.NOTHING;
+  private long renewalDue = Long.MAX_VALUE;
+
+  OutgoingCalls(String site, Loop loop, Links links, Runnable onIdle) {
+    this.site = site;
+    this.loop = loop;
+    this.links = links;
+    this.onIdle = onIdle;
+  }
+
+  <R extends MessageLite> Cancellable open(
+      Procedure<?, R> procedure, Frame.Request request, ReplyListener<R> listener) {
+    Call<R> call = new Call<>(procedure, request, listener);
+    calls.put(request.getCall(), call);
+    if (links.suspects(site)) {
+      loop.execute(() -> call.setSilent(links.suspects(site)));
+    } else {
+      call.send();
+    }
+    renewWithin(procedure.vigilance().gapMillis(0));
+    return call;
+  }
+
+  void replied(Frame.Reply reply) {
+    Call<?> call = calls.get(reply.getCall());
+    if (call != null) {
+      call.complete(reply.getBody());
+    }
+  }
+
+  /** The request or its reply was lost, or the callee has restarted. */
+  void unknown(List<Long> numbers) {
+    for (long number : numbers) {
+      Call<?> call = calls.get(number);
+      if (call != null && call.probed) {
+        call.send();
+      }
+    }
+  }
+
+  void suspected() {
+    List.copyOf(calls.values()).forEach(call -> call.setSilent(true));
+  }
+
+  void reconnected() {
+    for (Call<?> call : List.copyOf(calls.values())) {
+      call.setSilent(false);
+      if (call.isOpen() && call.stage == Stage.HELD_BACK) {
+        call.send();
+      } else if (call.isOpen() && call.stage == Stage.SENT) {
+        renewWithin(0);
+      }
+    }
+  }
+
+  private void renewWithin(long millis) {
+    if (loop.now() + millis < renewalDue) {
+      renewal.cancel();
+      renewalDue = loop.now() + millis;
+      renewal = loop.schedule(millis, this::renew);
+    }
+  }
+
+  private void renew() {
+    renewalDue = Long.MAX_VALUE;
+    boolean probing = !links.suspects(site);
+    List<Long> sent = new ArrayList<>();
+    long gap = Long.MAX_VALUE;
+    for (Call<?> call : calls.values()) {
+      gap = Math.min(gap, call.procedure.vigilance().gapMillis(loop.now() - call.openedAt));
+      // A probe would overtake a request that is still queued, and find it unknown.
+      if (probing && call.stage == Stage.SENT) {
+        call.probed = true;
+        sent.add(call.request.getCall());
+      }
+    }
+    if (probing) {
+      links.probe(site, sent);
+      List<Call<?>> watched =
+          calls.values().stream()
+              .filter(call -> call.procedure.vigilance() == Vigilance.CLOSE)
+              .toList();
+      if (!watched.isEmpty()) {
+        links.unlessHeardSoon(
+            site,
+            () -> watched.stream().filter(Call::isOpen).forEach(call -> call.listener.overdue()));
+      }
+    }
+    renewWithin(gap);
+  }
+
+  private enum Stage {
+    /** Not sent, because the callee is suspected. */
+    HELD_BACK,
+    QUEUED,
+    SENT
+  }
+
+  private final class Call<R extends MessageLite> implements Cancellable {
+    private final Procedure<?, R> procedure;
+    private final Frame.Request request;
+    private final ReplyListener<R> listener;
+    private final long openedAt = loop.now();
+    private Stage stage = Stage.HELD_BACK;
+    private boolean probed;
+    private boolean silent;
+
+    Call(Procedure<?, R> procedure, Frame.Request request, ReplyListener<R> listener) {
+      this.procedure = procedure;
+      this.request = request;
+      this.listener = listener;
+    }
+
+    @Override
+    public void cancel() {
+      if (close() && stage != Stage.HELD_BACK && !links.suspects(site)) {
+        Frame cancel = Frame.newBuilder().setCancel(request.getCall()).build();
+        links.send(site, cancel, orderOfRequest(), Router.IGNORE);
+      }
+    }
+
+    private boolean isOpen() {
+      return calls.containsKey(request.getCall());
+    }
+
+    private void send() {
+      stage = Stage.QUEUED;
+      probed = false;
+      Frame frame = Frame.newBuilder().setRequest(request).build();
+      links.send(site, frame, orderOfRequest(), () -> stage = Stage.SENT);
+    }
+
+    private long orderOfRequest() {
+      return request.getBody().size() > Calls.CONTROL_BYTES ? request.getOrder() : Transport.URGENT;
+    }
+
+    private void setSilent(boolean nowSilent) {
+      if (isOpen() && silent != nowSilent) {
+        silent = nowSilent;
+        if (silent) {
+          listener.silent();
+        } else {
+          listener.back();
+        }
+      }
+    }
+
+    private void complete(ByteString body) {
+      try {
+        R reply = Messages.parse(procedure.reply(), body);
+        close();
+        listener.replied(reply);
+      } catch (InvalidProtocolBufferException malformed) {
+        LoggerFactory.getLogger(Calls.class)
+            .warn("{} sent a malformed reply to {}", site, procedure.name());
+      }
+    }
+
+    private boolean close() {
+      if (calls.remove(request.getCall()) == null) {
+        return false;
+      }
+      if (calls.isEmpty()) {
+        renewal.cancel();
+        onIdle.run();
+      }
+      return true;
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package org.muster.protocol.overlay;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.roster.Member;
+import org.muster.core.roster.Roster;
+import org.muster.core.runtime.Loop;
+import org.muster.core.transport.Transport;
+
+/** One peer's place in the pact. It keeps the links open that queries will need. */
+public final class Overlay {
+  private static final long KEEP_ALIVE_MILLIS = 20_000;
+
+  private final String self;
+  private final Loop loop;
+  private final Supplier<Roster> roster;
+  private final Calls calls;
+  private @Nullable Roster neighboursRoster;
+  private List<String> neighbours = List.of();
+  private boolean settled;
+
+  public Overlay(String self, Loop loop, Transport transport, Supplier<Roster> roster) {
+    this.self = self;
+    this.loop = loop;
+    this.roster = roster;
+    this.calls = new Calls(self, loop, transport, this::neighbours);
+  }
+
+  public void start() {
+    links().start();
+    keepAlive();
+  }
+
+  public String self() {
+    return self;
+  }
+
+  public Loop loop() {
+    return loop;
+  }
+
+  public Roster roster() {
+    return roster.get();
+  }
+
+  public Calls calls() {
+    return calls;
+  }
+
+  public Links links() {
+    return calls.links();
+  }
+
+  /** Whether every neighbour has been heard or given up on since this peer started. */
+  public boolean isSettled() {
+    settled =
+        settled
+            || neighbours().stream()
+                .allMatch(site -> links().isLinked(site) || links().suspects(site));
+    return settled;
+  }
+
+  /**
+   * This peer's cell-mates, then the other owners of its tracks.
+   *
+   * <p>Who is alive plays no part. If it did, the first peer to start would own every track, and
+   * dial the whole pact.
+   */
+  @SuppressWarnings("ReferenceEquality") // Rosters are immutable, and large.
+  public List<String> neighbours() {
+    Roster current = roster();
+    if (current != neighboursRoster) {
+      neighboursRoster = current;
+      neighbours =
+          current.find(self).map(member -> neighboursOf(member, current)).orElse(List.of());
+    }
+    return neighbours;
+  }
+
+  /** Up to {@code count} members, by the exclusive-or distance of their IDs from a point. */
+  public List<Member> nearest(long point, int count) {
+    List<Member> candidates = roster().members();
+    // Members that share more leading bits with the point are nearer than all that share fewer.
+    for (int bits = 1; bits <= 2 * Cells.MOST_BITS; bits++) {
+      Cells cells = new Cells(roster(), bits);
+      List<Member> nearer = cells.members(cells.cellOf(point));
+      if (nearer.size() < count) {
+        break;
+      }
+      candidates = nearer;
+    }
+    List<Member> sorted = new ArrayList<>(candidates);
+    sorted.sort(Comparator.comparing(member -> member.id() ^ point, Long::compareUnsigned));
+    return sorted.subList(0, Math.min(count, sorted.size()));
+  }
+
+  private List<String> neighboursOf(Member member, Roster current) {
+    Cells cells = Cells.of(current);
+    int home = cells.cellOf(member.id());
+    Set<String> sites = new LinkedHashSet<>();
+    cells.members(home).forEach(mate -> sites.add(mate.site()));
+    for (int track = 0; track < cells.tracks(); track++) {
+      if (cells.owner(track, home, _ -> true).orElseThrow().site().equals(self)) {
+        for (int cell = 0; cell < cells.count(); cell++) {
+          cells.owner(track, cell, _ -> true).ifPresent(owner -> sites.add(owner.site()));
+        }
+      }
+    }
+    sites.remove(self);
+    return List.copyOf(sites);
+  }
+
+  private void keepAlive() {
+    loop.schedule(KEEP_ALIVE_MILLIS + loop.random().nextInt(2_000), this::keepAlive);
+    neighbours().forEach(site -> links().check(site, KEEP_ALIVE_MILLIS));
+    links().forgetIdle();
+  }
+}

@@ -1,0 +1,12 @@
+package org.muster.protocol.overlay;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+
+/**
+ * Something that one peer can ask of another. Its handler must be safe to run twice for one call.
+ *
+ * @param name short, since it travels with every request
+ */
+public record Procedure<Q extends MessageLite, R extends MessageLite>(
+    String name, Parser<Q> request, Parser<R> reply, Vigilance vigilance) {}

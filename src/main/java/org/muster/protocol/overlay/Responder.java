@@ -1,0 +1,15 @@
+package org.muster.protocol.overlay;
+
+/** The callee's end of one call. */
+public interface Responder<R> {
+  String caller();
+
+  /** Only the first reply counts, and none once the call is abandoned. */
+  void reply(R reply);
+
+  /** Forgets the call, so that its caller's next renewal puts it again. For "not yet". */
+  void putOff();
+
+  /** Runs if the caller cancels or stops renewing before there is a reply. Keeps the last given. */
+  void onAbandoned(Runnable action);
+}

@@ -1,0 +1,64 @@
+package org.muster.protocol.overlay;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Optional;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
+import org.muster.core.transport.Frame;
+import org.muster.core.transport.Messages;
+import org.muster.core.transport.Transport;
+import org.slf4j.LoggerFactory;
+
+/** Sends a frame along a route: to this peer itself, over a link, or wrapped for a relay. */
+final class Router {
+  static final Runnable IGNORE = () -> {};
+
+  private final String self;
+  private final Loop loop;
+  private final Transport transport;
+  private final Transport.Receiver loopback;
+
+  Router(String self, Loop loop, Transport transport, Transport.Receiver loopback) {
+    this.self = self;
+    this.loop = loop;
+    this.transport = transport;
+    this.loopback = loopback;
+  }
+
+  Cancellable send(Route route, Frame frame, long order, Runnable left) {
+    if (route.site().equals(self)) {
+      loop.execute(
+          () -> {
+            loopback.received(self, frame);
+            left.run();
+          });
+      return Cancellable.NOTHING;
+    } else if (route.relay() == null) {
+      return transport.send(route.site(), frame, order, left);
+    } else {
+      var relayed =
+          Frame.Relayed.newBuilder()
+              .setSite(route.site())
+              .setFrame(frame.toByteString())
+              .setOrder(order);
+      return transport.send(
+          route.relay(), Frame.newBuilder().setToRelay(relayed).build(), order, left);
+    }
+  }
+
+  /** Passes on a frame for which this peer is the relay. */
+  void forward(String origin, Frame.Relayed relayed) {
+    Frame frame = Frame.newBuilder().setFromRelay(relayed.toBuilder().setSite(origin)).build();
+    transport.send(relayed.getSite(), frame, relayed.getOrder(), IGNORE);
+  }
+
+  static Optional<Frame> unwrap(Frame.Relayed relayed) {
+    try {
+      return Optional.of(Messages.parse(Frame.parser(), relayed.getFrame()));
+    } catch (InvalidProtocolBufferException malformed) {
+      LoggerFactory.getLogger(Router.class)
+          .warn("A frame relayed from {} is malformed", relayed.getSite());
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package org.muster.protocol.overlay;
+
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.muster.core.roster.Member;
+
+/** Hands a key's role in one cell to one owner after another, as they fail. */
+public final class Succession {
+  private final Overlay overlay;
+  private final int bits;
+  private final int track;
+  private final int cell;
+  private final Set<String> appointed = new HashSet<>();
+
+  public Succession(Overlay overlay, int bits, long key, int cell) {
+    this.overlay = overlay;
+    this.bits = bits;
+    this.track = new Cells(overlay.roster(), bits).trackOf(key);
+    this.cell = cell;
+  }
+
+  /** Gives the role out of turn. */
+  public String appoint(String site) {
+    appointed.add(site);
+    return site;
+  }
+
+  /**
+   * The best-ranked member that has not had the role and is not suspected; if possible, not busy.
+   */
+  public Optional<String> next(Predicate<String> isBusy) {
+    Cells cells = new Cells(overlay.roster(), bits);
+    if (!appointed.isEmpty()) {
+      // Failures come together. Trying the heirs now keeps their timeouts from adding up.
+      cells.ranked(track, cell).stream()
+          .map(Member::site)
+          .filter(this::isEligible)
+          .limit(1L << Math.min(2 * appointed.size() - 1, Cells.MOST_BITS))
+          .forEach(site -> overlay.links().check(site, 0));
+    }
+    return cells
+        .owner(track, cell, site -> isEligible(site) && !isBusy.test(site))
+        .or(() -> cells.owner(track, cell, this::isEligible))
+        .map(owner -> appoint(owner.site()));
+  }
+
+  private boolean isEligible(String site) {
+    return !appointed.contains(site) && !overlay.links().suspects(site);
+  }
+}

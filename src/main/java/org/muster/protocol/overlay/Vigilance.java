@@ -1,0 +1,29 @@
+package org.muster.protocol.overlay;
+
+/**
+ * How often an open call is renewed, and so how soon its caller notices silence.
+ *
+ * <p>Renewals thin out as a call ages. A slow pact is a busy one, and must not be made busier by
+ * asking it ever more whether it is done.
+ */
+public enum Vigilance {
+  /** Everything else waits on the callee, and there are few such calls. */
+  CLOSE(150, 8, 1_000),
+  NORMAL(200, 2, 2_000),
+  /** Someone else watches the callee, or nobody waits; renewals only repair lost frames. */
+  PATIENT(1_500, 2, 3_000);
+
+  private final long shortestMillis;
+  private final long ageDivisor;
+  private final long longestMillis;
+
+  Vigilance(long shortestMillis, long ageDivisor, long longestMillis) {
+    this.shortestMillis = shortestMillis;
+    this.ageDivisor = ageDivisor;
+    this.longestMillis = longestMillis;
+  }
+
+  long gapMillis(long ageMillis) {
+    return Math.clamp(ageMillis / ageDivisor, shortestMillis, longestMillis);
+  }
+}

@@ -1,0 +1,84 @@
+package org.muster.protocol.recovery;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.muster.core.runtime.Cancellable;
+import org.muster.protocol.overlay.Calls;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.overlay.ReplyListener;
+
+/**
+ * Tells the witnesses of one snapshot. It is over when some have noted it and the rest are
+ * suspected, or when its time is up.
+ */
+final class Announcement {
+  /** A disk write at every witness would cost eight times the batch's own. */
+  static final int DURABLE_WITNESSES = 2;
+
+  /** A slow witness may still take the note after the batch has been acknowledged. */
+  private static final long LIFETIME_MILLIS = 3_000;
+
+  private final Consumer<Note> earlierNotes;
+  private final Set<String> awaited = new HashSet<>();
+  private final List<Cancellable> calls = new ArrayList<>();
+  private final Runnable noted;
+  private int replies;
+  private boolean over;
+
+  /**
+   * @param earlierNotes hears what the witnesses held before, in case the site has lost that
+   * @param noted runs once, or never if too few witnesses reply
+   */
+  Announcement(Consumer<Note> earlierNotes, Runnable noted) {
+    this.earlierNotes = earlierNotes;
+    this.noted = noted;
+  }
+
+  void send(Overlay overlay, Note note, boolean durable) {
+    List<String> witnesses = Witnesses.toTell(overlay);
+    if (witnesses.isEmpty()) {
+      noted.run();
+      return;
+    }
+    awaited.addAll(witnesses);
+    for (String witness : witnesses) {
+      NoteRequest request =
+          NoteRequest.newBuilder()
+              .setNote(note)
+              .setDurable(durable && calls.size() < DURABLE_WITNESSES)
+              .build();
+      calls.add(
+          overlay.calls().call(witness, Witness.NOTE, request, Calls.URGENT, listener(witness)));
+    }
+    overlay.loop().schedule(LIFETIME_MILLIS, () -> calls.forEach(Cancellable::cancel));
+  }
+
+  private ReplyListener<NoteReply> listener(String witness) {
+    return new ReplyListener<>() {
+      @Override
+      public void replied(NoteReply reply) {
+        replies++;
+        if (reply.hasEarlier()) {
+          earlierNotes.accept(reply.getEarlier());
+        }
+        stopAwaiting(witness);
+      }
+
+      @Override
+      public void silent() {
+        stopAwaiting(witness);
+      }
+    };
+  }
+
+  private void stopAwaiting(String witness) {
+    awaited.remove(witness);
+    if (!over && awaited.isEmpty() && replies > 0) {
+      over = true;
+      noted.run();
+    }
+  }
+}

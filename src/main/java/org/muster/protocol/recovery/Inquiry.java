@@ -1,0 +1,73 @@
+package org.muster.protocol.recovery;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.muster.core.runtime.Cancellable;
+import org.muster.protocol.overlay.Calls;
+import org.muster.protocol.overlay.Overlay;
+
+/** Asks the witnesses and their stand-ins what they remember, when a site starts. */
+final class Inquiry {
+  /** How long silent witnesses are awaited when those who replied know too little. */
+  static final long PATIENCE_MILLIS = 5_000;
+
+  private final Overlay overlay;
+  private final Consumer<Note> notes;
+  private final Map<String, Cancellable> asked = new LinkedHashMap<>();
+  private final Map<String, NoteReply> replies = new HashMap<>();
+  private long firstReplyAt;
+
+  Inquiry(Overlay overlay, Consumer<Note> notes) {
+    this.overlay = overlay;
+    this.notes = notes;
+  }
+
+  /** To be repeated, since a site that has lost its roster learns of its witnesses only later. */
+  void askNewcomers() {
+    for (String site : Witnesses.withStandIns(overlay)) {
+      asked.computeIfAbsent(site, this::ask);
+    }
+  }
+
+  /**
+   * Whether to go on without those who have not replied. "I know nothing" is weak evidence: it is
+   * also what a witness says that lost its disk together with this site.
+   */
+  boolean hasHeardEnough() {
+    List<String> sites = Witnesses.withStandIns(overlay);
+    List<String> silent = sites.stream().filter(site -> !replies.containsKey(site)).toList();
+    if (silent.isEmpty()) {
+      return true;
+    }
+    if (replies.isEmpty() || !silent.stream().allMatch(overlay.links()::suspects)) {
+      return false;
+    }
+    long informed = replies.values().stream().filter(NoteReply::hasEarlier).count();
+    return 2 * informed > Math.min(sites.size(), Witnesses.COUNT)
+        || overlay.loop().now() - firstReplyAt >= PATIENCE_MILLIS;
+  }
+
+  void stop() {
+    asked.values().forEach(Cancellable::cancel);
+  }
+
+  private Cancellable ask(String site) {
+    NoteRequest question = NoteRequest.getDefaultInstance();
+    return overlay
+        .calls()
+        .call(site, Witness.NOTE, question, Calls.URGENT, reply -> replied(site, reply));
+  }
+
+  private void replied(String site, NoteReply reply) {
+    if (replies.isEmpty()) {
+      firstReplyAt = overlay.loop().now();
+    }
+    replies.put(site, reply);
+    if (reply.hasEarlier()) {
+      notes.accept(reply.getEarlier());
+    }
+  }
+}

@@ -1,0 +1,267 @@
+package org.muster.protocol.recovery;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.muster.core.runtime.Disk;
+import org.muster.core.runtime.Loop;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.recovery.History.Mark;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides this site's {@link Standing}, and serves as a witness for others. Runs on the loop. */
+public final class Recovery {
+  /** The longest that a batch's acknowledgement waits for witnesses. */
+  public static final long ACKNOWLEDGE_WITHIN_MILLIS = 1_000;
+
+  /** For batches that no client waits on, such as a collector's. */
+  static final long ANNOUNCE_EVERY_MILLIS = 10_000;
+
+  /** Witnesses lose disks and change with the roster, so an idle site repeats itself. */
+  static final long REPEAT_EVERY_MILLIS = 60_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+  private static final long CHECK_EVERY_MILLIS = 100;
+  private static final long RETRY_MILLIS = 1_000;
+
+  private final Overlay overlay;
+  private final Loop loop;
+  private final History history;
+  private final BooleanSupplier rosterCaughtUp;
+  private final Witness witness;
+  private final Inquiry inquiry;
+  private final SavedFile file;
+  private final long run;
+  private final Mark atStart;
+  private final List<Runnable> afterCheck = new ArrayList<>();
+
+  private Incarnation incarnation;
+  private volatile Standing standing;
+  private boolean checked;
+  private int comparisonsUnderWay;
+
+  /**
+   * A disk cannot go back while its peer runs, so one acceptance covers all that is heard later.
+   */
+  private boolean accepted;
+
+  private Note lastNoted = Note.getDefaultInstance();
+  private long lastNotedAt;
+
+  /**
+   * Reads the disk, so it blocks.
+   *
+   * @param rosterCaughtUp whether the roster is good enough to say who the witnesses are
+   */
+  public Recovery(Overlay overlay, Disk disk, History history, BooleanSupplier rosterCaughtUp)
+      throws IOException {
+    this.overlay = overlay;
+    this.history = history;
+    this.rosterCaughtUp = rosterCaughtUp;
+    loop = overlay.loop();
+    witness = new Witness(overlay, disk);
+    file = new SavedFile(loop, disk, "incarnation");
+    incarnation = file.load(Incarnation.parser()).orElse(Incarnation.getDefaultInstance());
+    standing = incarnation.getRecovering() ? Standing.RECOVERING : Standing.CHECKING;
+    run = loop.random().nextLong();
+    atStart = history.newest();
+    inquiry = new Inquiry(overlay, this::compare);
+  }
+
+  public void start() {
+    witness.start();
+    check();
+  }
+
+  /** May be called from any thread. */
+  public Standing standing() {
+    return standing;
+  }
+
+  /** Runs the task once others have noted every batch committed so far, or after a second. */
+  public void whenNoted(Runnable task) {
+    Runnable once = new Once(task);
+    loop.schedule(ACKNOWLEDGE_WITHIN_MILLIS, once);
+    if (checked) {
+      announce(true, once);
+    } else {
+      // Announcing now could overwrite the very note that shows a loss.
+      afterCheck.add(once);
+      loop.schedule(ACKNOWLEDGE_WITHIN_MILLIS, () -> afterCheck.remove(once));
+    }
+  }
+
+  /**
+   * The operator accepts whatever this disk has lost, known yet or not.
+   *
+   * @param done hears false if that could not be saved; the site then stays as it was
+   */
+  public void accept(Consumer<Boolean> done) {
+    if (standing == Standing.INTACT) {
+      accepted = true;
+      done.accept(true);
+      return;
+    }
+    Incarnation next = Incarnation.newBuilder().setNumber(incarnation.getNumber() + 1).build();
+    file.save(
+        next::toByteString,
+        saved -> {
+          if (!saved) {
+            done.accept(false);
+            return;
+          }
+          accepted = true;
+          become(Math.max(next.getNumber(), incarnation.getNumber() + 1), false);
+          endCheck();
+          whenNoted(() -> done.accept(true));
+        });
+  }
+
+  private void check() {
+    if (checked) {
+      return;
+    }
+    inquiry.askNewcomers();
+    if (rosterCaughtUp.getAsBoolean() && comparisonsUnderWay == 0 && inquiry.hasHeardEnough()) {
+      endCheck();
+    } else {
+      loop.schedule(CHECK_EVERY_MILLIS, this::check);
+    }
+  }
+
+  private void endCheck() {
+    if (checked) {
+      return;
+    }
+    checked = true;
+    updateStanding();
+    // A witness that returns later than this is heard when it is next told of a snapshot.
+    loop.schedule(REPEAT_EVERY_MILLIS, inquiry::stop);
+    List<Runnable> waiting = List.copyOf(afterCheck);
+    afterCheck.clear();
+    announce(true, () -> waiting.forEach(Runnable::run));
+    loop.schedule(loop.random().nextLong(ANNOUNCE_EVERY_MILLIS), this::announceRegularly);
+  }
+
+  /** Holds what a witness remembers against the disk. */
+  private void compare(Note note) {
+    if (note.getRun() == run || note.getIncarnation() < incarnation.getNumber()) {
+      return;
+    }
+    Mark noted = new Mark(note.getSequence(), note.getChain());
+    if (note.getRecovering() || noted.sequence() > atStart.sequence()) {
+      judge(note, true);
+    } else if (noted.sequence() == atStart.sequence()) {
+      judge(note, !noted.equals(atStart));
+    } else {
+      comparisonsUnderWay++;
+      lookUp(note, noted);
+    }
+  }
+
+  private void lookUp(Note note, Mark noted) {
+    loop.offload(
+        () -> contradicts(noted),
+        contradicted -> {
+          if (contradicted.isEmpty()) {
+            loop.schedule(RETRY_MILLIS, () -> lookUp(note, noted));
+          } else {
+            comparisonsUnderWay--;
+            judge(note, contradicted.get());
+          }
+        });
+  }
+
+  private Optional<Boolean> contradicts(Mark noted) {
+    try {
+      return Optional.of(history.contradicts(noted));
+    } catch (IOException unreadable) {
+      return Optional.empty();
+    }
+  }
+
+  private void judge(Note note, boolean lost) {
+    if (note.getIncarnation() < incarnation.getNumber()) {
+      return;
+    }
+    if (lost) {
+      if (!accepted && !incarnation.getRecovering()) {
+        LOG.warn(
+            "{} had reached batch {}, and its disk no longer holds that history. It is left out of"
+                + " answers until the disk is restored or the loss is accepted.",
+            overlay.self(),
+            note.getSequence());
+      }
+      become(note.getIncarnation() + 1, !accepted);
+    } else if (note.getIncarnation() > incarnation.getNumber()) {
+      become(note.getIncarnation(), incarnation.getRecovering());
+    }
+  }
+
+  /** Should the save fail, the witnesses' notes lead to the same state after a restart. */
+  private void become(long number, boolean recovering) {
+    incarnation = Incarnation.newBuilder().setNumber(number).setRecovering(recovering).build();
+    file.save(incarnation::toByteString, _ -> {});
+    updateStanding();
+  }
+
+  private void updateStanding() {
+    Standing withoutLoss = checked ? Standing.INTACT : Standing.CHECKING;
+    standing = incarnation.getRecovering() ? Standing.RECOVERING : withoutLoss;
+  }
+
+  private void announceRegularly() {
+    if (!present().equals(lastNoted) || loop.now() - lastNotedAt >= REPEAT_EVERY_MILLIS) {
+      announce(false, () -> {});
+    }
+    loop.schedule(ANNOUNCE_EVERY_MILLIS, this::announceRegularly);
+  }
+
+  private void announce(boolean durable, Runnable noted) {
+    Note note = present();
+    if (note.getRecovering() && note.getSequence() == atStart.sequence()) {
+      // Nothing new is at stake, and the old notes let a restored disk prove itself whole.
+      noted.run();
+      return;
+    }
+    Runnable remember =
+        () -> {
+          lastNoted = note;
+          lastNotedAt = loop.now();
+          noted.run();
+        };
+    new Announcement(this::compare, remember).send(overlay, note, durable);
+  }
+
+  private Note present() {
+    Mark newest = history.newest();
+    return Note.newBuilder()
+        .setIncarnation(incarnation.getNumber())
+        .setRecovering(incarnation.getRecovering())
+        .setSequence(newest.sequence())
+        .setChain(newest.chain())
+        .setRun(run)
+        .build();
+  }
+
+  private static final class Once implements Runnable {
+    private final Runnable task;
+    private boolean done;
+
+    Once(Runnable task) {
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      if (!done) {
+        done = true;
+        task.run();
+      }
+    }
+  }
+}

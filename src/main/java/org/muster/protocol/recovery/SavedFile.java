@@ -1,0 +1,82 @@
+package org.muster.protocol.recovery;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.muster.core.runtime.Disk;
+import org.muster.core.runtime.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One file that is rewritten whole. Saves that are asked for during a write share the next. */
+final class SavedFile {
+  private static final Logger LOG = LoggerFactory.getLogger(SavedFile.class);
+
+  private final Loop loop;
+  private final Disk disk;
+  private final String name;
+  private List<Consumer<Boolean>> waiting = new ArrayList<>();
+  private Supplier<ByteString> content = ByteString::empty;
+  private boolean writing;
+  private boolean failing;
+
+  SavedFile(Loop loop, Disk disk, String name) {
+    this.loop = loop;
+    this.disk = disk;
+    this.name = name;
+  }
+
+  /** Blocks. A damaged file counts as lost, which is the very case that this package handles. */
+  <T> Optional<T> load(Parser<T> parser) throws IOException {
+    Optional<ByteString> bytes = disk.read(name);
+    try {
+      return bytes.isEmpty() ? Optional.empty() : Optional.of(parser.parseFrom(bytes.get()));
+    } catch (InvalidProtocolBufferException damaged) {
+      LOG.warn("The file '{}' is damaged, and will be written anew", name);
+      return Optional.empty();
+    }
+  }
+
+  /** {@code saved} hears whether the content, as of now or later, is on disk. */
+  void save(Supplier<ByteString> content, Consumer<Boolean> saved) {
+    this.content = content;
+    waiting.add(saved);
+    writeIfIdle();
+  }
+
+  private void writeIfIdle() {
+    if (writing || waiting.isEmpty()) {
+      return;
+    }
+    writing = true;
+    List<Consumer<Boolean>> served = waiting;
+    waiting = new ArrayList<>();
+    ByteString bytes = content.get();
+    loop.offload(
+        () -> write(bytes),
+        problem -> {
+          if (problem.isPresent() && !failing) {
+            LOG.warn("Cannot write the file '{}': {}", name, problem.get().toString());
+          }
+          failing = problem.isPresent();
+          writing = false;
+          served.forEach(saved -> saved.accept(problem.isEmpty()));
+          writeIfIdle();
+        });
+  }
+
+  private Optional<IOException> write(ByteString bytes) {
+    try {
+      disk.write(name, bytes);
+      return Optional.empty();
+    } catch (IOException e) {
+      return Optional.of(e);
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package org.muster.site.api;
+
+import com.google.protobuf.ByteString;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.muster.core.query.Progress;
+import org.muster.core.query.Terms;
+
+/** Asks the pact, on behalf of this site's analysts. Thread-safe; no method blocks. */
+public interface Questions {
+  /** The deadline in {@code terms} counts from the call to {@link #ask}, planning included. */
+  record Question(String analyst, String sql, long asOfMillis, Terms terms) {}
+
+  /** Completes by the deadline. Cancelling the future cancels the query across the pact. */
+  CompletableFuture<Verdict> ask(Question question);
+
+  /** The same, and tells of progress now and then, on a thread that must not be held up. */
+  CompletableFuture<Verdict> ask(Question question, Consumer<Progress> watcher);
+
+  /** Whether the text has the form of an answer's ID. */
+  boolean isAnswerId(String text);
+
+  /** The answer's JSON; empty if no copy can be reached just now. */
+  CompletableFuture<Optional<ByteString>> fetch(String id);
+}

@@ -1,0 +1,84 @@
+package org.muster.site.api;
+
+import static org.muster.site.api.Replies.JSON;
+import static org.muster.site.api.Replies.whenDone;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.muster.core.plan.Column;
+import org.muster.core.plan.Table;
+import org.muster.core.schema.Schema;
+import org.muster.data.store.BadRowException;
+import org.muster.data.store.Receipt;
+import org.muster.site.api.Caller.Right;
+import org.muster.site.api.Routes.Call;
+import org.muster.site.http.Exchange;
+import org.muster.site.http.HttpException;
+
+/** The tables: what columns they have, and taking in batches. */
+public final class TableCalls {
+  private static final long MAX_BATCH_BYTES = 64 << 20;
+  private static final int MAX_KEY_LENGTH = 256;
+
+  /** Stores batches. Never blocks. */
+  public interface Intake {
+    /** Completes when the batch may be acknowledged, or with a {@link BadRowException}. */
+    CompletableFuture<Receipt> append(Table table, InputStream csv, Optional<String> key);
+  }
+
+  private TableCalls() {}
+
+  public static void addTo(Routes routes, Intake intake) {
+    routes.add("GET /v1/tables", call -> call.exchange().reply(describeTables()));
+    add(routes, "POST", Table.FLOWS, intake);
+    add(routes, "POST", Table.FIREWALL, intake);
+    add(routes, "PUT", Table.BLOCKLIST, intake);
+  }
+
+  private static void add(Routes routes, String method, Table table, Intake intake) {
+    routes.add(
+        method + " /v1/tables/" + Schema.name(table),
+        Right.INGEST,
+        MAX_BATCH_BYTES,
+        call -> append(call, table, intake));
+  }
+
+  private static void append(Call call, Table table, Intake intake)
+      throws HttpException, IOException {
+    Exchange exchange = call.exchange();
+    Optional<String> key = exchange.header("Idempotency-Key").filter(text -> !text.isEmpty());
+    if (key.orElse("").length() > MAX_KEY_LENGTH) {
+      throw HttpException.badRequest(
+          "An Idempotency-Key may have " + MAX_KEY_LENGTH + " characters at most.");
+    }
+    whenDone(
+        exchange,
+        intake.append(table, exchange.body(), key),
+        receipt ->
+            exchange.reply(
+                JSON.createObjectNode()
+                    .put("rows", receipt.rows())
+                    .put("snapshot", receipt.snapshotText())
+                    .put("sequence", receipt.sequence())));
+  }
+
+  private static ObjectNode describeTables() {
+    ObjectNode reply = JSON.createObjectNode();
+    ArrayNode tables = reply.putArray("tables");
+    for (Table table : Schema.TABLES) {
+      ArrayNode columns = tables.addObject().put("name", Schema.name(table)).putArray("columns");
+      for (Column column : Schema.columns(table)) {
+        columns
+            .addObject()
+            .put("name", column.getName())
+            .put("type", column.getTypeName())
+            .put("nullable", column.getType().getNullable());
+      }
+    }
+    return reply;
+  }
+}

@@ -1,0 +1,80 @@
+package org.muster.site.enrolment;
+
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import org.muster.core.identity.SigningKey;
+import org.muster.core.roster.Rules;
+import org.muster.core.roster.SiteDetails;
+import org.muster.site.configuration.ConfigurationFile;
+import org.muster.site.configuration.LogRetention;
+import org.muster.site.configuration.SiteConfiguration;
+import org.muster.site.configuration.SiteConfiguration.Api;
+import org.muster.site.configuration.SiteConfiguration.Identity;
+import org.muster.site.configuration.SiteConfiguration.Links;
+import org.muster.site.configuration.SiteConfiguration.Sql;
+import org.muster.site.configuration.Tokens;
+
+/**
+ * The first files of a site: its key, its operator's token, its configuration, and its public
+ * details.
+ *
+ * @param details without a key
+ */
+public record NewSite(
+    SiteDetails details,
+    Path stateFolder,
+    HostAndPort listen,
+    HostAndPort api,
+    HostAndPort sql,
+    List<String> contacts) {
+  private static final int TOKEN_BYTES = 20;
+
+  /** Gives the details, with the new key. */
+  public SiteDetails writeInto(Path folder) throws IOException {
+    SigningKey key = SigningKey.generate();
+    SiteDetails complete = details.toBuilder().setPublicKey(key.publicKey()).build();
+    Rules.check(complete);
+    Path configurationFile = Files.createDirectories(folder).resolve("muster.toml");
+    if (Files.exists(configurationFile)) {
+      throw new FileAlreadyExistsException(configurationFile.toString());
+    }
+    key.write(folder.resolve("site.key"));
+    ConfigurationFile.write(configurationFile, configuration(writeToken(folder.resolve("token"))));
+    Papers.write(SiteFolder.detailsBeside(configurationFile, details.getSite()), complete);
+    return complete;
+  }
+
+  private SiteConfiguration configuration(String token) {
+    return new SiteConfiguration(
+        details.getSite(),
+        stateFolder,
+        null,
+        new Identity(Path.of("site.key"), Path.of("charter"), Path.of("admission")),
+        new Links(listen, null, contacts),
+        new Api(api, Tokens.sha256(token), null, null, null),
+        new Sql(sql),
+        // Empty rather than absent, so that the file shows what can be set.
+        new SiteConfiguration.Rules(null, null, null, null, null, null, null, null),
+        new LogRetention(null, null),
+        null,
+        null,
+        null);
+  }
+
+  private static String writeToken(Path file) throws IOException {
+    byte[] secret = new byte[TOKEN_BYTES];
+    new SecureRandom().nextBytes(secret);
+    String token = HexFormat.of().formatHex(secret);
+    Files.createFile(
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.writeString(file, token + "\n");
+    return token;
+  }
+}

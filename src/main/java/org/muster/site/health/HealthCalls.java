@@ -1,0 +1,112 @@
+package org.muster.site.health;
+
+import static org.muster.site.api.Replies.JSON;
+import static org.muster.site.api.Replies.whenDone;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import org.muster.site.api.Routes;
+import org.muster.site.api.Site;
+import org.muster.site.http.Exchange;
+
+/** {@code /v1/health} for people, {@code /healthz} for probes, {@code /metrics} for Prometheus. */
+public final class HealthCalls {
+  private static final String PLAIN_TEXT = "text/plain; charset=utf-8";
+  private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
+
+  private HealthCalls() {}
+
+  public static void addTo(Routes routes, Checkup checkup, Site site) {
+    routes.add(
+        "GET /v1/health",
+        call ->
+            whenDone(
+                call.exchange(),
+                checkup.vitals().thenApply(HealthCalls::json),
+                call.exchange()::reply));
+    routes.addOpen(
+        "/healthz",
+        exchange -> whenDone(exchange, site.status(), status -> probe(exchange, status)));
+    routes.addOpen(
+        "/metrics",
+        exchange ->
+            whenDone(
+                exchange,
+                checkup.vitals().thenCombine(site.counters(), HealthCalls::metrics),
+                text -> exchange.reply(200, PROMETHEUS_TEXT, ByteString.copyFromUtf8(text))));
+  }
+
+  private static void probe(Exchange exchange, Site.Status status) {
+    exchange.reply(
+        status.ready() ? 200 : 503,
+        PLAIN_TEXT,
+        ByteString.copyFromUtf8(status.ready() ? "ready\n" : "not ready\n"));
+  }
+
+  private static JsonNode json(Vitals vitals) {
+    ObjectNode reply =
+        JSON.createObjectNode()
+            .put("site", vitals.site())
+            .put("ready", vitals.standing().ready())
+            .put("members", vitals.standing().members())
+            .put("links", vitals.network().clocksAheadMillis().size())
+            .put("clock_ahead_ms", vitals.clockAhead().toMillis())
+            .put("disk_free_bytes", vitals.storage().freeBytes());
+    vitals
+        .storage()
+        .newestRecordAge()
+        .ifPresent(age -> reply.put("newest_record_age_ms", age.toMillis()));
+    ArrayNode problems = reply.putArray("problems");
+    for (Problem problem : vitals.problems()) {
+      problems.addObject().put("code", problem.kind().code()).put("message", problem.message());
+    }
+    return reply;
+  }
+
+  private static String metrics(Vitals vitals, Map<String, Long> counters) {
+    StringBuilder text = new StringBuilder();
+    gauge(
+        text,
+        "ready",
+        "1 once the peer has joined and caught up.",
+        vitals.standing().ready() ? 1 : 0);
+    gauge(text, "members", "Sites in the roster.", vitals.standing().members());
+    gauge(text, "clock_ahead_seconds", "Against linked sites.", vitals.clockAhead().toSeconds());
+    gauge(text, "disk_free_bytes", "Beside the state folder.", vitals.storage().freeBytes());
+    vitals
+        .storage()
+        .newestRecordAge()
+        .ifPresent(
+            age -> gauge(text, "newest_record_age_seconds", "Of the logs.", age.toSeconds()));
+    describe(text, "problem", "1 while `muster status` reports it.");
+    List<Problem.Kind> present = vitals.problems().stream().map(Problem::kind).toList();
+    for (Problem.Kind kind : Problem.Kind.values()) {
+      text.append(
+          "muster_problem{code=\""
+              + kind.code()
+              + "\"} "
+              + (present.contains(kind) ? 1 : 0)
+              + "\n");
+    }
+    // Some are totals and some are levels, and they do not say which, so they go untyped.
+    counters.forEach((name, value) -> sample(text, name.replaceAll("\\W", "_"), value));
+    return text.toString();
+  }
+
+  private static void gauge(StringBuilder text, String name, String help, long value) {
+    describe(text, name, help);
+    sample(text, name, value);
+  }
+
+  private static void describe(StringBuilder text, String name, String help) {
+    text.append("# HELP muster_%s %s\n# TYPE muster_%s gauge\n".formatted(name, help, name));
+  }
+
+  private static void sample(StringBuilder text, String name, long value) {
+    text.append("muster_").append(name).append(' ').append(value).append('\n');
+  }
+}

@@ -1,0 +1,24 @@
+package org.muster.site.health;
+
+import java.util.Locale;
+
+/** Something that the operator should mend. The message says how. */
+public record Problem(Kind kind, String message) {
+  /** Each is also a label of the metric {@code muster_problem}. */
+  public enum Kind {
+    DEPARTED,
+    NO_MAJORITY,
+    ISOLATED,
+    PORT_UNREACHABLE,
+    RECOVERING,
+    CLOCK_OFF,
+    NO_LOGS,
+    LOGS_FROM_THE_FUTURE,
+    SOURCE_FAILING,
+    DISK_NEARLY_FULL;
+
+    public String code() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+}

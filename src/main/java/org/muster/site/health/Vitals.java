@@ -1,0 +1,146 @@
+package org.muster.site.health;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.muster.protocol.membership.Tally;
+import org.muster.site.health.Problem.Kind;
+
+/** What one peer can see of itself at one moment. */
+public record Vitals(String site, Standing standing, Network network, Storage storage) {
+  private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(5);
+  private static final Duration LONGEST_QUIET = Duration.ofMinutes(10);
+  private static final long LEAST_FREE_BYTES = 1L << 30;
+  private static final double LEAST_FREE_SHARE = 0.05;
+
+  /**
+   * @param address where the roster says that this site listens; empty once it has departed
+   * @param rollCall the last one held for this peer's start, while it has not reached a majority
+   */
+  public record Standing(
+      boolean ready,
+      boolean recovering,
+      int members,
+      Optional<String> address,
+      Optional<Tally> rollCall) {}
+
+  /**
+   * @param clocksAheadMillis for each linked site, its clock less this one's
+   * @param portUnreachable other members were asked to dial this one, and none did
+   */
+  public record Network(List<Long> clocksAheadMillis, boolean portUnreachable) {}
+
+  /**
+   * @param newestRecordAge empty if the site holds no log record
+   * @param failingSources the name and the trouble of each log source that is held up
+   */
+  public record Storage(
+      Optional<Duration> newestRecordAge,
+      long freeBytes,
+      long totalBytes,
+      List<String> failingSources) {}
+
+  /** By the median, so that a few wrong clocks elsewhere accuse nobody here. */
+  public Duration clockAhead() {
+    List<Long> sorted = network.clocksAheadMillis().stream().sorted().toList();
+    return Duration.ofMillis(sorted.isEmpty() ? 0 : -sorted.get(sorted.size() / 2));
+  }
+
+  /** The gravest first. */
+  public List<Problem> problems() {
+    List<Problem> problems = new ArrayList<>();
+    if (standing.address().isEmpty()) {
+      problems.add(
+          new Problem(Kind.DEPARTED, "This site has resigned or been expelled. Stop its peer."));
+      return problems;
+    }
+    addNetworkProblems(problems, standing.address().get());
+    if (standing.recovering()) {
+      problems.add(
+          new Problem(
+              Kind.RECOVERING,
+              "This site's disk has lost logs, so answers leave the site out. Restore the state"
+                  + " folder, or accept the loss with `muster site accept-loss`."));
+    }
+    addStorageProblems(problems);
+    return problems;
+  }
+
+  private void addNetworkProblems(List<Problem> problems, String address) {
+    if (network.clocksAheadMillis().isEmpty() && standing.members() > 1) {
+      problems.add(
+          new Problem(
+              Kind.ISOLATED,
+              "No other member can be reached. Check the firewall and links.contacts. If those are"
+                  + " right, ask a steward whether this site was expelled or its key replaced."));
+    } else if (standing.rollCall().isPresent()) {
+      Tally tally = standing.rollCall().get();
+      problems.add(
+          new Problem(
+              Kind.NO_MAJORITY,
+              "Only %d of %d members that were tried answer, and this site waits for more than half. `muster members` shows who is silent."
+                  .formatted(tally.getAnswered(), tally.getAnswered() + tally.getSilent())));
+    }
+    if (network.portUnreachable()) {
+      problems.add(
+          new Problem(
+              Kind.PORT_UNREACHABLE,
+              "Other members cannot connect to %s. Open that port to them, or give the right address with `muster site move`."
+                  .formatted(address)));
+    }
+    Duration ahead = clockAhead();
+    if (ahead.abs().compareTo(CLOCK_TOLERANCE) > 0) {
+      problems.add(
+          new Problem(
+              Kind.CLOCK_OFF,
+              "This machine's clock is %s %s the other members'. Set it by NTP."
+                  .formatted(roughly(ahead.abs()), ahead.isNegative() ? "behind" : "ahead of")));
+    }
+  }
+
+  private void addStorageProblems(List<Problem> problems) {
+    Optional<Duration> age = storage.newestRecordAge();
+    if (age.isEmpty()) {
+      problems.add(
+          new Problem(Kind.NO_LOGS, "This site holds no logs, so it looks clean. Feed it some."));
+    } else if (age.get().compareTo(LONGEST_QUIET) > 0) {
+      problems.add(
+          new Problem(
+              Kind.NO_LOGS,
+              "The newest log record is %s old, so this site looks clean. Check its log sources."
+                  .formatted(roughly(age.get()))));
+    } else if (age.get().negated().compareTo(LONGEST_QUIET) > 0) {
+      problems.add(
+          new Problem(
+              Kind.LOGS_FROM_THE_FUTURE,
+              "A log record is dated %s ahead. Check the clocks and time zones of the log sources."
+                  .formatted(roughly(age.get().abs()))));
+    }
+    if (!storage.failingSources().isEmpty()) {
+      problems.add(
+          new Problem(
+              Kind.SOURCE_FAILING,
+              "Logs are not coming in from " + String.join("; ", storage.failingSources()) + "."));
+    }
+    if (storage.freeBytes() < Math.max(LEAST_FREE_BYTES, LEAST_FREE_SHARE * storage.totalBytes())) {
+      problems.add(
+          new Problem(
+              Kind.DISK_NEARLY_FULL,
+              String.format(
+                  Locale.ROOT,
+                  "The state folder's disk has only %.1f GB free. Make room, or shorten retention.",
+                  storage.freeBytes() / 1e9)));
+    }
+  }
+
+  private static String roughly(Duration time) {
+    if (time.toDays() >= 2) {
+      return time.toDays() + " days";
+    } else if (time.toHours() >= 2) {
+      return time.toHours() + " hours";
+    }
+    return time.toMinutes() >= 2 ? time.toMinutes() + " minutes" : time.toSeconds() + " seconds";
+  }
+}

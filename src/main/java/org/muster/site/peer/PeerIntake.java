@@ -1,0 +1,49 @@
+package org.muster.site.peer;
+
+import java.io.InputStream;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.muster.core.plan.Table;
+import org.muster.core.runtime.Loop;
+import org.muster.data.store.Receipt;
+import org.muster.data.store.SiteStore;
+import org.muster.data.store.StoreException;
+import org.muster.protocol.recovery.Recovery;
+import org.muster.site.api.TableCalls;
+
+/** Stores a client's batches, and has witnesses note each before it is acknowledged. */
+final class PeerIntake implements TableCalls.Intake {
+  private final SiteStore store;
+  private final Loop loop;
+  private final Recovery recovery;
+  private final Commons commons;
+
+  PeerIntake(SiteStore store, Loop loop, Recovery recovery, Commons commons) {
+    this.loop = loop;
+    this.recovery = recovery;
+    this.store = store;
+    this.commons = commons;
+  }
+
+  @Override
+  public CompletableFuture<Receipt> append(Table table, InputStream csv, Optional<String> key) {
+    return CompletableFuture.completedFuture(csv)
+        .thenApplyAsync(text -> write(table, text, key), commons.ingestThreads)
+        .thenCompose(this::whenNoted);
+  }
+
+  private CompletableFuture<Receipt> whenNoted(Receipt receipt) {
+    CompletableFuture<Receipt> noted = new CompletableFuture<>();
+    loop.execute(() -> recovery.whenNoted(() -> noted.complete(receipt)));
+    return noted;
+  }
+
+  private Receipt write(Table table, InputStream csv, Optional<String> key) {
+    try {
+      return store.appendCsv(table, csv, key.orElse(null));
+    } catch (StoreException failure) {
+      throw new CompletionException(failure);
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package org.muster.site.peer;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.io.Closer;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.runtime.files.FileDisk;
+import org.muster.data.ingest.files.LogFormat;
+import org.muster.data.ingest.lines.LineOptions;
+import org.muster.data.ingest.sources.Listener;
+import org.muster.data.ingest.sources.SourceStatus;
+import org.muster.data.ingest.sources.Sources;
+import org.muster.data.store.Retention;
+import org.muster.data.store.SiteStore;
+import org.muster.data.store.StoreException;
+import org.muster.site.configuration.LogRetention;
+import org.muster.site.configuration.LogSource;
+import org.muster.site.configuration.SiteConfiguration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the log sources and the retention that a site's configuration asks for. */
+final class PeerLogs implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerLogs.class);
+  private static final int RETENTION_EVERY_SECONDS = 60;
+
+  private final Closer closer = Closer.create();
+  private final Sources sources;
+
+  PeerLogs(SiteConfiguration configuration, SiteStore store, Commons commons) throws IOException {
+    sources = closer.register(new Sources(store));
+    try {
+      startSources(configuration);
+    } catch (IOException failure) {
+      closer.close();
+      throw failure;
+    }
+    Retention retention = retention(store, configuration.retention());
+    Future<?> regularly =
+        commons.housekeeping.scheduleWithFixedDelay(
+            () -> apply(retention),
+            ThreadLocalRandom.current().nextInt(RETENTION_EVERY_SECONDS),
+            RETENTION_EVERY_SECONDS,
+            TimeUnit.SECONDS);
+    closer.register(() -> regularly.cancel(false));
+  }
+
+  List<SourceStatus> statuses() {
+    return sources.statuses();
+  }
+
+  @Override
+  public void close() throws IOException {
+    closer.close();
+  }
+
+  private void startSources(SiteConfiguration configuration) throws IOException {
+    List<Path> blocklists = new ArrayList<>();
+    for (LogSource source : requireNonNullElse(configuration.sources(), List.<LogSource>of())) {
+      LogFormat format = LogFormat.named(source.format());
+      LineOptions options = options(source.timeZone(), source.defaultAction());
+      if (source.listen() != null) {
+        Listener listener =
+            new Listener(SiteConfiguration.socket(source.listen()), source.allowed());
+        if (format == LogFormat.NETFLOW) {
+          sources.collectFlows(
+              listener, new FileDisk(configuration.stateDir().resolve("templates")));
+        } else {
+          sources.serveSyslog(listener, format, options);
+        }
+      } else if (source.path() != null && format == LogFormat.BLOCKLIST) {
+        blocklists.add(source.path());
+      } else if (source.path() != null) {
+        sources.follow(source.path(), format, options);
+      }
+    }
+    if (!blocklists.isEmpty()) {
+      sources.loadBlocklists(blocklists, options(null, null));
+    }
+  }
+
+  private static LineOptions options(@Nullable String zone, @Nullable String defaultAction) {
+    return new LineOptions(
+        Clock.system(zone == null ? ZoneId.systemDefault() : ZoneId.of(zone)),
+        requireNonNullElse(defaultAction, LineOptions.USUAL_ACTION));
+  }
+
+  private static Retention retention(SiteStore store, @Nullable LogRetention configured) {
+    LogRetention settings = requireNonNullElse(configured, new LogRetention(null, null));
+    Double days = settings.days();
+    Double gigabytes = settings.gigabytes();
+    return new Retention(
+        store,
+        days == null ? Retention.DEFAULT_AGE : Duration.ofSeconds((long) (days * 86_400)),
+        gigabytes == null ? OptionalLong.empty() : OptionalLong.of((long) (gigabytes * 1e9)));
+  }
+
+  private static void apply(Retention retention) {
+    try {
+      retention.apply(System.currentTimeMillis());
+    } catch (StoreException e) {
+      LOG.warn("Old logs could not be dropped: {}", e.getMessage());
+    }
+  }
+}

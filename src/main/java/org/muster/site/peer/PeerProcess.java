@@ -1,0 +1,96 @@
+package org.muster.site.peer;
+
+import com.google.common.io.Closer;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.muster.data.store.SiteStore;
+import org.muster.data.synthetic.Feeder;
+import org.muster.data.synthetic.Scenario;
+import org.muster.site.configuration.SiteConfiguration;
+
+/** The peers of one process, from its start to its graceful leave. */
+public final class PeerProcess implements Closeable {
+  /** For questions that were asked here to end. The contract gives ten seconds for all of it. */
+  private static final Duration FINISHING_TIME = Duration.ofSeconds(4);
+
+  private final Closer closer = Closer.create();
+  private final List<Peer> peers = new ArrayList<>();
+
+  private PeerProcess() {}
+
+  /** Returns when the peers listen. They are ready a little later, once others have replied. */
+  public static PeerProcess start(List<SiteConfiguration> sites) throws IOException {
+    PeerProcess process = new PeerProcess();
+    try {
+      process.open(sites);
+      return process;
+    } catch (IOException failure) {
+      process.close();
+      throw failure;
+    }
+  }
+
+  private void open(List<SiteConfiguration> sites) throws IOException {
+    // A store locks its folder. Until then this may be a second start, which must touch nothing.
+    List<SiteStore> stores = new ArrayList<>();
+    for (SiteConfiguration site : sites) {
+      stores.add(
+          closer.register(
+              SiteStore.open(
+                  site.stateDir().resolve("logs"), site.site(), SiteRules.storeLimits(site))));
+    }
+    for (Path pidFile :
+        sites.stream()
+            .map(SiteConfiguration::pidFile)
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList()) {
+      writePid(pidFile);
+    }
+    Commons commons =
+        closer.register(new Commons(sites.size(), sites.getFirst().stateDir().resolve("spill")));
+    // The slow part comes before any peer dials, so that none keeps dialling those still loading.
+    for (int index = 0; index < sites.size(); index++) {
+      feedSyntheticLogs(sites.get(index), stores.get(index));
+    }
+    for (int index = 0; index < sites.size(); index++) {
+      peers.add(closer.register(new Peer(sites.get(index), stores.get(index), commons)));
+    }
+  }
+
+  private void feedSyntheticLogs(SiteConfiguration site, SiteStore store) throws IOException {
+    SiteConfiguration.Synthetic logs = site.synthetic();
+    if (logs != null) {
+      Scenario scenario =
+          new Scenario(logs.seed(), logs.scale(), logs.originMillis(), logs.historyMinutes());
+      closer.register(Feeder.start(store, scenario, site.site())::close);
+    }
+  }
+
+  private void writePid(Path file) throws IOException {
+    Files.createDirectories(Objects.requireNonNull(file.getParent()));
+    Path next = file.resolveSibling(file.getFileName() + ".next");
+    Files.writeString(next, ProcessHandle.current().pid() + "\n");
+    Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+    closer.register(() -> Files.deleteIfExists(file));
+  }
+
+  /** The sites stay members. Their links close, so others go on without them at once. */
+  @Override
+  public void close() throws IOException {
+    CompletableFuture.allOf(
+            peers.stream().map(Peer::beginLeaving).toArray(CompletableFuture[]::new))
+        .completeOnTimeout(null, FINISHING_TIME.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+    closer.close();
+  }
+}

@@ -1,0 +1,197 @@
+package org.muster.site.peer;
+
+import com.google.protobuf.ByteString;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Plan;
+import org.muster.core.query.Outcome;
+import org.muster.core.query.PackedAnswer;
+import org.muster.core.query.Progress;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
+import org.muster.data.sql.InvalidQueryException;
+import org.muster.protocol.ProtocolStack;
+import org.muster.protocol.answers.AnswerCodec;
+import org.muster.protocol.dataflow.Asking;
+import org.muster.site.api.Questions;
+import org.muster.site.api.Verdict;
+
+/** Takes a client's question through the planner, onto the loop, and back. */
+final class PeerQuestions implements Questions {
+  private static final long PROGRESS_EVERY_MILLIS = 200;
+
+  /** The rest of the second that the contract allows is for a machine that is slow to reply. */
+  private static final long PLANNING_GRACE_MILLIS = 300;
+
+  private final Loop loop;
+  private final ProtocolStack stack;
+  private final Commons commons;
+  private final Set<CompletableFuture<Verdict>> open = ConcurrentHashMap.newKeySet();
+  private volatile boolean leaving;
+
+  PeerQuestions(Loop loop, ProtocolStack stack, Commons commons) {
+    this.loop = loop;
+    this.stack = stack;
+    this.commons = commons;
+  }
+
+  @Override
+  public CompletableFuture<Verdict> ask(Question question) {
+    return new Inquiry(question, null).start();
+  }
+
+  @Override
+  public CompletableFuture<Verdict> ask(Question question, Consumer<Progress> watcher) {
+    return new Inquiry(question, watcher).start();
+  }
+
+  @Override
+  public boolean isAnswerId(String text) {
+    return AnswerCodec.isId(text);
+  }
+
+  @Override
+  public CompletableFuture<Optional<ByteString>> fetch(String id) {
+    CompletableFuture<Optional<PackedAnswer>> packed = new CompletableFuture<>();
+    loop.execute(() -> stack.fetch(id, packed::complete));
+    return packed.thenApplyAsync(found -> found.map(AnswerCodec::open), commons.answerThreads);
+  }
+
+  /** Takes no more questions. Completes when those that were taken have ended. */
+  CompletableFuture<?> finish() {
+    leaving = true;
+    return CompletableFuture.allOf(open.toArray(CompletableFuture[]::new)).exceptionally(_ -> null);
+  }
+
+  boolean isLeaving() {
+    return leaving;
+  }
+
+  private final class Inquiry {
+    private final Question question;
+    private final @Nullable Consumer<Progress> watcher;
+    private final long deadline;
+    private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+
+    // Touched only on the loop.
+    private Cancellable timer = Cancellable.NOTHING;
+    private Cancellable query = Cancellable.NOTHING;
+
+    Inquiry(Question question, @Nullable Consumer<Progress> watcher) {
+      this.question = question;
+      this.watcher = watcher;
+      this.deadline = loop.now() + question.terms().getDeadlineMillis();
+    }
+
+    CompletableFuture<Verdict> start() {
+      if (leaving) {
+        overloaded("This peer is shutting down. Ask another.");
+        return verdict;
+      }
+      open.add(verdict);
+      loop.execute(this::limitPlanning);
+      var _ =
+          verdict.whenComplete(
+              (_, _) -> {
+                open.remove(verdict);
+                loop.execute(this::stop);
+              });
+      offTheLoop(commons.questionThreads, this::plan);
+      return verdict;
+    }
+
+    private void limitPlanning() {
+      timer =
+          loop.schedule(
+              remainingMillis() + PLANNING_GRACE_MILLIS,
+              () -> overloaded("This peer could not plan the question by its deadline."));
+    }
+
+    private void plan() {
+      try {
+        Plan plan =
+            commons.planner.plan(question.sql(), Instant.ofEpochMilli(question.asOfMillis()));
+        loop.execute(() -> put(plan));
+      } catch (InvalidQueryException problem) {
+        verdict.complete(new Verdict.Invalid(problem));
+      }
+    }
+
+    private void put(Plan plan) {
+      timer.cancel();
+      if (verdict.isDone()) {
+        return;
+      }
+      var planned =
+          new org.muster.protocol.dataflow.Question(
+              question.sql(), plan, question.asOfMillis(), question.terms(), question.analyst());
+      // Negative if planning ran over, so that its grace and the dataflow's do not add up.
+      Asking asking = stack.ask(planned, deadline - loop.now(), this::conclude);
+      query = asking;
+      if (watcher != null) {
+        watch(asking, watcher);
+      }
+    }
+
+    /** The next request waits for the reply to the last, or for long enough to call it lost. */
+    private void watch(Asking asking, Consumer<Progress> listener) {
+      timer = loop.schedule(10 * PROGRESS_EVERY_MILLIS, () -> watch(asking, listener));
+      asking.progress(
+          progress -> {
+            listener.accept(progress);
+            timer.cancel();
+            timer = loop.schedule(PROGRESS_EVERY_MILLIS, () -> watch(asking, listener));
+          });
+    }
+
+    private void conclude(Outcome outcome) {
+      switch (outcome.getKindCase()) {
+        case ANSWER ->
+            offTheLoop(
+                commons.answerThreads,
+                () ->
+                    verdict.complete(new Verdict.Answered(AnswerCodec.open(outcome.getAnswer()))));
+        case REFUSAL -> verdict.complete(new Verdict.Refused(outcome.getRefusal()));
+        case OVERLOADED -> overloaded(outcome.getOverloaded());
+        case FAILURE, KIND_NOT_SET -> verdict.complete(new Verdict.Failed(outcome.getFailure()));
+      }
+    }
+
+    private void offTheLoop(Executor threads, Runnable step) {
+      try {
+        threads.execute(
+            () -> {
+              try {
+                if (!verdict.isDone()) {
+                  step.run();
+                }
+              } catch (RuntimeException | StackOverflowError bug) {
+                verdict.completeExceptionally(bug);
+              }
+            });
+      } catch (RejectedExecutionException full) {
+        overloaded("Too many questions are waiting at this peer. Ask again soon, or ask another.");
+      }
+    }
+
+    private void overloaded(String message) {
+      verdict.complete(new Verdict.Overloaded(message));
+    }
+
+    private void stop() {
+      timer.cancel();
+      query.cancel();
+    }
+
+    private long remainingMillis() {
+      return Math.max(0, deadline - loop.now());
+    }
+  }
+}

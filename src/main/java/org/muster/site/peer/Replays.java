@@ -1,0 +1,127 @@
+package org.muster.site.peer;
+
+import static org.muster.site.api.Replies.JSON;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.muster.core.attestation.Claim;
+import org.muster.core.plan.Plan;
+import org.muster.core.plan.Type;
+import org.muster.core.query.Batch;
+import org.muster.core.query.Contribution;
+import org.muster.core.query.CoveredSite;
+import org.muster.core.query.Query;
+import org.muster.core.schema.Timestamps;
+import org.muster.data.engine.DuckDbEngine;
+import org.muster.data.engine.rows.Batches;
+import org.muster.data.engine.rows.Field;
+import org.muster.data.engine.rows.JsonRows;
+import org.muster.data.engine.rows.QueryException;
+import org.muster.data.engine.rows.RowSink;
+import org.muster.data.sql.InvalidQueryException;
+import org.muster.protocol.dataflow.Computed;
+import org.muster.site.api.Caller.Right;
+import org.muster.site.api.Questions;
+import org.muster.site.api.Replies;
+import org.muster.site.api.Routes;
+import org.muster.site.http.Exchange;
+import org.muster.site.http.HttpException;
+import org.muster.site.verification.SignedAnswer;
+
+/** Shows an operator what their site put into an answer, by computing it again. Nothing leaves. */
+record Replays(String site, Questions questions, DuckDbEngine engine, Commons commons) {
+  void addTo(Routes routes) {
+    routes.add("GET /v1/contributions/{id}", Right.ADMINISTER, this::serve);
+  }
+
+  private void serve(Routes.Call call) throws HttpException {
+    if (!questions.isAnswerId(call.parameter())) {
+      throw new HttpException(404, "not_found", "That is not an answer's ID.");
+    }
+    Exchange exchange = call.exchange();
+    CompletableFuture<Runnable> reply =
+        questions
+            .fetch(call.parameter())
+            .thenComposeAsync(text -> replay(text, exchange), commons.questionThreads);
+    Replies.whenDone(exchange, reply, Runnable::run);
+  }
+
+  private CompletableFuture<Runnable> replay(Optional<ByteString> text, Exchange exchange) {
+    if (text.isEmpty()) {
+      return refuse(
+          exchange, 503, "unavailable", "No copy of this answer can be reached just now.");
+    }
+    try {
+      SignedAnswer answer = SignedAnswer.parse(text.get());
+      for (CoveredSite snapshot : answer.manifest().getCoveredList()) {
+        if (snapshot.getSite().equals(site)) {
+          Instant asOf = Instant.ofEpochMilli(answer.subject().asOfMillis());
+          return replay(commons.planner.plan(answer.subject().sql(), asOf), snapshot, exchange);
+        }
+      }
+      return refuse(exchange, 409, "not_covered", "This answer does not cover " + site + ".");
+    } catch (IOException | InvalidQueryException problem) {
+      return refuse(exchange, 422, "query_failed", String.valueOf(problem.getMessage()));
+    }
+  }
+
+  private CompletableFuture<Runnable> replay(Plan plan, CoveredSite snapshot, Exchange exchange) {
+    Query query =
+        Query.newBuilder().setPlan(plan).setIssuedAtMillis(System.currentTimeMillis()).build();
+    CompletableFuture<Computed<Contribution.Rows>> computed = new CompletableFuture<>();
+    engine.replay(query, snapshot, computed::complete);
+    return computed.thenComposeAsync(
+        result ->
+            switch (result) {
+              case Computed.Value(Contribution.Rows rows) -> {
+                JsonNode json = describe(plan, snapshot, rows);
+                yield CompletableFuture.<Runnable>completedFuture(() -> exchange.reply(json));
+              }
+              case Computed.QueryFault(String why) -> refuse(exchange, 410, "snapshot_gone", why);
+              case Computed.PeerFault(String why) -> refuse(exchange, 503, "unavailable", why);
+            },
+        commons.questionThreads);
+  }
+
+  private static JsonNode describe(Plan plan, CoveredSite listed, Contribution.Rows rows) {
+    ObjectNode json =
+        JSON.createObjectNode()
+            .put("site", listed.getSite())
+            .put("snapshot", HexFormat.of().formatHex(listed.getSnapshot().toByteArray()))
+            .put("sequence", listed.getSequence())
+            .put("bytes", rows.getBundle().getSerializedSize())
+            .put("rows_digest", Claim.digestOf(rows.getBundle()).toByteArray());
+    if (!rows.getSnapshot().getSnapshot().equals(listed.getSnapshot())) {
+      json.put(
+          "since_dropped_before", Timestamps.format(rows.getSnapshot().getRetainedFromMillis()));
+    }
+    ArrayNode outputs = json.putArray("outputs");
+    for (Batch batch : rows.getBundle().getBatchesList()) {
+      List<Type> types = plan.getExchanges(batch.getExchange()).getTypesList();
+      ObjectNode output = outputs.addObject().put("count", batch.getRows());
+      try {
+        JsonRows writer = new JsonRows(types);
+        new Batches(Field.of(types), List.of(batch)).copyTo(writer, RowSink.RUN_BYTES);
+        output.putRawValue("rows", new RawValue(writer.finish().toStringUtf8()));
+      } catch (QueryException tooMany) {
+        output.put("not_shown", tooMany.getMessage());
+      }
+    }
+    return json;
+  }
+
+  private static CompletableFuture<Runnable> refuse(
+      Exchange exchange, int status, String code, String message) {
+    return CompletableFuture.completedFuture(
+        () -> exchange.reply(new HttpException(status, code, message)));
+  }
+}

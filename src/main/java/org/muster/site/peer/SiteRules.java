@@ -1,0 +1,76 @@
+package org.muster.site.peer;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.muster.core.runtime.Loop;
+import org.muster.core.runtime.files.FileDisk;
+import org.muster.core.schema.IpNetwork;
+import org.muster.data.store.Limits;
+import org.muster.site.audit.AuditFiles;
+import org.muster.site.configuration.SiteConfiguration;
+import org.muster.site.configuration.SiteConfiguration.Rules;
+import org.muster.site.policy.Bookkeeper;
+import org.muster.site.policy.Grain;
+import org.muster.site.policy.OwnHosts;
+import org.muster.site.policy.Policy;
+import org.muster.site.policy.Policy.Allowance;
+import org.muster.site.policy.Resource;
+
+/** Turns a site's {@code [policy]} settings into the parts that enforce them. */
+final class SiteRules {
+  private static final int AUDIT_MEGABYTES = 2048;
+
+  private SiteRules() {}
+
+  static Policy policy(SiteConfiguration site) throws IOException {
+    Rules rules = rules(site);
+    try {
+      Policy policy = Boolean.TRUE.equals(rules.unlimited()) ? Policy.UNLIMITED : Policy.STANDARD;
+      for (var column : requireNonNullElse(rules.columns(), Map.<String, String>of()).entrySet()) {
+        policy = policy.with(column.getKey(), column.getValue());
+      }
+      for (var limit : requireNonNullElse(rules.perQuery(), Map.<String, Long>of()).entrySet()) {
+        Resource resource = Resource.parse(limit.getKey());
+        long perHour = policy.allowance(resource).perHour();
+        policy = policy.with(resource, new Allowance(limit.getValue(), perHour));
+      }
+      for (var limit : requireNonNullElse(rules.perHour(), Map.<String, Long>of()).entrySet()) {
+        Resource resource = Resource.parse(limit.getKey());
+        long perQuery = policy.allowance(resource).perQuery();
+        policy = policy.with(resource, new Allowance(perQuery, limit.getValue()));
+      }
+      return policy.with(ownHosts(rules));
+    } catch (IllegalArgumentException mistake) {
+      throw new IOException(
+          "In the policy of " + site.site() + ", " + mistake.getMessage() + ".", mistake);
+    }
+  }
+
+  static Limits storeLimits(SiteConfiguration site) {
+    Limits usual = Limits.DEFAULT;
+    int megabytes = requireNonNullElse(rules(site).memoryMegabytes(), usual.memoryMegabytes());
+    return new Limits(megabytes, usual.threads(), usual.reservedDiskBytes());
+  }
+
+  static Bookkeeper openBooks(SiteConfiguration site, Loop loop) throws IOException {
+    long megabytes = requireNonNullElse(rules(site).auditMegabytes(), AUDIT_MEGABYTES);
+    AuditFiles files = AuditFiles.under(site.stateDir());
+    return new Bookkeeper(loop, new FileDisk(files.folder()), files, megabytes << 20);
+  }
+
+  private static OwnHosts ownHosts(Rules rules) {
+    List<String> networks = requireNonNullElse(rules.ownNetworks(), List.of());
+    return new OwnHosts(
+        networks.stream().map(IpNetwork::parse).toList(),
+        rules.ownSubnets() instanceof String lengths
+            ? Grain.Subnets.parse(lengths)
+            : OwnHosts.NONE.finest());
+  }
+
+  private static Rules rules(SiteConfiguration site) {
+    return requireNonNullElse(site.policy(), Rules.STANDARD);
+  }
+}

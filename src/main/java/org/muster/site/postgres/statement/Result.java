@@ -1,0 +1,35 @@
+package org.muster.site.postgres.statement;
+
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.muster.site.postgres.wire.Field;
+
+/**
+ * What a statement gives.
+ *
+ * @param command such as SELECT or SET
+ * @param fields empty for a statement that gives no rows
+ * @param rows values in PostgreSQL's text
+ */
+public record Result(
+    String command,
+    List<Field> fields,
+    List<List<@Nullable String>> rows,
+    Optional<String> notice) {
+  static Result of(String command) {
+    return new Result(command, List.of(), List.of(), Optional.empty());
+  }
+
+  static Result select(List<Field> fields, List<List<@Nullable String>> rows) {
+    return new Result("SELECT", fields, rows, Optional.empty());
+  }
+
+  Result withNotice(String notice) {
+    return new Result(command, fields, rows, Optional.of(notice));
+  }
+
+  public String tag(int rowsSent) {
+    return command.equals("SELECT") ? "SELECT " + rowsSent : command;
+  }
+}

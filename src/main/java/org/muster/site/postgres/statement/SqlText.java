@@ -1,0 +1,228 @@
+package org.muster.site.postgres.statement;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * SQL cut into tokens, which is enough to find where statements end, where parameters stand, and
+ * which words are not inside strings or comments. Parsing is the planner's business.
+ */
+public final class SqlText {
+  enum Kind {
+    WORD,
+    QUOTED_NAME,
+    STRING,
+    NUMBER,
+    PARAMETER,
+    SYMBOL
+  }
+
+  /**
+   * @param value a word in lower case; a name or a plain string without its quotes
+   * @param depth how many brackets are open around it
+   */
+  record Token(Kind kind, String value, int start, int end, int depth) {}
+
+  private static final Pattern LEXEME =
+      Pattern.compile(
+          """
+          (?<blank>\\s++|--[^\\n\\r]*+)
+          |(?<string>[eE]'(?:[^'\\\\]++|\\\\.|'')*+'|'(?:[^']++|'')*+')
+          |(?<name>"(?:[^"]++|"")*+")
+          |(?<parameter>\\$[1-9]\\d{0,3}+(?!\\d))
+          |(?<dollars>\\$(?:[\\p{L}_][\\p{L}\\w]*+)?\\$)
+          |(?<word>[\\p{L}_][\\p{L}\\w$]*+)
+          |(?<number>\\d++(?:\\.\\d*+)?|\\.\\d++)
+          |/\\*|.""",
+          Pattern.COMMENTS | Pattern.DOTALL);
+  private static final Pattern COMMENT_MARK = Pattern.compile("/\\*|\\*/");
+
+  private final String text;
+  private final List<Token> tokens = new ArrayList<>();
+
+  public SqlText(String text) {
+    this.text = text;
+    Matcher lexeme = LEXEME.matcher(text);
+    int depth = 0;
+    for (int start = 0, end; start < text.length(); start = end) {
+      lexeme.region(start, text.length()).lookingAt();
+      String found = lexeme.group();
+      end = lexeme.end();
+      if (found.equals("/*")) {
+        end = endOfComment(start);
+      } else if (lexeme.group("dollars") != null) {
+        int closing = text.indexOf(found, end);
+        String value = text.substring(end, closing < 0 ? text.length() : closing);
+        end = closing < 0 ? text.length() : closing + found.length();
+        tokens.add(new Token(Kind.STRING, value, start, end, depth));
+      } else if (lexeme.group("blank") == null) {
+        depth -= found.equals(")") ? 1 : 0;
+        tokens.add(token(lexeme, depth));
+        depth += found.equals("(") ? 1 : 0;
+      }
+    }
+  }
+
+  public static String quote(String value) {
+    return "'" + value.replace("'", "''") + "'";
+  }
+
+  /** Without the empty ones. */
+  public List<SqlText> statements() {
+    List<SqlText> statements = new ArrayList<>();
+    int start = 0;
+    for (Token token : tokens) {
+      if (token.kind() == Kind.SYMBOL && token.value().equals(";")) {
+        statements.add(new SqlText(text.substring(start, token.start())));
+        start = token.end();
+      }
+    }
+    statements.add(start == 0 ? this : new SqlText(text.substring(start)));
+    statements.removeIf(SqlText::isEmpty);
+    return statements;
+  }
+
+  public boolean isEmpty() {
+    return tokens.isEmpty();
+  }
+
+  /** The highest n of any $n. */
+  public int parameterCount() {
+    return tokens.stream()
+        .filter(token -> token.kind() == Kind.PARAMETER)
+        .mapToInt(token -> Integer.parseInt(token.value()))
+        .max()
+        .orElse(0);
+  }
+
+  /** At least the length of what {@link #bind} would give. */
+  public long boundLength(List<String> literals) {
+    return text.length()
+        + tokens.stream()
+            .filter(token -> token.kind() == Kind.PARAMETER)
+            .mapToLong(token -> literals.get(Integer.parseInt(token.value()) - 1).length())
+            .sum();
+  }
+
+  /** Puts SQL in the place of each parameter. */
+  public SqlText bind(List<String> literals) {
+    Edit edit = edit();
+    for (int index = 0; index < tokens.size(); index++) {
+      if (kind(index) == Kind.PARAMETER) {
+        edit.replace(
+            index, index + 1, " " + literals.get(Integer.parseInt(value(index)) - 1) + " ");
+      }
+    }
+    return edit.result();
+  }
+
+  /** Whether this is a DEALLOCATE or a DISCARD ALL that ends the prepared statement. */
+  public boolean deallocates(String name) {
+    return has(0, "discard", "all")
+        || (has(0, "deallocate") && (has(size() - 1, "all") || has(size() - 1, name)));
+  }
+
+  @Override
+  public String toString() {
+    return text;
+  }
+
+  int size() {
+    return tokens.size();
+  }
+
+  Token token(int index) {
+    return tokens.get(index);
+  }
+
+  /** Beyond either end there are empty symbols. */
+  Kind kind(int index) {
+    return index >= 0 && index < size() ? tokens.get(index).kind() : Kind.SYMBOL;
+  }
+
+  String value(int index) {
+    return index >= 0 && index < size() ? tokens.get(index).value() : "";
+  }
+
+  boolean isName(int index) {
+    return kind(index) == Kind.WORD || kind(index) == Kind.QUOTED_NAME;
+  }
+
+  /** Whether these words, names or symbols follow one another from there. */
+  boolean has(int index, String... expected) {
+    for (int offset = 0; offset < expected.length; offset++) {
+      if (kind(index + offset) == Kind.STRING || !value(index + offset).equals(expected[offset])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Where they first follow one another; -1 if nowhere. */
+  int find(String... expected) {
+    for (int index = 0; index < size(); index++) {
+      if (has(index, expected)) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  Edit edit() {
+    return new Edit();
+  }
+
+  /** Replaces runs of tokens, from left to right. */
+  final class Edit {
+    private final StringBuilder edited = new StringBuilder();
+    private int copied;
+
+    /** A shorter replacement is padded, so that errors still point at the right place. */
+    void replace(int from, int until, String replacement) {
+      int start = tokens.get(from).start();
+      edited.append(text, copied, start).append(replacement);
+      copied = tokens.get(until - 1).end();
+      edited.repeat(' ', Math.max(0, copied - start - replacement.length()));
+    }
+
+    SqlText result() {
+      return copied == 0 ? SqlText.this : new SqlText(edited + text.substring(copied));
+    }
+  }
+
+  private static Token token(Matcher lexeme, int depth) {
+    String value = lexeme.group();
+    Kind kind = Kind.SYMBOL;
+    if (lexeme.group("string") != null) {
+      kind = Kind.STRING;
+      value = value.substring(value.indexOf('\'') + 1, value.length() - 1).replace("''", "'");
+    } else if (lexeme.group("name") != null) {
+      kind = Kind.QUOTED_NAME;
+      value = value.substring(1, value.length() - 1).replace("\"\"", "\"");
+    } else if (lexeme.group("parameter") != null) {
+      kind = Kind.PARAMETER;
+      value = value.substring(1);
+    } else if (lexeme.group("word") != null) {
+      kind = Kind.WORD;
+      value = value.toLowerCase(Locale.ROOT);
+    } else if (lexeme.group("number") != null) {
+      kind = Kind.NUMBER;
+    }
+    return new Token(kind, value, lexeme.start(), lexeme.end(), depth);
+  }
+
+  /** Comments nest. */
+  private int endOfComment(int start) {
+    Matcher mark = COMMENT_MARK.matcher(text).region(start, text.length());
+    for (int open = 0; mark.find(); ) {
+      open += mark.group().equals("/*") ? 1 : -1;
+      if (open == 0) {
+        return mark.end();
+      }
+    }
+    return text.length();
+  }
+}

@@ -1,0 +1,104 @@
+package org.muster.site.verification;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Ascii;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.Base64;
+import java.util.HexFormat;
+import org.muster.core.attestation.Subject;
+import org.muster.core.query.Attestation;
+import org.muster.core.query.CoveredSite;
+import org.muster.core.query.Manifest;
+import org.muster.core.query.MissingSite;
+import org.muster.core.schema.Timestamps;
+
+/**
+ * An answer's text, read back into the values that were signed.
+ *
+ * @param rows the bytes of that field, exactly as they stand in the text
+ */
+public record SignedAnswer(String id, Subject subject, Manifest manifest, ByteString rows) {
+  private static final ObjectMapper JSON =
+      new ObjectMapper().enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
+
+  public static SignedAnswer parse(ByteString text) throws IOException {
+    ObjectNode fields = JSON.createObjectNode();
+    ByteString rows = ByteString.EMPTY;
+    try (JsonParser parser = JSON.createParser(text.toByteArray())) {
+      parser.nextToken();
+      while (parser.nextToken() == JsonToken.FIELD_NAME) {
+        String name = parser.currentName();
+        parser.nextToken();
+        if (name.equals("rows")) {
+          int start = (int) parser.currentTokenLocation().getByteOffset();
+          parser.skipChildren();
+          rows = text.substring(start, (int) parser.currentLocation().getByteOffset());
+        } else {
+          fields.set(name, parser.readValueAsTree());
+        }
+      }
+      Subject subject =
+          new Subject(
+              HexFormat.fromHexDigitsToLong(fields.required("query").asText()),
+              fields.required("asked_by").asText(),
+              Timestamps.parse(fields.required("as_of").asText()),
+              fields.required("sql").asText());
+      return new SignedAnswer(
+          fields.required("id").asText(), subject, manifest(fields.required("manifest")), rows);
+    } catch (IOException | IllegalArgumentException e) {
+      String problem = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
+      throw new IOException("That is not an answer in JSON: " + problem, e);
+    }
+  }
+
+  private static Manifest manifest(JsonNode json) {
+    Manifest.Builder manifest = Manifest.newBuilder().setRoot(attestation(json.required("root")));
+    json.required("covered").forEach(site -> manifest.addCovered(covered(site)));
+    json.required("seals").forEach(seal -> manifest.addSeals(attestation(seal)));
+    for (JsonNode site : json.required("missing")) {
+      manifest
+          .addMissingBuilder()
+          .setSite(site.required("site").asText())
+          .setReason(MissingSite.Reason.valueOf(Ascii.toUpperCase(site.path("reason").asText())));
+    }
+    if (json.path("members").asInt() != manifest.getCoveredCount() + manifest.getMissingCount()) {
+      throw new IllegalArgumentException("its members are not its covered and missing sites");
+    }
+    return manifest.build();
+  }
+
+  private static CoveredSite covered(JsonNode json) {
+    CoveredSite.Builder site =
+        CoveredSite.newBuilder()
+            .setSite(json.required("site").asText())
+            .setSnapshot(ByteString.fromHex(json.required("snapshot").asText()))
+            .setSequence(json.required("sequence").asLong());
+    if (json.hasNonNull("newest_record")) {
+      site.setNewestRecordMillis(Timestamps.parse(json.path("newest_record").asText()));
+    }
+    if (json.hasNonNull("retained_from")) {
+      site.setRetainedFromMillis(Timestamps.parse(json.path("retained_from").asText()));
+    }
+    return site.build();
+  }
+
+  private static Attestation attestation(JsonNode json) {
+    Attestation.Builder attestation =
+        Attestation.newBuilder()
+            .setSite(json.required("site").asText())
+            .setPublicKey(bytes(json.required("key")))
+            .setSignature(bytes(json.required("signature")))
+            .setEvidence(bytes(json.path("evidence")));
+    json.path("covers").forEach(place -> attestation.addCovers(place.asInt()));
+    return attestation.build();
+  }
+
+  private static ByteString bytes(JsonNode base64) {
+    return ByteString.copyFrom(Base64.getDecoder().decode(base64.asText()));
+  }
+}

@@ -1,0 +1,131 @@
+package org.muster.site.verification;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.muster.core.attestation.Claim;
+import org.muster.core.query.Attestation;
+import org.muster.core.query.CoveredSite;
+import org.muster.core.query.Manifest;
+import org.muster.core.query.Receipt;
+import org.muster.protocol.answers.AnswerCodec;
+import org.muster.site.audit.AuditEntry;
+import org.muster.site.audit.AuditFiles;
+
+/** Looks for everything that is wrong with one answer. */
+public final class Verifier {
+  private final ByteString text;
+  private final SignedAnswer answer;
+  private final Manifest manifest;
+  private final Map<String, ByteString> keys;
+
+  /**
+   * @param keys of the sites, from a source that the reader trusts
+   */
+  public Verifier(ByteString text, Map<String, ByteString> keys) throws IOException {
+    this.text = text;
+    this.answer = SignedAnswer.parse(text);
+    this.manifest = answer.manifest();
+    this.keys = keys;
+  }
+
+  public SignedAnswer answer() {
+    return answer;
+  }
+
+  /** One sentence each. None, if the answer is sound. */
+  public List<String> problems() {
+    List<String> problems = new ArrayList<>();
+    if (AnswerCodec.provenId(text).isEmpty()) {
+      problems.add("The text has been changed: its hash is not its ID.");
+    }
+    Claim whole = Claim.ofAnswer(answer.subject(), manifest, answer.rows());
+    problemWith(manifest.getRoot(), whole, "the rows and the manifest").ifPresent(problems::add);
+    int[] seals = new int[manifest.getCoveredCount()];
+    for (Attestation seal : manifest.getSealsList()) {
+      Claim claim = Claim.ofSeal(answer.subject(), coveredBy(seal), seal.getEvidence());
+      problemWith(seal, claim, "its seal").ifPresent(problems::add);
+      seal.getCoversList().stream().filter(this::isPlace).forEach(place -> seals[place]++);
+    }
+    String previous = "";
+    for (int place = 0; place < seals.length; place++) {
+      String site = manifest.getCovered(place).getSite();
+      if (seals[place] != 1 || site.compareTo(previous) <= 0) {
+        problems.add(site + " is not listed once, under exactly one seal.");
+      }
+      previous = site;
+    }
+    return problems;
+  }
+
+  /**
+   * How many sites' own signatures this custodian can show for its seal; 0 if it made none.
+   *
+   * @throws IOException if it made one, and its audit log does not bear that out
+   */
+  public int receiptsHeldBy(String custodian, AuditFiles audit) throws IOException {
+    Optional<Attestation> seal =
+        manifest.getSealsList().stream().filter(any -> any.getSite().equals(custodian)).findAny();
+    if (seal.isEmpty()) {
+      return 0;
+    }
+    String query = HexFormat.of().toHexDigits(answer.subject().key());
+    List<AuditEntry> entries = new ArrayList<>();
+    audit.read(
+        Instant.EPOCH,
+        entry -> {
+          if (entry.receipts() != null && entry.asked().query().equals(query)) {
+            entries.add(entry);
+          }
+        });
+    for (AuditEntry entry : entries) {
+      List<Receipt> receipts = new ArrayList<>();
+      for (byte[] encoded : Objects.requireNonNull(entry.receipts())) {
+        receipts.add(Receipt.parseFrom(encoded));
+      }
+      if (bearsOut(receipts, seal.get())) {
+        return receipts.size();
+      }
+    }
+    throw new IOException(custodian + "'s audit log lacks the signatures behind its seal.");
+  }
+
+  private boolean bearsOut(List<Receipt> receipts, Attestation seal) {
+    List<CoveredSite> signed =
+        receipts.stream().filter(this::isSigned).map(Receipt::getSnapshot).toList();
+    return Claim.evidenceOf(receipts).equals(seal.getEvidence())
+        && signed.containsAll(coveredBy(seal));
+  }
+
+  private boolean isSigned(Receipt receipt) {
+    ByteString key = keys.getOrDefault(receipt.getSnapshot().getSite(), ByteString.EMPTY);
+    return Claim.ofContribution(answer.subject(), receipt.getSnapshot(), receipt.getRowsDigest())
+        .isSigned(key, receipt.getSignature());
+  }
+
+  private Optional<String> problemWith(Attestation signer, Claim claim, String what) {
+    if (!claim.isSigned(signer.getPublicKey(), signer.getSignature())) {
+      return Optional.of("The signature of " + signer.getSite() + " on " + what + " is false.");
+    }
+    if (!signer.getPublicKey().equals(keys.get(signer.getSite()))) {
+      return Optional.of(
+          "The key that signed %s is not known as %s's. If that site has changed its key or left, give keys saved earlier."
+              .formatted(what, signer.getSite()));
+    }
+    return Optional.empty();
+  }
+
+  private List<CoveredSite> coveredBy(Attestation seal) {
+    return seal.getCoversList().stream().filter(this::isPlace).map(manifest::getCovered).toList();
+  }
+
+  private boolean isPlace(int place) {
+    return place >= 0 && place < manifest.getCoveredCount();
+  }
+}

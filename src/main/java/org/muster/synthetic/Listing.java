@@ -1,4 +1,0 @@
-package org.muster.synthetic;
-
-/** One row of a blocklist. */
-public record Listing(Network network, String reason, long addedMillis) {}

@@ -1,0 +1,96 @@
+package org.muster.testing.fleet;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.net.HostAndPort;
+import java.net.URI;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.muster.client.MusterClient;
+import org.muster.data.synthetic.Scenario;
+import org.muster.testing.testpact.Founding;
+import org.muster.testing.testpact.PactDesign;
+
+/**
+ * Where the sites of a pact run. Processes are dealt to the hosts in turn. The founders come first;
+ * later processes join while the pact runs.
+ *
+ * @param emulatedLinks whether round trips take 30 to 250 ms, and a fifth of the links are thin
+ */
+public record Fleet(
+    long seed, List<String> hosts, int founders, int sitesPerProcess, boolean emulatedLinks) {
+  /** Ports stay below the range from which Linux picks the near ends of connections. */
+  private static final int FIRST_PORT = 5500;
+
+  private static final int PORTS_PER_SITE = 3;
+
+  public Fleet {
+    checkArgument(!hosts.isEmpty(), "Name at least one host.");
+    checkArgument(
+        founders > 0 && sitesPerProcess > 0, "A pact needs sites, and so does a process.");
+  }
+
+  public int foundingProcesses() {
+    return Math.ceilDiv(founders, sitesPerProcess);
+  }
+
+  public BitSet founderSites() {
+    BitSet sites = new BitSet();
+    sites.set(0, founders);
+    return sites;
+  }
+
+  public IntStream sitesOf(int process) {
+    if (process < foundingProcesses()) {
+      int first = process * sitesPerProcess;
+      return IntStream.range(first, Math.min(founders, first + sitesPerProcess));
+    }
+    int first = founders + (process - foundingProcesses()) * sitesPerProcess;
+    return IntStream.range(first, first + sitesPerProcess);
+  }
+
+  public int processOf(int site) {
+    return site < founders
+        ? site / sitesPerProcess
+        : foundingProcesses() + (site - founders) / sitesPerProcess;
+  }
+
+  /** The place in {@link #hosts} of the machine that runs a process. */
+  public int machineOf(int process) {
+    // Each round starts one host further on, or every fifth site's thin link could meet on a few.
+    return (process + process / hosts.size()) % hosts.size();
+  }
+
+  public String host(int site) {
+    return hosts.get(machineOf(processOf(site)));
+  }
+
+  public MusterClient client(int site) {
+    return new MusterClient(
+        URI.create("http://" + endpoints(site).api()), Founding.token(Long.toString(seed), site));
+  }
+
+  /** Whether every host is this machine. */
+  public boolean isLocal() {
+    return hosts.stream().allMatch(host -> host.startsWith("127."));
+  }
+
+  /** With no logs, the sites start empty. */
+  public PactDesign design(@Nullable Scenario logs, List<String> javaOptions) {
+    PactDesign.Network network = emulatedLinks ? PactDesign.Network.WIDE_AREA : null;
+    return new PactDesign(
+        Long.toString(seed), founders, sitesPerProcess, true, logs, network, javaOptions);
+  }
+
+  Founding.Endpoints endpoints(int site) {
+    int place = site < founders ? site % sitesPerProcess : (site - founders) % sitesPerProcess;
+    int port =
+        FIRST_PORT + (processOf(site) / hosts.size() * sitesPerProcess + place) * PORTS_PER_SITE;
+    return new Founding.Endpoints(
+        HostAndPort.fromParts(host(site), port),
+        HostAndPort.fromParts(host(site), port + 1),
+        HostAndPort.fromParts(host(site), port + 2));
+  }
+}

@@ -1,0 +1,102 @@
+package org.muster.testing.simulation.pact;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.muster.core.query.Outcome;
+import org.muster.core.query.Terms;
+import org.muster.protocol.answers.AnswerCodec;
+import org.muster.testing.simulation.model.Shape;
+import org.muster.testing.simulation.world.World;
+
+/** The analysts. They see what the HTTP interface would show, and show it all to the auditors. */
+public final class Clients {
+  private static final long GRACE_MILLIS = 1_000;
+
+  private final World world;
+  private final List<Auditor> auditors = new ArrayList<>();
+  private final List<String> answerIds = new ArrayList<>();
+  private int asked;
+  private int waiting;
+
+  public Clients(World world) {
+    this.world = world;
+  }
+
+  public void reportTo(Auditor auditor) {
+    auditors.add(auditor);
+  }
+
+  /** Calls back exactly once, a second after the deadline at the latest. */
+  public void ask(Site asker, Shape shape, Terms terms, Consumer<Reply> done) {
+    Question question = new Question(++asked, shape, terms, asker, world.now());
+    var ending =
+        new Consumer<Reply>() {
+          boolean ended;
+
+          @Override
+          public void accept(Reply reply) {
+            if (!ended) {
+              ended = true;
+              waiting--;
+              audit(question, reply);
+              done.accept(reply);
+            }
+          }
+        };
+    waiting++;
+    world.schedule(
+        terms.getDeadlineMillis() + GRACE_MILLIS, () -> ending.accept(new Reply.TimedOut()));
+    asker
+        .stack()
+        .ask(
+            new org.muster.protocol.dataflow.Question(
+                question.sql(), shape.plan(), asker.host().loop().wallClock(), terms, "analyst"),
+            terms.getDeadlineMillis(),
+            outcome -> ending.accept(read(outcome)));
+  }
+
+  /** Says whether the answer was found. Never calls back if the site goes down first. */
+  public void fetch(Site from, String id, Consumer<Boolean> done) {
+    from.stack()
+        .fetch(
+            id,
+            packed -> {
+              Optional<ByteString> json = packed.map(AnswerCodec::open);
+              auditors.forEach(auditor -> auditor.fetched(id, from, json));
+              done.accept(json.isPresent());
+            });
+  }
+
+  public int asked() {
+    return asked;
+  }
+
+  public int waiting() {
+    return waiting;
+  }
+
+  /** Every ID that a client has been given, oldest first. */
+  public List<String> answerIds() {
+    return List.copyOf(answerIds);
+  }
+
+  private void audit(Question question, Reply reply) {
+    if (reply instanceof Reply.Answered(Answer answer)) {
+      answerIds.add(answer.id());
+    }
+    auditors.forEach(auditor -> auditor.replied(question, reply));
+  }
+
+  private static Reply read(Outcome outcome) {
+    return switch (outcome.getKindCase()) {
+      case ANSWER -> new Reply.Answered(Answer.parse(AnswerCodec.open(outcome.getAnswer())));
+      case REFUSAL -> new Reply.Refused(outcome.getRefusal());
+      case FAILURE -> new Reply.Failed(outcome.getFailure());
+      case OVERLOADED -> new Reply.Overloaded();
+      case KIND_NOT_SET -> throw new IllegalStateException("An outcome says nothing");
+    };
+  }
+}

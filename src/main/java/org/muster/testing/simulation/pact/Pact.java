@@ -1,0 +1,155 @@
+package org.muster.testing.simulation.pact;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.muster.core.roster.SeededPact;
+import org.muster.core.roster.SiteDetails;
+import org.muster.core.roster.SiteRecords;
+import org.muster.data.synthetic.SiteLogs;
+import org.muster.protocol.answers.AnswerCodec;
+import org.muster.protocol.overlay.Cells;
+import org.muster.testing.simulation.model.Ballast;
+import org.muster.testing.simulation.model.ModelSite;
+import org.muster.testing.simulation.world.World;
+
+/** All the sites that have ever been admitted. */
+public final class Pact {
+  private static final int START_SPREAD_MILLIS = 2_000;
+  private static final int DRAWS = 100;
+
+  private final World world;
+  private final Profile profile;
+  private final SeededPact keys;
+  private final List<Site> sites = new ArrayList<>();
+  private final Map<String, Site> sitesByName = new HashMap<>();
+  private Consumer<String> log = _ -> {};
+
+  /** The founders start within a few seconds of the world's beginning. */
+  public Pact(World world, Profile profile) {
+    this.world = world;
+    this.profile = profile;
+    keys = new SeededPact("simulation", profile.sites(), Pact::details);
+    world.network().setWeigher(new Ballast());
+    RandomGenerator random = world.newRandom();
+    for (int number = 0; number < profile.sites(); number++) {
+      world.schedule(random.nextInt(START_SPREAD_MILLIS), add(List.of())::start);
+    }
+  }
+
+  /** Starts a newcomer, which alone knows of its admission. */
+  public Site admit() {
+    Site site = add(List.of(keys.admit(details(sites.size()))));
+    site.start();
+    return site;
+  }
+
+  public World world() {
+    return world;
+  }
+
+  public List<Site> sites() {
+    return Collections.unmodifiableList(sites);
+  }
+
+  public boolean has(String name) {
+    return sitesByName.containsKey(name);
+  }
+
+  public Site site(String name) {
+    return Objects.requireNonNull(sitesByName.get(name), name);
+  }
+
+  /** How many sites every roster must hold. */
+  public int foundersLeft() {
+    return (int) sites.stream().limit(profile.sites()).filter(site -> !site.isExpelled()).count();
+  }
+
+  /** The sites with a file for this answer, whether they are up or not. */
+  public Stream<Site> holdersOf(String answerId) {
+    String locator = AnswerCodec.locator(answerId);
+    return sites.stream().filter(site -> site.answersDisk().read(locator).isPresent());
+  }
+
+  /** Of the founders' roster. */
+  public boolean areCellMates(String one, String other) {
+    Cells cells = Cells.of(keys.roster());
+    return cells.cellOf(one) == cells.cellOf(other);
+  }
+
+  public Site anySite(RandomGenerator random) {
+    return sites.get(random.nextInt(sites.size()));
+  }
+
+  /** A site that a client could use now; empty if there are hardly any. */
+  public Optional<Site> anyServing(RandomGenerator random) {
+    for (int draw = 0; draw < DRAWS; draw++) {
+      Site site = anySite(random);
+      if (site.running().isGood()) {
+        return Optional.of(site);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Summed over the processes that run now. */
+  public SortedMap<String, Long> counters() {
+    SortedMap<String, Long> sums = new TreeMap<>();
+    sites.forEach(site -> site.counters().forEach((name, n) -> sums.merge(name, n, Long::sum)));
+    return sums;
+  }
+
+  void publishWhenPossible(SiteRecords records) {
+    world.schedule(
+        START_SPREAD_MILLIS,
+        () ->
+            sites.stream()
+                .filter(site -> site.running().isGood())
+                .findFirst()
+                .ifPresentOrElse(
+                    site -> site.publish(records), () -> publishWhenPossible(records)));
+  }
+
+  void narrateTo(Consumer<String> log) {
+    this.log = log;
+  }
+
+  void tell(String event) {
+    log.accept(world.now() + " " + event);
+  }
+
+  SeededPact keys() {
+    return keys;
+  }
+
+  private Site add(List<SiteRecords> admission) {
+    int number = sites.size();
+    String name = SeededPact.siteName(number);
+
+    Site site =
+        new Site(
+            this,
+            world.addHost(name, Profile.megabits(number)),
+            new ModelSite(
+                name, SiteLogs.size(number), profile.scale(), profile.cores(), world::now),
+            admission);
+    sites.add(site);
+    sitesByName.put(name, site);
+    return site;
+  }
+
+  private static SiteDetails details(int number) {
+    return SeededPact.plainDetails(number).toBuilder()
+        .setLinkMegabits(Profile.megabits(number))
+        .build();
+  }
+}

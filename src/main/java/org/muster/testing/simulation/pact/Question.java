@@ -1,0 +1,16 @@
+package org.muster.testing.simulation.pact;
+
+import org.muster.core.query.Terms;
+import org.muster.testing.simulation.model.Shape;
+
+/** What a client asked, of whom, and when by the world's clock. */
+public record Question(int number, Shape shape, Terms terms, Site asker, long sentAt) {
+  public String sql() {
+    return shape.sql(number);
+  }
+
+  @Override
+  public String toString() {
+    return "\"%s\", asked of %s at %d ms".formatted(sql(), asker.name(), sentAt);
+  }
+}

@@ -1,0 +1,217 @@
+package org.muster.testing.simulation.pact;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.roster.Directory;
+import org.muster.core.roster.SiteRecords;
+import org.muster.core.runtime.Cancellable;
+import org.muster.protocol.ProtocolStack;
+import org.muster.testing.simulation.model.ModelEngine;
+import org.muster.testing.simulation.model.ModelNotary;
+import org.muster.testing.simulation.model.ModelSite;
+import org.muster.testing.simulation.world.Host;
+import org.muster.testing.simulation.world.SimulatedDisk;
+
+/** One member: its machine, its logs, and the process that runs there now. */
+public final class Site {
+  private static final long READY_POLL_MILLIS = 100;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private record Process(Directory directory, ModelEngine engine, ProtocolStack stack) {}
+
+  private final Pact pact;
+  private final Host host;
+  private final ModelSite model;
+  private final List<SiteRecords> admission;
+  private final Health health;
+  private final Health running;
+  private @Nullable Process process;
+  private Cancellable downtime;
+  private long firstReadyAt = NEVER;
+  private long diskHarmedAt = -1;
+  private boolean expelled;
+  private boolean destroyed;
+
+  Site(Pact pact, Host host, ModelSite model, List<SiteRecords> admission) {
+    this.pact = pact;
+    this.host = host;
+    this.model = model;
+    this.admission = admission;
+    health = new Health(pact.world()::now);
+    running = new Health(pact.world()::now);
+    host.crash();
+    downtime = beginAbsence();
+  }
+
+  public String name() {
+    return host.site();
+  }
+
+  public Host host() {
+    return host;
+  }
+
+  public ModelSite model() {
+    return model;
+  }
+
+  /** Good while the site is ready and no fault of any kind is on it. */
+  public Health health() {
+    return health;
+  }
+
+  /** Good while the site is ready and its process runs, even if it is cut off. */
+  public Health running() {
+    return running;
+  }
+
+  public boolean wasMemberSince(long time) {
+    return firstReadyAt < time && !expelled;
+  }
+
+  public boolean isExpelled() {
+    return expelled;
+  }
+
+  public boolean isDestroyed() {
+    return destroyed;
+  }
+
+  public boolean diskWasHarmedSince(long time) {
+    return diskHarmedAt >= time;
+  }
+
+  public SortedMap<String, Long> counters() {
+    return host.isUp() ? stack().counters() : new TreeMap<>();
+  }
+
+  /** The kinds of soft state that it holds, and how much of each. */
+  public SortedMap<String, Long> queryState() {
+    SortedMap<String, Long> state = counters();
+    state.keySet().removeIf(name -> !name.endsWith("_held"));
+    state.put("jobs", host.isUp() ? process().engine().jobs() : 0L);
+    state.values().removeIf(count -> count == 0);
+    return state;
+  }
+
+  @Override
+  public String toString() {
+    return name();
+  }
+
+  ProtocolStack stack() {
+    return process().stack();
+  }
+
+  boolean isAwake() {
+    return host.isUp() && !host.isPaused();
+  }
+
+  void start() {
+    if (destroyed) {
+      return;
+    }
+    host.restart();
+    Directory directory = new Directory(name(), pact.keys().roster());
+    directory.learn(admission);
+    host.transport().restrict(site -> directory.get().find(site).isPresent(), this::greetedBy);
+    ModelEngine engine = new ModelEngine(model, host.loop());
+    ModelNotary notary = new ModelNotary(directory.get().find(name()).orElseThrow().publicKey());
+    try {
+      var storage =
+          new ProtocolStack.Storage(
+              host.disk().folder("roster"), answersDisk(), host.disk().folder("recovery"), model);
+      var stack =
+          new ProtocolStack(host.loop(), host.transport(), directory, notary, engine, storage);
+      process = new Process(directory, engine, stack);
+      stack.start(List.of());
+    } catch (IOException e) {
+      throw new UncheckedIOException(name() + " cannot start", e);
+    }
+    pollReadiness();
+  }
+
+  void stop(boolean withPower) {
+    Cancellable earlier = downtime;
+    downtime = beginAbsence();
+    earlier.cancel();
+    if (withPower) {
+      host.losePower();
+    } else {
+      host.crash();
+    }
+  }
+
+  /** Cancelling the result wakes it. */
+  Cancellable pause() {
+    Cancellable absence = beginAbsence();
+    host.pause();
+    return () -> {
+      host.resume();
+      absence.cancel();
+    };
+  }
+
+  SimulatedDisk answersDisk() {
+    return host.disk().folder("answers");
+  }
+
+  void noteHarmToDisk() {
+    diskHarmedAt = pact.world().now();
+  }
+
+  void destroy() {
+    stop(true);
+    host.disk().wipe();
+    noteHarmToDisk();
+    destroyed = true;
+  }
+
+  void noteExpulsion() {
+    expelled = true;
+    noteHarmToDisk();
+    beginAbsence();
+  }
+
+  void publish(SiteRecords records) {
+    stack().membership().publish(records, _ -> {});
+  }
+
+  /** Stands for the handshake, in which a newcomer shows its admission. */
+  private boolean greetedBy(String site) {
+    Directory own = process().directory();
+    if (own.get().find(site).isEmpty()) {
+      own.introduced(pact.site(site).process().directory().introduction());
+    }
+    return own.get().find(site).isPresent();
+  }
+
+  private void pollReadiness() {
+    if (stack().isReady()) {
+      pact.tell(name() + " is ready");
+      firstReadyAt = Math.min(firstReadyAt, pact.world().now());
+      downtime.cancel();
+    } else {
+      host.loop().schedule(READY_POLL_MILLIS, this::pollReadiness);
+    }
+  }
+
+  private Cancellable beginAbsence() {
+    Cancellable unhealthy = health.beginTrouble();
+    Cancellable stopped = running.beginTrouble();
+    return () -> {
+      unhealthy.cancel();
+      stopped.cancel();
+    };
+  }
+
+  private Process process() {
+    return requireNonNull(process, "The site has never started");
+  }
+}

@@ -1,0 +1,24 @@
+package org.muster.testing.simulation.promises;
+
+import org.muster.testing.simulation.pact.Answer;
+import org.muster.testing.simulation.pact.Auditor;
+import org.muster.testing.simulation.pact.Question;
+import org.muster.testing.simulation.pact.Reply;
+
+/** Promise 2: as many contributions reach the rows as the manifest lists. */
+final class CountedOnce implements Auditor {
+  @Override
+  public void replied(Question question, Reply reply) {
+    if (reply instanceof Reply.Answered(Answer answer)) {
+      long expected = question.shape().exactAnswer(question.sql(), answer.covered()).count();
+      BrokenPromise.unless(
+          answer.rows().count() == expected,
+          "counted once",
+          "%s counts %d batches, but its %d covered sites sent %d",
+          question,
+          answer.rows().count(),
+          answer.covered().size(),
+          expected);
+    }
+  }
+}

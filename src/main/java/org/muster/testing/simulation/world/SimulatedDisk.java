@@ -1,0 +1,117 @@
+package org.muster.testing.simulation.world;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.muster.core.runtime.Disk;
+
+/** Files in memory, which keep what {@link Disk} promises and nothing more. */
+public final class SimulatedDisk implements Disk {
+  private final RandomGenerator random;
+  private final TreeMap<String, ByteString> files = new TreeMap<>();
+  private final TreeMap<String, ByteString> unsyncedDeletions = new TreeMap<>();
+  private final TreeMap<String, SimulatedDisk> folders = new TreeMap<>();
+  private boolean full;
+
+  /** What a disk held at one moment. */
+  public record Backup(
+      ImmutableSortedMap<String, ByteString> files, ImmutableSortedMap<String, Backup> folders) {
+    public static final Backup EMPTY = new Backup(ImmutableSortedMap.of(), ImmutableSortedMap.of());
+  }
+
+  SimulatedDisk(RandomGenerator random) {
+    this.random = random;
+  }
+
+  /** Another set of files, which shares this one's faults. */
+  public SimulatedDisk folder(String name) {
+    return folders.computeIfAbsent(
+        name,
+        _ -> {
+          SimulatedDisk folder = new SimulatedDisk(random);
+          folder.full = full;
+          return folder;
+        });
+  }
+
+  @Override
+  public void write(String name, ByteString content) throws IOException {
+    if (full) {
+      throw new IOException("No space left on device");
+    }
+    files.put(name, content);
+    unsyncedDeletions.clear();
+  }
+
+  @Override
+  public Optional<ByteString> read(String name) {
+    return Optional.ofNullable(files.get(name));
+  }
+
+  @Override
+  public void delete(String name) {
+    ByteString content = files.remove(name);
+    if (content != null) {
+      unsyncedDeletions.put(name, content);
+    }
+  }
+
+  @Override
+  public List<String> names() {
+    return List.copyOf(files.keySet());
+  }
+
+  public void setFull(boolean full) {
+    this.full = full;
+    folders.values().forEach(folder -> folder.setFull(full));
+  }
+
+  public Backup backUp() {
+    ImmutableSortedMap.Builder<String, Backup> inner = ImmutableSortedMap.naturalOrder();
+    folders.forEach((name, folder) -> inner.put(name, folder.backUp()));
+    return new Backup(ImmutableSortedMap.copyOf(files), inner.buildOrThrow());
+  }
+
+  public void restore(Backup backup) {
+    files.clear();
+    files.putAll(backup.files());
+    unsyncedDeletions.clear();
+    folders.forEach(
+        (name, folder) -> folder.restore(backup.folders().getOrDefault(name, Backup.EMPTY)));
+  }
+
+  public void wipe() {
+    restore(Backup.EMPTY);
+  }
+
+  /** Flips one bit of the file, or cuts it short. */
+  public void damage(String name) {
+    ByteString content = files.get(name);
+    if (content == null || content.isEmpty()) {
+      return;
+    }
+    int place = random.nextInt(content.size());
+    if (random.nextBoolean()) {
+      files.put(name, content.substring(0, place));
+      return;
+    }
+    byte[] bytes = content.toByteArray();
+    bytes[place] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+    files.put(name, ByteString.copyFrom(bytes));
+  }
+
+  void losePower() {
+    for (Map.Entry<String, ByteString> deleted : unsyncedDeletions.entrySet()) {
+      if (random.nextBoolean()) {
+        files.put(deleted.getKey(), deleted.getValue());
+      }
+    }
+    unsyncedDeletions.clear();
+    folders.values().forEach(SimulatedDisk::losePower);
+  }
+}

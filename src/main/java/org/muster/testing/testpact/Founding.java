@@ -1,0 +1,152 @@
+package org.muster.testing.testpact;
+
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.roster.SeededPact;
+import org.muster.core.roster.SiteDetails;
+import org.muster.data.synthetic.Scenario;
+import org.muster.site.configuration.ConfigurationFile;
+import org.muster.site.configuration.SiteConfiguration;
+import org.muster.site.configuration.SiteConfiguration.Api;
+import org.muster.site.configuration.SiteConfiguration.Emulation;
+import org.muster.site.configuration.SiteConfiguration.Identity;
+import org.muster.site.configuration.SiteConfiguration.Links;
+import org.muster.site.configuration.SiteConfiguration.Sql;
+import org.muster.site.configuration.SiteConfiguration.Synthetic;
+import org.muster.site.configuration.Tokens;
+
+/**
+ * Writes the files of any of a test pact's sites, with no other site's files at hand. Sites are
+ * numbered from 0; those beyond the founders get an admission.
+ */
+public final class Founding {
+  private static final List<String> KINDS = List.of("university", "hospital", "isp");
+  private static final List<String> REGIONS = List.of("eu", "na", "apac", "sa", "af", "me", "oc");
+  private static final int FAST_LINK_MEGABITS = 1000;
+
+  /** Where one site listens, and is reached. */
+  public record Endpoints(HostAndPort peer, HostAndPort api, HostAndPort sql) {}
+
+  private final PactDesign design;
+  private final IntFunction<Endpoints> endpoints;
+  private final SeededPact pact;
+
+  public Founding(PactDesign design, IntFunction<Endpoints> endpoints) {
+    this.design = design;
+    this.endpoints = endpoints;
+    this.pact = new SeededPact(design.seed(), design.founders(), this::details);
+  }
+
+  public String token(int number) {
+    return token(design.seed(), number);
+  }
+
+  public static String token(String seed, int number) {
+    return Tokens.sha256(seed + " token " + number).substring(0, 32);
+  }
+
+  /** Writes one process's files, under {@code pactFolder}. Nothing is started. */
+  public List<PactSite> writeProcess(Path pactFolder, List<Integer> numbers) throws IOException {
+    Path root = pactFolder.toAbsolutePath();
+    Path folder = root.resolve("processes").resolve(SeededPact.siteName(numbers.getFirst()));
+    Files.createDirectories(folder);
+    Files.write(folder.resolve("charter"), pact.charter().toByteArray());
+    List<String> command = PeerCommandLine.of(folder, numbers.size(), design);
+    List<PactSite> sites = new ArrayList<>();
+    for (int number : numbers) {
+      SiteDetails details = details(number);
+      Path state = root.resolve("state").resolve(details.getSite());
+      Path pidFile = folder.resolve("peer.pid");
+      ConfigurationFile.write(
+          folder.resolve(details.getSite() + ".toml"),
+          configuration(number, writeIdentity(folder, number), state, pidFile));
+      Endpoints at = endpoints.apply(number);
+      sites.add(
+          new PactSite(
+              details.getSite(),
+              details.getKind(),
+              details.getRegion(),
+              URI.create("http://" + at.api()),
+              token(number),
+              at.peer().toString(),
+              at.sql().toString(),
+              state.toString(),
+              pidFile.toString(),
+              folder.resolve("peer.log").toString(),
+              command));
+    }
+    return sites;
+  }
+
+  private SiteDetails details(int number) {
+    int limit = design.limitMegabits(number);
+    return SiteDetails.newBuilder()
+        .setSite(SeededPact.siteName(number))
+        .setKind(KINDS.get(number % KINDS.size()))
+        .setRegion(REGIONS.get(number % REGIONS.size()))
+        .setAddress(endpoints.apply(number).peer().toString())
+        .setLinkMegabits(limit == 0 ? FAST_LINK_MEGABITS : limit)
+        .build();
+  }
+
+  private Identity writeIdentity(Path folder, int number) throws IOException {
+    String site = SeededPact.siteName(number);
+    Path key = folder.resolve(site + ".key");
+    Files.deleteIfExists(key);
+    pact.key(site).write(key);
+    Path admission = null;
+    if (number >= design.founders()) {
+      admission = folder.resolve(site + ".admission");
+      Files.write(admission, pact.admit(details(number)).toByteArray());
+    }
+    return new Identity(key, folder.resolve("charter"), admission);
+  }
+
+  private SiteConfiguration configuration(int number, Identity identity, Path state, Path pidFile) {
+    Endpoints at = endpoints.apply(number);
+    int limit = design.limitMegabits(number);
+    return new SiteConfiguration(
+        SeededPact.siteName(number),
+        state,
+        pidFile,
+        identity,
+        new Links(listening(at.peer()), limit == 0 ? null : limit, null),
+        new Api(listening(at.api()), Tokens.sha256(token(number)), null, null, true),
+        new Sql(listening(at.sql())),
+        SiteConfiguration.Rules.UNLIMITED,
+        null,
+        null,
+        synthetic(design.logs()),
+        emulation(design.network(), limit));
+  }
+
+  /** A machine's name need not lead to an address that it can bind. */
+  private static HostAndPort listening(HostAndPort address) {
+    return address.getHost().startsWith("127.")
+        ? address
+        : HostAndPort.fromParts("0.0.0.0", address.getPort());
+  }
+
+  private static @Nullable Synthetic synthetic(@Nullable Scenario logs) {
+    return logs == null
+        ? null
+        : new Synthetic(logs.seed(), logs.scale(), logs.originMillis(), logs.historyMinutes());
+  }
+
+  private @Nullable Emulation emulation(PactDesign.@Nullable Network network, int limitMegabits) {
+    return network == null
+        ? null
+        : new Emulation(
+            design.seed().hashCode(),
+            network.minRoundTripMillis(),
+            network.maxRoundTripMillis(),
+            limitMegabits);
+  }
+}

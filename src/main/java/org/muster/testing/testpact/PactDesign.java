@@ -1,0 +1,89 @@
+package org.muster.testing.testpact;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.muster.data.synthetic.Scenario;
+
+/**
+ * All that decides a test pact, but for its addresses.
+ *
+ * @param seed gives every key and token
+ * @param logs null for sites that start empty
+ * @param network null for links as quick as the machine's
+ * @param javaOptions for each peer process, after the usual ones
+ */
+public record PactDesign(
+    String seed,
+    int founders,
+    int sitesPerProcess,
+    boolean addressPerSite,
+    @Nullable Scenario logs,
+    @Nullable Network network,
+    List<String> javaOptions) {
+  public static final double DEFAULT_SCALE = 0.01;
+
+  /**
+   * A wide-area network, which the peers emulate.
+   *
+   * @param thinEvery one site in so many is limited to {@code thinMegabits} each way; 0 for none
+   */
+  public record Network(
+      int minRoundTripMillis, int maxRoundTripMillis, int thinEvery, int thinMegabits) {
+    /** The network of the target load. */
+    public static final Network WIDE_AREA = new Network(30, 250, 5, 20);
+  }
+
+  public PactDesign {
+    checkArgument(founders >= 1, "A pact needs one site at least.");
+    checkArgument(sitesPerProcess >= 1, "A process needs one site at least.");
+  }
+
+  /** Empty sites, one to a process, with fresh keys. */
+  public static PactDesign of(int founders) {
+    return new PactDesign(UUID.randomUUID().toString(), founders, 1, false, null, null, List.of());
+  }
+
+  public PactDesign withSeed(String other) {
+    return new PactDesign(
+        other, founders, sitesPerProcess, addressPerSite, logs, network, javaOptions);
+  }
+
+  public PactDesign withSitesPerProcess(int count) {
+    return new PactDesign(seed, founders, count, addressPerSite, logs, network, javaOptions);
+  }
+
+  public PactDesign withAddressPerSite(boolean wanted) {
+    return new PactDesign(seed, founders, sitesPerProcess, wanted, logs, network, javaOptions);
+  }
+
+  public PactDesign withLogs(Scenario scenario) {
+    return new PactDesign(
+        seed, founders, sitesPerProcess, addressPerSite, scenario, network, javaOptions);
+  }
+
+  /** Half an hour of history that ends now, and live logs from then on. */
+  public PactDesign withLogs(double scale) {
+    return withLogs(new Scenario(1, scale, System.currentTimeMillis(), 30));
+  }
+
+  public PactDesign withNetwork(Network emulated) {
+    return new PactDesign(
+        seed, founders, sitesPerProcess, addressPerSite, logs, emulated, javaOptions);
+  }
+
+  public PactDesign withJavaOptions(List<String> options) {
+    return new PactDesign(seed, founders, sitesPerProcess, addressPerSite, logs, network, options);
+  }
+
+  /** 0 where the site's link has no limit. */
+  public int limitMegabits(int siteNumber) {
+    if (network == null || network.thinEvery() == 0) {
+      return 0;
+    }
+    boolean thin = siteNumber % network.thinEvery() == network.thinEvery() - 1;
+    return thin ? network.thinMegabits() : 0;
+  }
+}

@@ -1,0 +1,92 @@
+package org.muster.testing.testpact;
+
+import java.io.IOException;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The command for a peer process that shares its machine with many others.
+ * journal/peer-footprint.md has the measurements behind each option.
+ */
+final class PeerCommandLine {
+  private static final List<String> ALWAYS =
+      List.of(
+          "--sun-misc-unsafe-memory-access=allow",
+          "-XX:+UseSerialGC",
+          "-XX:+UseCompactObjectHeaders",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:-UsePerfData",
+          // Otherwise loading classes sets off full collections.
+          "-XX:MetaspaceSize=128m",
+          "-XX:TrimNativeHeapInterval=10000");
+
+  /**
+   * With a fraction of a core, the optimising compiler costs more than it saves in a whole test.
+   */
+  private static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
+
+  private static final String OPTIMISE_ONLY_ROW_LOOPS =
+      """
+      [{match: ["org/muster/data/engine/rows/*.*", "org/muster/data/engine/memory/*.*"], c2: {Exclude: false}},
+       {match: "*.*", c2: {Exclude: true}}]
+      """;
+
+  private PeerCommandLine() {}
+
+  /** It names this very build, so a later one changes nothing for a pact that is running. */
+  static List<String> of(Path configurations, int sites, PactDesign design) throws IOException {
+    boolean fullSize = design.logs() != null && design.logs().scale() >= 0.5;
+    List<String> command = java();
+    command.add("-XX:ActiveProcessorCount=" + Math.clamp(sites / 8, 2, 4));
+    command.addAll(fullSize ? forFullSize(configurations, sites) : forLittleData(sites));
+    command.addAll(StartupCache.options());
+    command.addAll(design.javaOptions());
+    command.addAll(List.of("-jar", jar().toString(), "peer", configurations.toString()));
+    return command;
+  }
+
+  private static List<String> forLittleData(int sites) {
+    // Left to itself the young generation starts tiny, and a query's garbage is kept as old.
+    int youngMegabytes = 32 + 2 * sites;
+    return List.of(
+        QUICK_COMPILER_ONLY,
+        "-Xmn" + youngMegabytes + "m",
+        "-Xms" + 3 * youngMegabytes + "m",
+        "-Xmx" + (1024 + 24 * sites) + "m");
+  }
+
+  /** In a virtual machine, a heap that grows spends most of each collection on page faults. */
+  private static List<String> forFullSize(Path configurations, int sites) throws IOException {
+    Path directives =
+        Files.writeString(configurations.resolve("compiler.json"), OPTIMISE_ONLY_ROW_LOOPS);
+    return List.of(
+        "-XX:+UnlockDiagnosticVMOptions",
+        "-XX:CompilerDirectivesFile=" + directives,
+        "-XX:+UseTransparentHugePages",
+        "-XX:+AlwaysPreTouch",
+        "-Xmn300m",
+        "-Xms" + (650 + 200 * sites) + "m",
+        "-Xmx" + (650 + 200 * sites) + "m");
+  }
+
+  static List<String> java() {
+    List<String> command = new ArrayList<>(ALWAYS);
+    command.addFirst(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    return command;
+  }
+
+  static Path jar() {
+    try {
+      Path code =
+          Path.of(
+              PeerCommandLine.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+      // Under Maven, the code may be the folder of classes beside the jar.
+      return code.resolveSibling("muster.jar");
+    } catch (URISyntaxException impossible) {
+      throw new IllegalStateException(impossible);
+    }
+  }
+}

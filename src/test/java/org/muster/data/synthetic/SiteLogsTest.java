@@ -1,0 +1,109 @@
+package org.muster.data.synthetic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.muster.core.plan.Table;
+
+class SiteLogsTest {
+  private static final long ORIGIN = 1_800_000_000_000L;
+  private static final Scenario FULL = new Scenario(7, 1, ORIGIN, 15);
+
+  @Test
+  void theMedianSiteHasTheTargetsRowsSourcesAndSkew() {
+    LongArrayList sources = sources(FULL, 0);
+    Population population = new Population(FULL);
+    LongOpenHashSet attackers =
+        LongOpenHashSet.toSet(
+            IntStream.range(0, Population.ATTACKERS).mapToLong(population::attacker));
+
+    assertThat(sources.size()).isCloseTo(300_000, within(1));
+    assertThat(new LongOpenHashSet(sources).size()).isCloseTo(20_000, within(500));
+    assertThat(sources.longStream().filter(attackers::contains).count())
+        .isBetween(89_000L, 91_000L);
+    assertThat(sources.longStream().filter(Addresses::isVersion6).count())
+        .isBetween(27_000L, 33_000L);
+  }
+
+  @Test
+  void theLargestSiteIsTwentyFiveTimesTheSmallest() {
+    DoubleSummaryStatistics sizes =
+        IntStream.range(0, 3000).mapToDouble(SiteLogs::size).summaryStatistics();
+    assertThat(sizes.getMax() / sizes.getMin()).isCloseTo(25, within(0.1));
+  }
+
+  @Test
+  void theWidespreadSourcesAreInTheTargetsRangeForTheirScale() {
+    Scenario hundredth = new Scenario(7, 0.01, ORIGIN, 15);
+    Long2IntOpenHashMap sitesTouched = new Long2IntOpenHashMap();
+    for (int site = 0; site < 3000; site++) {
+      new LongOpenHashSet(sources(hundredth, site))
+          .forEach(source -> sitesTouched.addTo(source, 1));
+    }
+    assertThat(sitesTouched.values().intStream().filter(sites -> sites > 40).count())
+        .isBetween(300L, 1000L);
+  }
+
+  @Test
+  void blocklistsOverlapWithinAndAcrossSites() {
+    List<Network> first = FULL.site(1).blocklist().stream().map(Listing::network).toList();
+    Set<Network> others = new HashSet<>();
+    for (int site = 2; site < 12; site++) {
+      FULL.site(site).blocklist().forEach(listing -> others.add(listing.network()));
+    }
+    assertThat(first).hasSize(20_000);
+    assertThat(new HashSet<>(first).size()).isLessThan(19_500);
+    assertThat(first.stream().filter(others::contains).count()).isBetween(18_000L, 18_100L);
+  }
+
+  @Test
+  void batchesFollowOneAnotherWithoutGapOrOverlap() {
+    Scenario scenario = new Scenario(7, 0.01, ORIGIN, 12);
+    for (Table table : List.of(Table.FLOWS, Table.FIREWALL)) {
+      long next = -72;
+      for (long sequence = 1; sequence <= Batch.lastOfHistory(scenario) + 14; sequence++) {
+        Batch batch = Batch.numbered(sequence, scenario);
+        if (batch.table() == table) {
+          assertThat(batch.firstSlice()).isEqualTo(next);
+          next = batch.endSlice();
+        }
+      }
+      assertThat(next).isEqualTo(12);
+    }
+  }
+
+  @Test
+  void addressesAndNetworksHaveTheirUsualText() {
+    long address = Addresses.version6(0x0db80001L, 0x02ff);
+    assertThat(Addresses.text(address)).isEqualTo("2a00:db8:1:2:ff00::ff");
+    assertThat(Network.around(address, 24, 48).text()).isEqualTo("2a00:db8:1::/48");
+    assertThat(Network.around(0xCB007107L, 24, 48).text()).isEqualTo("203.0.113.0/24");
+  }
+
+  @Test
+  void noQuestionComesTwiceAndTheFlagshipIsFortyPercent() {
+    List<Question> questions =
+        Stream.generate(new QuestionMix(FULL, 3000, Shape.ofAttack(), 1)).limit(10_000).toList();
+    assertThat(questions.stream().map(Question::sql).distinct().count()).isEqualTo(10_000);
+    assertThat(questions.stream().filter(Question.Flagship.class::isInstance).count())
+        .isEqualTo(4000);
+  }
+
+  private static LongArrayList sources(Scenario scenario, int site) {
+    LongArrayList sources = new LongArrayList();
+    scenario
+        .site(site)
+        .scan(Table.FLOWS, Batch.lastOfHistory(scenario), 0, row -> sources.add(row.source()));
+    return sources;
+  }
+}

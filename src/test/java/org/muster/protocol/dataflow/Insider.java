@@ -1,0 +1,112 @@
+package org.muster.protocol.dataflow;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.muster.core.identity.Notary;
+import org.muster.core.identity.SigningKey;
+import org.muster.core.query.Contribution;
+import org.muster.core.query.Query;
+import org.muster.core.roster.Charter;
+import org.muster.core.roster.Directory;
+import org.muster.core.roster.Roster;
+import org.muster.core.runtime.netty.EventLoops;
+import org.muster.core.runtime.netty.NettyLoop;
+import org.muster.core.transport.Frame;
+import org.muster.core.transport.netty.Credentials;
+import org.muster.core.transport.netty.LinkSettings;
+import org.muster.core.transport.netty.NettyTransport;
+import org.muster.core.transport.netty.Tls;
+import org.muster.protocol.dataflow.wire.ContributeReply;
+import org.muster.protocol.dataflow.wire.ContributeRequest;
+import org.muster.protocol.dataflow.wire.SignedQuery;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.overlay.Procedure;
+import org.muster.site.configuration.ConfigurationFile;
+import org.muster.site.configuration.SiteConfiguration;
+import org.muster.testing.testpact.PactSite;
+
+/** A member gone bad: it has a stopped site's key and address, and says what a test tells it to. */
+final class Insider implements AutoCloseable {
+  private final EventLoops loops = new EventLoops(1);
+  private final NettyLoop loop = loops.newLoop();
+  private final NettyTransport transport;
+  private final Overlay overlay;
+  private final Notary notary;
+  private volatile Function<Query, Contribution> lie = _ -> Contribution.getDefaultInstance();
+
+  Insider(PactSite stopped) throws IOException {
+    Path folder = Path.of(stopped.command().getLast());
+    SiteConfiguration site = ConfigurationFile.read(ConfigurationFile.within(folder).getFirst());
+    notary = SigningKey.read(site.identity().key()).notary();
+    Charter charter = Charter.parseFrom(Files.readAllBytes(site.identity().charter()));
+    Directory directory = new Directory(site.site(), Roster.founding(charter));
+    transport =
+        NettyTransport.listen(
+            loop,
+            Tls.create(),
+            new Credentials(notary, directory),
+            LinkSettings.listeningOn(SiteConfiguration.socket(site.links().listen())));
+    overlay = new Overlay(site.site(), loop, transport, directory);
+    QuerySignatures signatures = new QuerySignatures(overlay, notary);
+    overlay
+        .calls()
+        .serve(
+            Procedures.CONTRIBUTE,
+            (request, responder) ->
+                signatures
+                    .open(request.getQuery(), responder, ContributeReply.getDefaultInstance())
+                    .map(query -> ContributeReply.newBuilder().setContribution(lie.apply(query)))
+                    .ifPresent(reply -> responder.reply(reply.build())));
+    loop.execute(overlay::start);
+  }
+
+  String site() {
+    return overlay.self();
+  }
+
+  void contributeWith(Function<Query, Contribution> contribution) {
+    lie = contribution;
+  }
+
+  SignedQuery sign(Query query) {
+    return new QuerySignatures(overlay, notary).sign(query);
+  }
+
+  Contribution sign(Query query, Contribution contribution) {
+    return new Attestations(overlay, notary).signed(query, contribution);
+  }
+
+  Contribution demand(PactSite victim, SignedQuery query) {
+    ContributeRequest request = ContributeRequest.newBuilder().setQuery(query).build();
+    return call(victim, Procedures.CONTRIBUTE, request).getContribution();
+  }
+
+  <Q extends MessageLite, R extends MessageLite> R call(
+      PactSite victim, Procedure<Q, R> procedure, Q request) {
+    CompletableFuture<R> reply = new CompletableFuture<>();
+    loop.execute(() -> overlay.calls().call(victim.site(), procedure, request, 0, reply::complete));
+    return reply.orTimeout(1, TimeUnit.MINUTES).join();
+  }
+
+  /** Returns once the request has left, so that a later call of order 0 arrives behind it. */
+  void sendRaw(PactSite victim, String procedure, ByteString body) {
+    var request = Frame.Request.newBuilder().setProcedure(procedure).setBody(body);
+    CompletableFuture<Boolean> left = new CompletableFuture<>();
+    Frame frame = Frame.newBuilder().setRequest(request).build();
+    loop.execute(() -> transport.send(victim.site(), frame, 0, () -> left.complete(true)));
+    left.orTimeout(1, TimeUnit.MINUTES).join();
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+    loop.close();
+    loops.close();
+  }
+}

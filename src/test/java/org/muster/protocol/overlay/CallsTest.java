@@ -1,0 +1,178 @@
+package org.muster.protocol.overlay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.muster.core.roster.Roster;
+import org.muster.core.roster.SeededPact;
+import org.muster.core.runtime.Cancellable;
+import org.muster.testing.simulation.world.Flakiness;
+import org.muster.testing.simulation.world.Host;
+import org.muster.testing.simulation.world.World;
+
+class CallsTest {
+  private static final Procedure<BytesValue, BytesValue> ECHO =
+      new Procedure<>("echo", BytesValue.parser(), BytesValue.parser(), Vigilance.NORMAL);
+
+  private final World world = new World(7);
+  private final Roster roster = SeededPact.of(16).roster();
+  private final Map<String, Host> hosts = new LinkedHashMap<>();
+  private final Map<String, Overlay> overlays = new LinkedHashMap<>();
+  private final List<String> events = new ArrayList<>();
+  private long workMillis;
+  private int handled;
+  private String caller = "";
+  private String callee = "";
+  private String bystander = "";
+
+  @BeforeEach
+  void startPact() {
+    roster.members().forEach(member -> hosts.put(member.site(), world.addHost(member.site(), 20)));
+    hosts.keySet().forEach(this::start);
+    world.runFor(3_000);
+    Cells cells = Cells.of(roster);
+    int cell = 0;
+    while (cells.members(cell).size() < 3) {
+      cell++;
+    }
+    caller = cells.members(cell).get(0).site();
+    callee = cells.members(cell).get(1).site();
+    bystander = cells.members(cell).get(2).site();
+  }
+
+  @Test
+  void everyCallIsAnsweredOnceThoughFramesAreLostDoubledAndReordered() {
+    world.network().setFlakiness(new Flakiness(0.2, 0.2, 0.2, 0.02));
+    for (int call = 0; call < 100; call++) {
+      call(10);
+      world.runFor(100);
+    }
+    world.runFor(60_000);
+    assertThat(events).filteredOn("replied"::equals).hasSize(100);
+  }
+
+  @Test
+  void slowWorkAndLargeFramesAreNeitherRepeatedNorTakenForSilence() {
+    workMillis = 30_000;
+    call(10 << 20);
+    world.runFor(60_000);
+    assertThat(events).containsExactly("replied");
+    assertThat(handled).isOne();
+  }
+
+  @Test
+  void aCallIsPutAgainAtARestartedCallee() {
+    workMillis = 2_000;
+    call(10);
+    world.runFor(1_000);
+    host(callee).crash();
+    world.runFor(3_000);
+    host(callee).restart();
+    start(callee);
+    world.runFor(5_000);
+    assertThat(events).containsExactly("silent", "back", "replied");
+  }
+
+  @Test
+  void aStallIsNoticedQuicklyAndItsNeighboursAreTold() {
+    host(callee).pause();
+    call(10);
+    world.runFor(1_100);
+    assertThat(events).containsExactly("silent");
+    world.runFor(1_000);
+    assertThat(overlay(bystander).links().suspects(callee)).isTrue();
+    host(callee).resume();
+    world.runFor(1_000);
+    assertThat(events).containsExactly("silent", "back", "replied");
+  }
+
+  @Test
+  void aCallerThatWasPausedItselfSuspectsNobody() {
+    workMillis = 8_000;
+    call(10);
+    world.runFor(210);
+    host(caller).pause();
+    world.runFor(5_000);
+    host(caller).resume();
+    world.runFor(5_000);
+    assertThat(events).containsExactly("replied");
+  }
+
+  @Test
+  void aCutLinkIsBypassedThroughANeighbour() {
+    world.network().cutPair(caller, callee);
+    call(10);
+    world.runFor(5_000);
+    assertThat(events).endsWith("replied");
+  }
+
+  @Test
+  void workIsDroppedWhenItsCallerCancelsOrDies() {
+    workMillis = 100_000;
+    Cancellable first = call(10);
+    call(10);
+    world.runFor(1_000);
+    first.cancel();
+    world.runFor(1_000);
+    assertThat(events).containsExactly("abandoned");
+    host(caller).losePower();
+    world.runFor(15_000);
+    assertThat(events).containsExactly("abandoned", "abandoned");
+    assertThat(overlay(callee).calls().held()).isZero();
+  }
+
+  private void start(String site) {
+    Host host = host(site);
+    Overlay overlay = new Overlay(site, host.loop(), host.transport(), () -> roster);
+    overlay
+        .calls()
+        .serve(
+            ECHO,
+            (request, responder) -> {
+              handled++;
+              responder.onAbandoned(() -> events.add("abandoned"));
+              overlay.loop().schedule(workMillis, () -> responder.reply(request));
+            });
+    overlay.start();
+    overlays.put(site, overlay);
+  }
+
+  private Cancellable call(int bytes) {
+    var listener =
+        new ReplyListener<BytesValue>() {
+          @Override
+          public void replied(BytesValue reply) {
+            events.add("replied");
+          }
+
+          @Override
+          public void silent() {
+            events.add("silent");
+          }
+
+          @Override
+          public void back() {
+            events.add("back");
+          }
+        };
+    return overlay(caller)
+        .calls()
+        .call(callee, ECHO, BytesValue.of(ByteString.copyFrom(new byte[bytes])), 0, listener);
+  }
+
+  private Host host(String site) {
+    return Objects.requireNonNull(hosts.get(site));
+  }
+
+  private Overlay overlay(String site) {
+    return Objects.requireNonNull(overlays.get(site));
+  }
+}

@@ -1,0 +1,74 @@
+package org.muster.protocol.overlay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.muster.core.roster.Member;
+import org.muster.core.roster.Roster;
+import org.muster.core.roster.SeededPact;
+import org.muster.testing.simulation.world.Host;
+import org.muster.testing.simulation.world.World;
+
+class CellsTest {
+  private static final Roster ROSTER = SeededPact.of(3_000).roster();
+
+  private final World world = new World(1);
+
+  @Test
+  void everyMemberIsInOneOfAboutRootNCells() {
+    Cells cells = Cells.of(ROSTER);
+    assertThat(cells.count()).isEqualTo(64);
+    assertThat(
+            IntStream.range(0, 64).boxed().flatMap(cell -> cells.members(cell).stream()).toList())
+        .isEqualTo(ROSTER.members());
+    assertThat(Cells.of(SeededPact.of(10).roster()).count()).isEqualTo(4);
+  }
+
+  @Test
+  void theNextInRankTakesOverFromAnUnusableOwner() {
+    Cells cells = Cells.of(ROSTER);
+    List<Member> ranked = cells.ranked(5, 9);
+    assertThat(cells.owner(5, 9, _ -> true)).contains(ranked.get(0));
+    assertThat(cells.owner(5, 9, site -> !site.equals(ranked.get(0).site())))
+        .contains(ranked.get(1));
+  }
+
+  @Test
+  void theOwnersOfATrackAreNeighboursAndNobodyHasTooMany() {
+    Cells cells = Cells.of(ROSTER);
+    List<String> owners =
+        IntStream.range(0, 64)
+            .mapToObj(cell -> cells.owner(3, cell, _ -> true).orElseThrow().site())
+            .toList();
+    assertThat(overlay(owners.getFirst()).neighbours()).containsAll(owners.subList(1, 64));
+    var links =
+        ROSTER.members().stream()
+            .filter(member -> !member.site().equals(owners.getFirst()))
+            .mapToInt(member -> overlay(member.site()).neighbours().size())
+            .summaryStatistics();
+    assertThat(links.getAverage()).isLessThan(100);
+    assertThat(links.getMax()).isLessThan(170);
+  }
+
+  @Test
+  void theNearestMembersAreThoseThatAFullSortGives() {
+    Overlay overlay = overlay(SeededPact.siteName(0));
+    for (long point : world.newRandom().longs(50).toArray()) {
+      assertThat(overlay.nearest(point, 16))
+          .isEqualTo(
+              ROSTER.members().stream()
+                  .sorted(
+                      Comparator.comparing(member -> member.id() ^ point, Long::compareUnsigned))
+                  .limit(16)
+                  .toList());
+    }
+  }
+
+  private Overlay overlay(String site) {
+    Host host = world.addHost(site);
+    return new Overlay(site, host.loop(), host.transport(), () -> ROSTER);
+  }
+}

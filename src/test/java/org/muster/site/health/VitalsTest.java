@@ -1,0 +1,65 @@
+package org.muster.site.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.muster.protocol.membership.Tally;
+import org.muster.site.health.Problem.Kind;
+import org.muster.site.health.Vitals.Network;
+import org.muster.site.health.Vitals.Standing;
+import org.muster.site.health.Vitals.Storage;
+
+class VitalsTest {
+  private static final long GIGABYTE = 1L << 30;
+
+  private Standing standing = new Standing(true, false, 4, Optional.of("a:1"), Optional.empty());
+  private Network network = new Network(List.of(0L, 20L, -30L), false);
+  private Storage storage = storage(Duration.ofMinutes(9), 50);
+
+  @Test
+  void aSoundSiteHasNoProblem() {
+    assertThat(problems()).isEmpty();
+  }
+
+  @Test
+  void theClockIsBlamedOnlyWhenMostOthersDisagreeWithIt() {
+    network = new Network(List.of(0L, 600_000L, 10L), false);
+    assertThat(problems()).isEmpty();
+
+    network = new Network(List.of(600_000L, 600_000L, 10L), false);
+    assertThat(problems()).singleElement().asString().contains("CLOCK_OFF", "10 minutes behind");
+  }
+
+  @Test
+  void quietSourcesAndAFullDiskAreNamed() {
+    storage = storage(Duration.ofMinutes(11), 4);
+    assertThat(problems())
+        .extracting(Problem::kind)
+        .containsExactly(Kind.NO_LOGS, Kind.DISK_NEARLY_FULL);
+
+    storage = storage(Duration.ofHours(-2), 50);
+    assertThat(problems()).extracting(Problem::kind).containsExactly(Kind.LOGS_FROM_THE_FUTURE);
+  }
+
+  @Test
+  void aSiteThatCannotJoinIsToldWhy() {
+    Tally tally = Tally.newBuilder().setAnswered(1).setSilent(2).build();
+    standing = new Standing(false, false, 4, Optional.of("a:1"), Optional.of(tally));
+    assertThat(problems()).singleElement().asString().contains("Only 1 of 3");
+
+    network = new Network(List.of(), false);
+    assertThat(problems()).extracting(Problem::kind).containsExactly(Kind.ISOLATED);
+  }
+
+  private List<Problem> problems() {
+    return new Vitals("a", standing, network, storage).problems();
+  }
+
+  private static Storage storage(Duration newestRecordAge, long freeGigabytes) {
+    return new Storage(
+        Optional.of(newestRecordAge), freeGigabytes * GIGABYTE, 100 * GIGABYTE, List.of());
+  }
+}

@@ -1,0 +1,50 @@
+package org.muster.testing.chaos;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.muster.data.synthetic.Scenario;
+import org.muster.testing.chaos.FanInDrill.Blow;
+import org.muster.testing.chaos.FanInDrill.Role;
+import org.muster.testing.chaos.FanInDrill.Step;
+import org.muster.testing.fleet.Fault.Kind;
+import org.muster.testing.fleet.Fleet;
+import org.muster.testing.fleet.Hosts;
+import org.muster.testing.fleet.LocalFleet;
+
+/**
+ * A short chaos run. It holds the pact to the promises that no slowness of this machine excuses.
+ */
+class ChaosIT {
+  @TempDir Path folder;
+
+  @Test
+  void promisesHoldThroughFanInCollapseChurnAndABlackout() throws Exception {
+    Fleet fleet = new Fleet(1, Hosts.loopback(40), 10, 1, true);
+    Scenario scenario = new Scenario(1, 0.01, System.currentTimeMillis(), 15);
+    List<Drill> drills =
+        List.of(
+            new FanInDrill(
+                List.of(
+                    new Blow(Kind.CRASH, Role.ROOT, Step.CONTRIBUTE),
+                    new Blow(Kind.STALL, Role.CUSTODIAN, Step.SPREAD))),
+            ChurnDrill.rough(200, Duration.ofSeconds(15), 4),
+            new BlackoutDrill(Duration.ofSeconds(4), 4));
+
+    List<Finding> findings;
+    try (LocalFleet pact = new LocalFleet(fleet, fleet.design(null, List.of()), Optional.empty())) {
+      findings =
+          new Chaos(scenario, folder, new PrintWriter(System.out, true, UTF_8)).drill(pact, drills);
+    }
+
+    assertThat(findings).filteredOn(finding -> !finding.timed() && !finding.holds()).isEmpty();
+    assertThat(findings.getFirst().checked()).as("answers checked").isPositive();
+  }
+}

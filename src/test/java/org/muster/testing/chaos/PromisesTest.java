@@ -1,0 +1,136 @@
+package org.muster.testing.chaos;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.hash.HashCode;
+import java.io.Writer;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.muster.client.Answer;
+import org.muster.client.MusterClient.Receipt;
+import org.muster.core.roster.SeededPact;
+import org.muster.data.synthetic.Question;
+import org.muster.data.synthetic.Scenario;
+import org.muster.testing.fleet.Fleet;
+import org.muster.testing.fleet.Health;
+import org.muster.testing.load.Inquiry;
+import org.muster.testing.load.Outcome;
+import org.muster.testing.load.Terms;
+import org.muster.testing.reference.Reference;
+
+/**
+ * A checker that cannot fail proves nothing, so each is shown a history that breaks its promise.
+ */
+class PromisesTest {
+  private static final Scenario SCENARIO = new Scenario(1, 0.01, 1_800_000_000_000L, 5);
+  private static final Instant AS_OF = Instant.ofEpochMilli(SCENARIO.originMillis());
+  private static final Question QUESTION = new Question.Flagship(900, 1, false, 100);
+  private static final List<Integer> ALL = List.of(0, 1, 2, 3, 4);
+  private static final List<Integer> FOUR = List.of(0, 1, 2, 3);
+
+  private final History history = new History(Writer.nullWriter());
+
+  @Test
+  void aSoundHistoryPasses() {
+    history.add(new History.Stored(0, 3, new Receipt(1, "snapshot", 3), 0));
+    Outcome.Answered answer = answer(FOUR, FOUR, List.of(4));
+    history.add(new History.Fetch("id", 0, "found", Optional.of(answer.digest()), true));
+
+    Promises promises = new Promises(history);
+    assertThat(
+            List.of(
+                exactness(),
+                promises.snapshotsAreFreshAndRightlyNamed(),
+                promises.batchesAreStoredOnce(),
+                promises.idsFetchTheSameAnswer()))
+        .allMatch(finding -> finding.holds() && finding.checked() > 0);
+  }
+
+  @Test
+  void aListedSiteThatWasNotCountedIsCaught() {
+    answer(FOUR, ALL, List.of());
+    assertThat(exactness().text()).contains("BROKEN", "row 1");
+  }
+
+  @Test
+  void aSiteNamedTwiceOrNotAtAllIsCaught() {
+    answer(ALL, ALL, List.of(4));
+    answer(FOUR, FOUR, List.of());
+    assertThat(exactness().text()).contains("site-0004 twice", "leaves out site-0004");
+  }
+
+  @Test
+  void anAnswerBelowTheMinimumIsCaught() {
+    answer(List.of(0, 1), List.of(0, 1), List.of(2, 3, 4));
+    assertThat(exactness().text()).contains("is no refusal");
+  }
+
+  @Test
+  void aStaleOrMisnamedSnapshotIsCaught() {
+    history.add(new History.Stored(0, 4, new Receipt(1, "later", 4), 0));
+    history.add(new History.Stored(1, 3, new Receipt(1, "other", 3), 0));
+    answer(ALL, ALL, List.of());
+    assertThat(new Promises(history).snapshotsAreFreshAndRightlyNamed().text())
+        .contains("site-0000 lacks batch 4", "site-0001 has another ID");
+  }
+
+  @Test
+  void aLostBatchIsCaught() {
+    history.add(new History.Stored(0, 4, new Receipt(1, "snapshot", 3), 0));
+    assertThat(new Promises(history).batchesAreStoredOnce().holds()).isFalse();
+  }
+
+  @Test
+  void aChangedOrLostAnswerIsCaught() {
+    answer(ALL, ALL, List.of());
+    history.add(new History.Fetch("id", 0, "found", Optional.of(HashCode.fromInt(1)), false));
+    assertThat(new Promises(history).idsFetchTheSameAnswer().text())
+        .contains("other bytes", "could not be fetched");
+  }
+
+  @Test
+  void aHealthySiteThatIsMissingIsCaught() {
+    answer(FOUR, FOUR, List.of(4));
+    Health calm = new Health(new Fleet(1, List.of("a"), 5, 1, false), List.of(), 0);
+    assertThat(new Promises(history).healthySitesAreCovered(calm).text())
+        .contains("site-0004 is late");
+  }
+
+  private Finding exactness() {
+    return new Promises(history).answersAreExact(SCENARIO, ALL.size());
+  }
+
+  private Outcome.Answered answer(
+      List<Integer> counted, List<Integer> covered, List<Integer> missing) {
+    SortedMap<String, Long> sequences = new TreeMap<>();
+    counted.forEach(site -> sequences.put(SeededPact.siteName(site), 3L));
+    ObjectMapper json = new ObjectMapper();
+    List<List<JsonNode>> rows =
+        new Reference(SCENARIO)
+            .rows(QUESTION, AS_OF, sequences).stream()
+                .map(row -> row.stream().<JsonNode>map(json::valueToTree).toList())
+                .toList();
+    Answer.Manifest manifest =
+        new Answer.Manifest(
+            ALL.size(),
+            covered.stream()
+                .map(
+                    site ->
+                        new Answer.Covered(SeededPact.siteName(site), "snapshot", 3, null, null))
+                .toList(),
+            missing.stream()
+                .map(site -> new Answer.Missing(SeededPact.siteName(site), "late"))
+                .toList());
+    Outcome.Answered answer =
+        Outcome.Answered.of(
+            new Answer("id", QUESTION.sql(), AS_OF.toString(), List.of(), rows, manifest, "{}"));
+    history.add(new Inquiry(QUESTION, Terms.USUAL, 0, 1_000, 2_000, answer), "{}");
+    return answer;
+  }
+}

@@ -1,0 +1,54 @@
+package org.muster.testing.rivals;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.muster.core.roster.SeededPact;
+import org.muster.data.synthetic.Batch;
+import org.muster.data.synthetic.Question;
+import org.muster.data.synthetic.Scenario;
+import org.muster.testing.reference.Reference;
+
+/** The data that every contender gets. */
+record Contest(int sites, Scenario scenario) {
+  static final int WINDOW_SECONDS = 900;
+
+  /** Its history ends tomorrow, so no site ingests more. */
+  static Contest frozen(int sites, double scale) {
+    return endingAt(Instant.now().plus(Duration.ofDays(1)), sites, scale);
+  }
+
+  /** For Muster alone. Its sites keep ingesting, so each question has to read their stores. */
+  static Contest live(int sites, double scale) {
+    return endingAt(Instant.now(), sites, scale);
+  }
+
+  private static Contest endingAt(Instant end, int sites, double scale) {
+    return new Contest(sites, new Scenario(1, scale, end.getEpochSecond() * 1000, 30));
+  }
+
+  Instant asOf() {
+    return Instant.ofEpochMilli(Math.max(scenario.originMillis(), System.currentTimeMillis()));
+  }
+
+  long sequence() {
+    return Batch.lastOfHistory(scenario);
+  }
+
+  Question.Flagship flagship() {
+    return flagship(WINDOW_SECONDS);
+  }
+
+  Question.Flagship flagship(int windowSeconds) {
+    return new Question.Flagship(windowSeconds, Scenario.threshold(sites), false, 100);
+  }
+
+  List<List<?>> expectedRows() {
+    SortedMap<String, Long> all = new TreeMap<>();
+    IntStream.range(0, sites).forEach(site -> all.put(SeededPact.siteName(site), sequence()));
+    return new Reference(scenario).rows(flagship(), asOf(), all);
+  }
+}

@@ -1,0 +1,169 @@
+package org.muster.testing.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.muster.testing.simulation.scenarios.Mutant.Edit;
+
+/**
+ * Shows that the checkers can fail: each bug is planted in a copy of the code, and must be caught.
+ */
+class DeliberateBugsTest {
+  private static final int MOST_SEEDS = 1_000;
+
+  /**
+   * @param caughtBy a pattern for the name of the checker that fails first
+   */
+  record Bug(String name, Scenario scenario, String caughtBy, List<Edit> edits) {
+    static Bug of(String name, String caughtBy, String file, String before, String after) {
+      return new Bug(name, Scenario.MIXED, caughtBy, List.of(new Edit(file, before, after)));
+    }
+
+    Bug and(String file, String before, String after) {
+      Stream<Edit> all = Stream.concat(edits.stream(), Stream.of(new Edit(file, before, after)));
+      return new Bug(name, scenario, caughtBy, all.toList());
+    }
+
+    Bug under(Scenario other) {
+      return new Bug(name, other, caughtBy, edits);
+    }
+
+    @Override
+    public String toString() {
+      return name;
+    }
+  }
+
+  static List<Bug> bugs() {
+    return List.of(
+        Bug.of(
+                "a seal is offered twice, and there is no disjointness check",
+                "counted once",
+                "dataflow/Root.java",
+                "step < seats.size()",
+                "step <= seats.size()")
+            .and("dataflow/Choice.java", "covered.containsKey(site.getSite())))", "false))"),
+        Bug.of(
+            "a custodian merges contributions twice",
+            "counted once",
+            "dataflow/CellCollection.java",
+            "bundles.clear();",
+            ""),
+        Bug.of(
+            "a stale seal's rows are served for a later one",
+            "counted once",
+            "dataflow/Custody.java",
+            "mergedByVersion.get(slicing.version())",
+            "mergedByVersion.getFirst()"),
+        Bug.of(
+            "each reducer's slice comes from another execution",
+            "exact over the manifest",
+            "dataflow/Custody.java",
+            "slices.put(slicing, split);",
+            ""),
+        Bug.of(
+            "rounds share their stages' outputs",
+            "counted once|exact over the manifest|site-\\d+ threw",
+            "dataflow/Reducer.java",
+            "new Output(round, stage)",
+            "new Output(0, stage)"),
+        Bug.of(
+            "a cell that is cut off is left out of the members",
+            "complete manifest|refused below coverage",
+            "dataflow/Choice.java",
+            "if (!covered.containsKey(member.site()))",
+            "if (false)"),
+        Bug.of(
+            "required sites are ignored",
+            "refused below coverage",
+            "dataflow/Choice.java",
+            "new ArrayList<>(terms.getRequireSitesList())",
+            "new ArrayList<>()"),
+        Bug.of(
+            "the ID is given after the first copy",
+            "same answer forever",
+            "answers/Placing.java",
+            ">= keepers.safeCopies()",
+            ">= 1"),
+        Bug.of(
+            "a keeper acknowledges before its copy is synced",
+            "same answer forever",
+            "answers/Shelves.java",
+            "waiters.add(done);",
+            "waiters.add(_ -> {}); done.accept(true);"),
+        Bug.of(
+            "a keeper with a full disk acknowledges",
+            "same answer forever",
+            "answers/Shelves.java",
+            "waiter.accept(trouble.isEmpty())",
+            "waiter.accept(true)"),
+        Bug.of(
+            "a lost request is never put again",
+            "answers when it can|progress",
+            "overlay/OutgoingCalls.java",
+            "call != null && call.probed",
+            "false"),
+        Bug.of(
+            "a custody is never forgotten",
+            "progress",
+            "dataflow/Custody.java",
+            "onEnd.run();",
+            ""),
+        Bug.of(
+                "lost copies are not repaired",
+                "progress",
+                "answers/Repair.java",
+                "sourceByWanted.put(locator, holder);",
+                "")
+            .under(Scenario.DURABILITY),
+        Bug.of(
+                "hot keys are not spread",
+                "join key skew",
+                "dataflow/Layouts.java",
+                "layouts.addHotKeys(exchange, layout);",
+                "")
+            .under(Scenario.JOIN_KEY_SKEW));
+  }
+
+  @ParameterizedTest
+  @MethodSource("bugs")
+  @SuppressWarnings("unchecked")
+  void isCaught(Bug bug, @TempDir Path folder) throws Exception {
+    try (Mutant mutant = Mutant.compile(bug.edits(), folder)) {
+      var search =
+          (UnaryOperator<String>)
+              mutant.loadClass(FirstFailure.class.getName()).getConstructor().newInstance();
+      String failure = search.apply(bug.scenario().name());
+      System.out.println(bug + "\n  " + failure);
+      assertThat(failure).containsPattern("^(" + bug.caughtBy() + ")").contains("Replay: ");
+    }
+  }
+
+  /** Runs inside the mutant, so it speaks only in the JDK's types. */
+  public static final class FirstFailure implements UnaryOperator<String> {
+    @Override
+    public String apply(String name) {
+      Scenario scenario = Scenario.valueOf(name);
+      try {
+        switch (scenario) {
+          case DURABILITY -> scenario.run(Setup.of(1).withSites(20), _ -> {});
+          case JOIN_KEY_SKEW -> scenario.run(Setup.of(1).withSites(200), _ -> {});
+          default -> {
+            for (int seed = 1; seed <= MOST_SEEDS; seed++) {
+              scenario.run(Setup.of(seed), _ -> {});
+            }
+          }
+        }
+        return "nothing failed";
+      } catch (Scenario.Failure failure) {
+        return String.valueOf(failure.getMessage());
+      }
+    }
+  }
+}
