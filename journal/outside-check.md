@@ -42,6 +42,9 @@ That was not all: seed 3 failed after the fix. The peer had about a thirteenth o
 nobody for 1.3 s. I suspected a collection, but the longest in seed 4 took 215 ms. **The cause is not
 known, and seed 4's pass does not show that it is gone.** The check still allows one second.
 
+Afterwards the 400 ms of grace for a root's refusal was moved to before the deadline, for deadlines of
+2 s or more. That would have covered this reply, which was 160 ms too late. A longer stall would still show.
+
 ## A review of changed tests
 
 | change | verdict | done |

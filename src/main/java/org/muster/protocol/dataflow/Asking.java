@@ -43,7 +43,10 @@ public final class Asking implements Cancellable {
     String self = context.overlay().self();
     this.context = context;
     this.done = done;
-    this.deadline = context.loop().now() + remainingMillis;
+    // The grace comes out of the query's own time where it can. The second that the contract
+    // allows beyond the deadline is then all left for a machine that stalls.
+    this.deadline =
+        context.loop().now() + remainingMillis - Math.min(GRACE_MILLIS, remainingMillis / 5);
     this.query =
         Query.newBuilder()
             .setKey(context.loop().random().nextLong())
