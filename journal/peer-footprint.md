@@ -74,6 +74,57 @@ many collections.
 A peer also answers the flagship question to itself before it listens (`peer.WarmUp`). At full size,
 the first question then took 705 ms rather than 964; the rest is roles that a peer cannot play alone.
 
+## The first questions to a fresh pact
+
+In runs that start from empty sites, the slowest hundredth of the waits were the first questions,
+not the faults: 3 s or more against a median of 0.6 s, with 60 processes on 8 cores.
+
+I suspected classes that the cache lacked. A log of class loading showed about twenty in each
+process, so that was wrong. A profile of the first eight questions has no single culprit. With ten
+sites to a process, 21% is the compiler, 17% is reading recent rows into memory, and the workers'
+databases are under 2%. The rest is ordinary code, much of it not yet compiled. The warm-up had run
+one step of one question, on a store that was still empty.
+
+CPU seconds of one process, in pacts of 10 to 12; mostly single runs, on the shared machine:
+
+| | to start | questions 1-8 | 9-100 |
+| --- | --- | --- | --- |
+| before | 2.2 | 0.29 | 1.4-1.7 |
+| compiling at a tenth of the thresholds | 2.8 | 0.39 | 1.8 |
+| eager compiling, from a recording of 60 questions | 3.3 | 0.23 | 0.8 |
+| a rehearsal, and that recording without eager compiling | 2.8 | 0.28 | 1.3 |
+| both | 3.7 | 0.17 | 0.9 |
+| **both, from a recording of 10 questions** | **3.0** | **0.15** | **1.2** |
+
+*Eager compiling* (`AOTCompileEagerly`) compiles at the start whatever was hot in the cache's
+recording. The *rehearsal* (`Rehearsal`) takes five questions through all the engine's steps, on
+made-up logs in a store that it then deletes. The longer recording does more for later questions,
+but I allowed the start to grow by only a third. Less inlining saved 0.3 s at the start, and made
+the engine a tenth slower on larger data, so I left it.
+
+Also, the code cache is small when C1 runs alone, and filling it set off a full collection of 65 ms
+during the first questions. It now has its usual size.
+
+Means of three runs each, before and after, taken in turn or side by side:
+
+| | 16 sites, one to a process | 60 sites, ten to a process |
+| --- | --- | --- |
+| CPU to start | 2.38 to 3.11 s | 4.15 to 4.48 s |
+| CPU, questions 1-8 | 0.28 to 0.15 s | 1.07 to 0.75 s |
+| CPU, questions 1-100 | 1.74 to 1.29 s | 5.41 to 4.95 s |
+| median wait, questions 1-8 | 0.24 to 0.19 s | 0.42 to 0.31 s |
+| resident when ready | 193 to 213 MB | 255 to 269 MB |
+
+The second column is from a rehearsal with twice the rows. Eight later questions cost 0.09 and
+0.30 s, so with ten sites to a process most of the excess is still there. Each site reads its recent
+rows at the first question, and rows that arrive after the start cannot be read before it.
+
+**The cache kept C2 away from row loops.** It is recorded with C1 alone, and a peer that replays
+its profiles leaves those methods with C1 for good. After 100 questions to three full-size sites, 87
+of the engine's row methods had reached C2 with the old recording, 48 with a longer one, and 107 with
+no replay. The engine's CPU for questions 17-92 was 1.48, 1.66 and 1.36 s. So full-size peers no
+longer replay profiles, at the price of 0.8 s more compiling over those 100 questions.
+
 ## 3,000 peers on one machine
 
 The first try, at 50 to a process with a hundredth of the data, was not ready after 200 s. Each

@@ -1,7 +1,19 @@
 package org.muster.data.synthetic;
 
+import java.util.List;
+
 /** An analyst's question: its SQL, and its parameters for a checker that reads no SQL. */
 public sealed interface Question {
+  /** A few that between them use most of the engine, and find rows in the smallest of pacts. */
+  static List<Question> samples() {
+    return List.of(
+        new Flagship(900, 0, false, 100),
+        new Flagship(900, 0, true, 100),
+        new TopTalkers(900, 22, 50),
+        new Histogram(900, 60, 6),
+        new SkewedJoin(900, 22));
+  }
+
   Shape shape();
 
   /** How far back from {@code now()} it looks. */

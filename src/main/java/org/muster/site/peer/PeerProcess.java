@@ -22,6 +22,8 @@ public final class PeerProcess implements Closeable {
   /** For questions that were asked here to end. The contract gives ten seconds for all of it. */
   private static final Duration FINISHING_TIME = Duration.ofSeconds(4);
 
+  private static final Duration REHEARSAL_TIME = Duration.ofSeconds(5);
+
   private final Closer closer = Closer.create();
   private final List<Peer> peers = new ArrayList<>();
 
@@ -62,6 +64,8 @@ public final class PeerProcess implements Closeable {
     for (int index = 0; index < sites.size(); index++) {
       feedSyntheticLogs(sites.get(index), stores.get(index));
     }
+    Path scratchFolder = sites.getFirst().stateDir().resolve("rehearsal");
+    var _ = Rehearsal.run(commons, scratchFolder, REHEARSAL_TIME);
     for (int index = 0; index < sites.size(); index++) {
       peers.add(closer.register(new Peer(sites.get(index), stores.get(index), commons)));
     }

@@ -7,6 +7,7 @@ import org.muster.core.query.Contribution;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Loop;
 import org.muster.data.sql.Planner;
+import org.muster.data.synthetic.Question;
 import org.muster.data.synthetic.Question.Flagship;
 import org.muster.protocol.dataflow.Engine;
 
@@ -21,17 +22,19 @@ final class WarmUp {
   private WarmUp() {}
 
   static void run(Planner planner, Loop loop, Engine engine) {
-    Instant now = Instant.now();
-    Query query =
-        Query.newBuilder()
-            .setIssuedAtMillis(now.toEpochMilli())
-            .setAsOfMillis(now.toEpochMilli())
-            .setPlan(planner.plan(new Flagship(900, 40, false, 100).sql(), now))
-            .build();
+    Query query = query(planner, new Flagship(900, 40, false, 100), Instant.now());
     CompletableFuture<Contribution> done = new CompletableFuture<>();
     loop.execute(() -> engine.contribute(query, done::complete));
     var _ =
         done.completeOnTimeout(Contribution.getDefaultInstance(), LONGEST_SECONDS, TimeUnit.SECONDS)
             .join();
+  }
+
+  static Query query(Planner planner, Question question, Instant now) {
+    return Query.newBuilder()
+        .setIssuedAtMillis(now.toEpochMilli())
+        .setAsOfMillis(now.toEpochMilli())
+        .setPlan(planner.plan(question.sql(), now))
+        .build();
   }
 }

@@ -53,6 +53,8 @@ final class PeerCommandLine {
     int youngMegabytes = 32 + 2 * sites;
     return List.of(
         QUICK_COMPILER_ONLY,
+        // The usual size with both compilers. Filling a smaller one sets off full collections.
+        "-XX:ReservedCodeCacheSize=240m",
         "-Xmn" + youngMegabytes + "m",
         "-Xms" + 3 * youngMegabytes + "m",
         "-Xmx" + (1024 + 24 * sites) + "m");
@@ -65,6 +67,8 @@ final class PeerCommandLine {
     return List.of(
         "-XX:+UnlockDiagnosticVMOptions",
         "-XX:CompilerDirectivesFile=" + directives,
+        // Whatever the cache's recording compiled would stay with the quick compiler for good.
+        "-XX:-AOTReplayTraining",
         "-XX:+UseTransparentHugePages",
         "-XX:+AlwaysPreTouch",
         "-Xmn300m",

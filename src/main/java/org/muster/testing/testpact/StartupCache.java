@@ -2,6 +2,7 @@ package org.muster.testing.testpact;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static org.muster.data.synthetic.Question.samples;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -16,8 +17,6 @@ import java.time.Duration;
 import java.util.List;
 import org.muster.client.MusterClient;
 import org.muster.client.Question;
-import org.muster.data.synthetic.Question.Flagship;
-import org.muster.data.synthetic.Question.Histogram;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -26,6 +25,9 @@ import org.slf4j.LoggerFactory;
  * the other processes. It is recorded from a small pact at work, once for each build.
  */
 public final class StartupCache {
+  /** More make more code hot, and every peer compiles all of that as it starts. */
+  private static final int TRAINING_ROUNDS = 2;
+
   private StartupCache() {}
 
   /** Makes the cache unless there is one. Peers run without it, so a failure is only a warning. */
@@ -53,7 +55,10 @@ public final class StartupCache {
             "-XX:AOTCache=" + cache(),
             "-Xlog:aot=off",
             "-XX:+UnlockDiagnosticVMOptions",
-            "-XX:ArchiveRelocationMode=0")
+            "-XX:ArchiveRelocationMode=0",
+            // Compiles what the recording found hot while the peer starts, not while analysts wait.
+            "-XX:+UnlockExperimentalVMOptions",
+            "-XX:+AOTCompileEagerly")
         : List.of();
   }
 
@@ -72,12 +77,11 @@ public final class StartupCache {
     try (TestPact pact = TestPact.found(folder, design).start()) {
       MusterClient client = pact.site(0).client();
       client.ingest("blocklist", BodyPublishers.ofString("network,reason,added_at\n::/0,,\n"), "1");
-      for (String sql :
-          List.of(
-              new Flagship(900, 1, false, 10).sql(),
-              new Flagship(900, 1, true, 10).sql(),
-              new Histogram(900, 60, 6).sql())) {
-        client.fetch(client.ask(Question.of(sql).withDeadline(Duration.ofMinutes(1))).id());
+      for (int round = 0; round < TRAINING_ROUNDS; round++) {
+        for (var sample : samples()) {
+          Question question = Question.of(sample.sql()).withDeadline(Duration.ofMinutes(1));
+          client.fetch(client.ask(question).id());
+        }
       }
     }
     return recording;
