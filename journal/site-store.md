@@ -85,3 +85,8 @@ are live (28bfb4f).
 By age, a plain "older than seven days" would drop an imported old log within a minute. Dropping by
 time of arrival would keep it, but then `retained_from` would no longer say what a snapshot holds. I
 kept the plain rule, and start it only when the store is seven days old.
+
+Hidden records are deleted once no open snapshot reads them. The store took the mark of the snapshot
+with the lowest sequence for that. But a replay has an early sequence and the *latest* mark, so while one
+was open, rows could be deleted under a running query. This was found by reading, and shown by
+`aReplayOfAnEarlierBatchDoesNotLetRetentionDeleteWhatAQueryReads`. The store now takes the least mark.

@@ -2,13 +2,10 @@ package org.muster.data.store;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import java.util.Comparator;
+import java.util.function.ToLongFunction;
 
 /** The newest head, and the older ones that snapshots are still reading. Never blocks for long. */
 final class Pins {
-  private static final Comparator<Head> OLDEST_FIRST =
-      Comparator.comparingLong(Head::sequence).thenComparingLong(Head::retainedFromMillis);
-
   private final Multiset<Head> pinned = HashMultiset.create();
   private Head newest;
 
@@ -39,8 +36,11 @@ final class Pins {
     pinned.remove(head);
   }
 
-  /** What this head hides, no present or future snapshot can see. */
-  synchronized Head oldest() {
-    return pinned.elementSet().stream().min(OLDEST_FIRST).orElse(newest);
+  /**
+   * The least value that a present or future snapshot can have. No one head is the oldest in every
+   * way: a replay has an early sequence and the latest retention mark.
+   */
+  synchronized long least(ToLongFunction<Head> value) {
+    return pinned.elementSet().stream().mapToLong(value).reduce(value.applyAsLong(newest), Math::min);
   }
 }

@@ -187,7 +187,7 @@ public final class SiteStore implements Closeable {
   boolean deleteHiddenRecords() throws StoreException {
     return exclusively(
         open -> {
-          long mark = pins.oldest().retainedFromMillis();
+          long mark = pins.least(Head::retainedFromMillis);
           if (mark > recordsDeletedBefore) {
             for (Table table : Tables.LOGS) {
               open.database.execute(
@@ -284,7 +284,7 @@ public final class SiteStore implements Closeable {
   }
 
   private void deleteReplacedBlocklists(Open current) throws SQLException {
-    long oldestInUse = pins.oldest().blocklistSequence();
+    long oldestInUse = pins.least(Head::blocklistSequence);
     if (oldestInUse > blocklistsDeletedBefore) {
       long oldestKept = Math.min(oldestInUse, current.ledger.oldestBlocklist(KEPT_BLOCKLISTS));
       current.database.execute("DELETE FROM blocklist WHERE batch < " + oldestKept);

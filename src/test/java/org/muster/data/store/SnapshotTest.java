@@ -1,5 +1,6 @@
 package org.muster.data.store;
 
+import org.muster.core.query.CoveredSite;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,6 +46,24 @@ class SnapshotTest {
                 assertThat(result.getLong(1)).isEqualTo(100);
               }
             });
+      }
+    }
+  }
+
+  @Test
+  void aReplayOfAnEarlierBatchDoesNotLetRetentionDeleteWhatAQueryReads() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(SampleRows.flows(0, FLOWS));
+      CoveredSite earlier = store.head().describe("site");
+      store.append(SampleRows.flows(FLOWS, FLOWS));
+      try (Snapshot query = store.pin()) {
+        store.retainFrom(FLOWS / 2);
+        try (Snapshot replay = store.pin(earlier).orElseThrow()) {
+          store.deleteHiddenRecords();
+
+          assertThat(SampleRows.count(query, Table.FLOWS)).isEqualTo(2 * FLOWS);
+          assertThat(SampleRows.count(replay, Table.FLOWS)).isEqualTo(FLOWS / 2);
+        }
       }
     }
   }
