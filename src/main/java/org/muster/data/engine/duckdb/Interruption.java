@@ -31,10 +31,6 @@ public final class Interruption {
     }
   }
 
-  public boolean isRequested() {
-    return requested;
-  }
-
   public void check() {
     if (requested) {
       throw new CancellationException();
