@@ -55,6 +55,9 @@ Afterwards the 400 ms of grace for a root's refusal was moved to before the dead
 | The real overload drill floods again if it beat its best rate | Justified, and stricter on the rate. But slow misses in the earlier floods were forgotten | Every flood's misses count |
 | `IngestBenchmark` uses both compilers | The same assertion on an easier setup. Fair, as `muster peer` runs that way, and [the miss is recorded](real-logs.md) | Nothing |
 | The sole founder's test got the links' hello | Fair: real links have one, and no assertion changed | Nothing |
+| `HostileMemberIT` got a fourth site, and its insider went offline for a restart | The fourth site is needed. Going offline [hid a bug](mute-members.md) | Fixed; the insider stays online |
+| Two least durations in `NettyTransportTest` fell by 10 ms | Fair: the same commit let a burst run 15 ms ahead of the rate | Nothing |
+| The SQL fuzzer allows 1e-9 in a column of averages and the like, also where PostgreSQL gives a whole number | Fair: that is the promised tolerance, and counts and sums stay exact | Nothing |
 
 The real overload drill was then run once, on ee0b7f4, niced, on four cores that other work also used.
 **It failed**: 25.4 of 33.1 answers a second went on, and 384 of 4,341 misses were not a prompt 429.

@@ -41,6 +41,8 @@ final class Pins {
    * way: a replay has an early sequence and the latest retention mark.
    */
   synchronized long least(ToLongFunction<Head> value) {
-    return pinned.elementSet().stream().mapToLong(value).reduce(value.applyAsLong(newest), Math::min);
+    return pinned.elementSet().stream()
+        .mapToLong(value)
+        .reduce(value.applyAsLong(newest), Math::min);
   }
 }

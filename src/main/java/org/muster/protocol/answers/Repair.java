@@ -36,6 +36,9 @@ final class Repair {
   private static final int FETCHES_AT_ONCE = 8;
   private static final int MOST_WANTED = 100_000;
 
+  /** A copy may be large, and it gives way to all other traffic. */
+  private static final long LONGEST_FETCH_MILLIS = 120_000;
+
   private final Overlay overlay;
   private final Keepers keepers;
   private final Shelves shelves;
@@ -181,7 +184,10 @@ final class Repair {
         });
   }
 
-  /** Gives up on a silent site, with an empty reply: the next turn will do as well. */
+  /**
+   * Gives up on a silent site, with an empty reply: the next turn will do as well. A site that
+   * keeps its link up and never replies is not suspected, so there is a limit on the time too.
+   */
   private <Q extends MessageLite, R extends MessageLite> void call(
       String site, Procedure<Q, R> procedure, Q request, Consumer<Optional<R>> done) {
     Scope call = new Scope();
@@ -206,5 +212,7 @@ final class Repair {
         };
     openCalls++;
     call.add(overlay.calls().call(site, procedure, request, Calls.BACKGROUND, listener));
+    long limit = procedure.equals(Procedures.GET) ? LONGEST_FETCH_MILLIS : TURN_MILLIS;
+    call.add(overlay.loop().schedule(limit, listener::silent));
   }
 }

@@ -3,6 +3,7 @@ package org.muster.protocol.membership;
 import com.google.protobuf.MessageLite;
 import java.util.function.Consumer;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
 import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
@@ -10,29 +11,44 @@ import org.muster.protocol.overlay.ReplyListener;
 
 /** A call that is given up when its callee falls silent, or takes absurdly long. */
 final class Attempt<R> implements ReplyListener<R>, Cancellable {
-  private static final long LONGEST_MILLIS = 45_000;
+  static final long LONGEST_MILLIS = 45_000;
 
+  private final Loop loop;
   private final Consumer<R> replied;
   private final Runnable failed;
   private Cancellable call = Cancellable.NOTHING;
   private Cancellable timer = Cancellable.NOTHING;
 
-  private Attempt(Consumer<R> replied, Runnable failed) {
+  private Attempt(Loop loop, Consumer<R> replied, Runnable failed) {
+    this.loop = loop;
     this.replied = replied;
     this.failed = failed;
   }
 
-  static <Q extends MessageLite, R extends MessageLite> Cancellable call(
+  static <Q extends MessageLite, R extends MessageLite> Attempt<R> call(
       Overlay overlay,
       String site,
       Procedure<Q, R> procedure,
       Q request,
       Consumer<R> replied,
       Runnable failed) {
-    Attempt<R> attempt = new Attempt<>(replied, failed);
+    Attempt<R> attempt = new Attempt<>(overlay.loop(), replied, failed);
     attempt.call = overlay.calls().call(site, procedure, request, Calls.URGENT, attempt);
     attempt.timer = overlay.loop().schedule(LONGEST_MILLIS, attempt::silent);
     return attempt;
+  }
+
+  /** Sets another limit, and something to do first if the callee was alive and yet ran over it. */
+  Attempt<R> within(long millis, Runnable overdue) {
+    timer.cancel();
+    timer =
+        loop.schedule(
+            millis,
+            () -> {
+              overdue.run();
+              silent();
+            });
+    return this;
   }
 
   @Override

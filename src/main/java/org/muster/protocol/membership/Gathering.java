@@ -20,42 +20,53 @@ final class Gathering {
     Summons summons();
   }
 
+  /** How long stragglers are awaited while they are at most a fifth, or half, of the parties. */
+  record Patience(long forFifthMillis, long forHalfMillis) {}
+
+  /** Short enough for a convener to try another delegate before its own caller gives up. */
+  private static final long LONGEST_CALL_MILLIS = 30_000;
+
   private final Overlay overlay;
   private final Gossip gossip;
   private final Procedure<Summons, Attendance> procedure;
+  private final Consumer<String> overdue;
   private final Consumer<Attendance> done;
   private final Attendance.Builder attendance = Attendance.newBuilder();
   private final List<Cancellable> underWay = new ArrayList<>();
   private int parties;
   private int replied;
   private int lost;
-  private boolean impatient;
+  private long repliesPerStraggler = Integer.MAX_VALUE;
   private boolean ended;
 
   Gathering(
       Overlay overlay,
       Gossip gossip,
       Procedure<Summons, Attendance> procedure,
+      Consumer<String> overdue,
       Consumer<Attendance> done) {
     this.overlay = overlay;
     this.gossip = gossip;
     this.procedure = procedure;
+    this.overdue = overdue;
     this.done = done;
   }
 
-  void start(List<Party> all, long patienceMillis) {
+  void start(List<Party> all, Patience patience) {
     parties = all.size();
-    underWay.add(
-        overlay
-            .loop()
-            .schedule(
-                patienceMillis,
-                () -> {
-                  impatient = true;
-                  endIfDue();
-                }));
+    settleFor(4, patience.forFifthMillis());
+    settleFor(1, patience.forHalfMillis());
     all.forEach(this::ask);
     endIfDue();
+  }
+
+  private void settleFor(int replies, long afterMillis) {
+    Runnable settle =
+        () -> {
+          repliesPerStraggler = replies;
+          endIfDue();
+        };
+    underWay.add(overlay.loop().schedule(afterMillis, settle));
   }
 
   private void ask(Party party) {
@@ -68,12 +79,13 @@ final class Gathering {
             site ->
                 underWay.add(
                     Attempt.call(
-                        overlay,
-                        site,
-                        procedure,
-                        party.summons(),
-                        reply -> count(party, site, reply),
-                        () -> ask(party))),
+                            overlay,
+                            site,
+                            procedure,
+                            party.summons(),
+                            reply -> count(party, site, reply),
+                            () -> ask(party))
+                        .within(LONGEST_CALL_MILLIS, () -> overdue.accept(site))),
             () -> {
               lost++;
               endIfDue();
@@ -99,7 +111,7 @@ final class Gathering {
   /** Where all are slow, the machine or the network is, and to end early would only start again. */
   private void endIfDue() {
     int awaited = parties - replied - lost;
-    if (!ended && (awaited == 0 || (impatient && replied >= 4 * awaited))) {
+    if (!ended && replied >= repliesPerStraggler * awaited) {
       ended = true;
       underWay.forEach(Cancellable::cancel);
       done.accept(attendance.setDigest(gossip.digest()).build());

@@ -2,6 +2,7 @@ package org.muster.protocol.membership;
 
 import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteRecords;
+import org.muster.protocol.membership.Gathering.Patience;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
@@ -34,8 +36,9 @@ final class RollCalls {
 
   private static final int FAIR_SAMPLE = 16;
   private static final long HOPELESS_GAP_MILLIS = 30_000;
-  private static final long CELL_PATIENCE_MILLIS = 1_500;
-  private static final long PACT_PATIENCE_MILLIS = 5_000;
+  private static final long PASSED_OVER_MILLIS = 600_000;
+  private static final Patience CELL_PATIENCE = new Patience(1_500, 10_000);
+  private static final Patience PACT_PATIENCE = new Patience(5_000, Attempt.LONGEST_MILLIS);
 
   private static final Procedure<Summons, Tally> CONVENE =
       new Procedure<>("roll.convene", Summons.parser(), Tally.parser(), Vigilance.NORMAL);
@@ -61,6 +64,10 @@ final class RollCalls {
   private final BooleanSupplier established;
   private final Rounds<Waiter<Tally>> convened = new Rounds<>(this::callPact);
   private final Map<Cell, Rounds<Waiter<Attendance>>> delegated = new HashMap<>();
+
+  /** A site that keeps its link up and never replies is not suspected, but must not lead again. */
+  private final Map<String, Long> overdueAt = new HashMap<>();
+
   private long pactCalledAt;
 
   RollCalls(Overlay overlay, Gossip gossip, RosterFiles files, BooleanSupplier established) {
@@ -79,20 +86,21 @@ final class RollCalls {
     Cells cells = Cells.of(overlay.roster());
     String convener =
         cells
-            .owner(TRACK, cells.cellOf(Member.idOf(overlay.self())), this::seemsAlive)
+            .owner(TRACK, cells.cellOf(ownId()), site -> seemsAlive(site) && !wasOverdue(site))
             .map(Member::site)
             .orElse(overlay.self());
     Attempt.call(
-        overlay,
-        convener,
-        CONVENE,
-        Summons.newBuilder().addAllRecords(records).setDigest(gossip.digest()).build(),
-        tally ->
-            gossip.absorb(
-                convener,
-                tally.getDigest(),
-                absorbed -> done.accept(absorbed ? Optional.of(tally) : Optional.empty())),
-        () -> done.accept(Optional.empty()));
+            overlay,
+            convener,
+            CONVENE,
+            Summons.newBuilder().addAllRecords(records).setDigest(gossip.digest()).build(),
+            tally ->
+                gossip.absorb(
+                    convener,
+                    tally.getDigest(),
+                    absorbed -> done.accept(absorbed ? Optional.of(tally) : Optional.empty())),
+            () -> done.accept(Optional.empty()))
+        .within(Attempt.LONGEST_MILLIS, () -> noteOverdue(convener));
   }
 
   /** A summons with a forged record is refused here, so it cannot spoil a round for others. */
@@ -129,7 +137,9 @@ final class RollCalls {
     List<Gathering.Party> parties = new ArrayList<>();
     for (int cell = 0; cell < cells.count(); cell++) {
       Stream<Member> delegates =
-          cells.ranked(TRACK, cell).stream().filter(member -> seemsAlive(member.site()));
+          cells.ranked(TRACK, cell).stream()
+              .filter(member -> seemsAlive(member.site()))
+              .sorted(Comparator.comparing(member -> wasOverdue(member.site())));
       parties.add(
           new Candidates(
               delegates.limit(DELEGATES_TRIED).iterator(),
@@ -149,7 +159,8 @@ final class RollCalls {
           }
           finished.run();
         };
-    new Gathering(overlay, gossip, CALL_CELL, report).start(parties, PACT_PATIENCE_MILLIS);
+    new Gathering(overlay, gossip, CALL_CELL, this::noteOverdue, report)
+        .start(parties, PACT_PATIENCE);
   }
 
   /**
@@ -199,7 +210,8 @@ final class RollCalls {
           waiters.forEach(waiter -> waiter.responder().reply(attendance));
           finished.run();
         };
-    new Gathering(overlay, gossip, CALL_MEMBER, report).start(parties, CELL_PATIENCE_MILLIS);
+    new Gathering(overlay, gossip, CALL_MEMBER, this::noteOverdue, report)
+        .start(parties, CELL_PATIENCE);
   }
 
   private void attend(Waiter<Attendance> waiter) {
@@ -237,6 +249,15 @@ final class RollCalls {
 
   private boolean seemsAlive(String site) {
     return !overlay.links().suspects(site);
+  }
+
+  private void noteOverdue(String site) {
+    overdueAt.put(site, overlay.loop().now());
+  }
+
+  private boolean wasOverdue(String site) {
+    Long at = overdueAt.get(site);
+    return at != null && overlay.loop().now() - at < PASSED_OVER_MILLIS;
   }
 
   private long ownId() {

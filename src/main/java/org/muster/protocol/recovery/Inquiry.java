@@ -14,11 +14,15 @@ final class Inquiry {
   /** How long silent witnesses are awaited when those who replied know too little. */
   static final long PATIENCE_MILLIS = 5_000;
 
+  /** A witness that keeps its link up and does not reply for this long counts as silent. */
+  private static final long LONGEST_REPLY_MILLIS = 20_000;
+
   private final Overlay overlay;
   private final Consumer<Note> notes;
   private final Map<String, Cancellable> asked = new LinkedHashMap<>();
   private final Map<String, NoteReply> replies = new HashMap<>();
   private long firstReplyAt;
+  private long lastAskedAt;
 
   Inquiry(Overlay overlay, Consumer<Note> notes) {
     this.overlay = overlay;
@@ -42,7 +46,9 @@ final class Inquiry {
     if (silent.isEmpty()) {
       return true;
     }
-    if (replies.isEmpty() || !silent.stream().allMatch(overlay.links()::suspects)) {
+    boolean overdue =
+        overlay.loop().now() - Math.max(firstReplyAt, lastAskedAt) >= LONGEST_REPLY_MILLIS;
+    if (replies.isEmpty() || !(overdue || silent.stream().allMatch(overlay.links()::suspects))) {
       return false;
     }
     long informed = replies.values().stream().filter(NoteReply::hasEarlier).count();
@@ -55,6 +61,7 @@ final class Inquiry {
   }
 
   private Cancellable ask(String site) {
+    lastAskedAt = overlay.loop().now();
     NoteRequest question = NoteRequest.getDefaultInstance();
     return overlay
         .calls()

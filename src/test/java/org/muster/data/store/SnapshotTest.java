@@ -1,6 +1,5 @@
 package org.muster.data.store;
 
-import org.muster.core.query.CoveredSite;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +17,7 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Table;
+import org.muster.core.query.CoveredSite;
 
 class SnapshotTest {
   private static final String ONE_FLOW =

@@ -42,11 +42,13 @@ class HostileMemberIT {
   @TempDir static Path folder;
   private static TestPact pact;
   private static PactSite victim;
-  private static PactSite turncoat;
   private static Insider insider;
   private static long victimProcess;
 
-  /** At least two of the sites share a half of the key space, and so a cell. */
+  /**
+   * At least two of the sites share a half of the key space, and so a cell. It takes four, since a
+   * site that restarts needs most of the others, and the insider answers no roll call.
+   */
   @BeforeAll
   static void start() throws IOException {
     pact =
@@ -57,7 +59,7 @@ class HostileMemberIT {
         low.size() >= 2 ? low : pact.sites().stream().filter(site -> !low.contains(site)).toList();
     victim = mates.get(0);
     victimProcess = victim.process().handle().orElseThrow().pid();
-    turncoat = mates.get(1);
+    PactSite turncoat = mates.get(1);
     turncoat.process().stop();
     insider = new Insider(turncoat);
   }
@@ -119,11 +121,8 @@ class HostileMemberIT {
     assertThat(insider.demand(victim, recorded).hasRows()).isTrue();
     Instant graceEnds = Instant.now().plusSeconds(11);
 
-    // The insider answers no roll call, and the victim would wait for one that it can hear.
-    insider.close();
     victim.process().stop();
     pact.start(List.of(victim));
-    insider = new Insider(turncoat);
     victimProcess = victim.process().handle().orElseThrow().pid();
     Thread.sleep(Duration.between(Instant.now(), graceEnds));
 
