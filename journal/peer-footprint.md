@@ -146,3 +146,9 @@ was then ready in 77 s, with 25 s of CPU and 790 MB in each process. Half of tha
 and a profile of them is led by TLS handshakes, sockets and signatures. The median peer has 116 links,
 but a few have nearly 700, and the worst process held 10,441 descriptors. I did not find out why, and
 did not try 100 to a process.
+
+## Full-size test peers
+
+After the engine's loops over rows moved into Java, the quick compiler alone was no longer best for
+full-size sites, and a growing heap cost a quarter of their CPU in page faults. They now get a fixed
+heap and the optimising compiler for those loops only. The runs are in [attack-runs.md](attack-runs.md).

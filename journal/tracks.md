@@ -22,8 +22,13 @@ A key falls on one of 32 tracks, and a track has one owner in each cell. The 64 
 keep links to one another. The root is the owner in the asking peer's own cell, so that hop is
 direct too.
 
-The price is coarser balance. Two queries on one track share all their custodians, and a peer owns
-0 to about 5 tracks. A successor has no links on its new track; it dials while it collects its cell.
+The price is coarser balance. Two queries on one track share all their custodians, and a successor has no
+links on its new track; it dials while it collects its cell.
+
+At first each track simply took its best-ranked member, so a peer owned 0 to about 5. We thought that
+harmless. On real machines the owners of three were the ones that fell behind
+([attack-runs.md](attack-runs.md)), and tracks are now dealt evenly. That also brought the most links of
+any peer at 3,000 sites under 170.
 
 ## Thin links
 
