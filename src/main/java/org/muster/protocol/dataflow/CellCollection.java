@@ -15,6 +15,7 @@ import org.muster.core.query.Contribution;
 import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.Receipt;
 import org.muster.core.roster.Member;
+import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.wire.CollectRequest;
 import org.muster.protocol.dataflow.wire.ContributeReply;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
@@ -56,6 +57,8 @@ final class CellCollection {
   private final List<Bundle> bundles = new ArrayList<>();
 
   private final Set<String> warmingUp = new HashSet<>();
+  private final Scope calls = new Scope();
+  private boolean timeIsUp;
   private boolean graceBegun;
   private boolean news = true;
   private boolean merging;
@@ -76,7 +79,8 @@ final class CellCollection {
             .build();
     for (Member member : cells.members(cell)) {
       missing.put(member.site(), Reason.LATE);
-      job.call(member.site(), Procedures.CONTRIBUTE, contribute, new Site(member.site()));
+      calls.add(
+          job.call(member.site(), Procedures.CONTRIBUTE, contribute, new Site(member.site())));
     }
     missing.keySet().stream().filter(this::isWarmingUp).forEach(warmingUp::add);
     if (3 * warmingUp.size() > missing.size()) {
@@ -89,7 +93,18 @@ final class CellCollection {
         this::sealWithoutStragglers);
   }
 
+  /**
+   * Past the ceiling there is no time for a wider manifest. Waiting on would only have a site that
+   * is behind spend its link on this query rather than the next, and this peer merge it all again.
+   */
+  void roundHasBegun() {
+    if (timeIsUp) {
+      calls.cancel();
+    }
+  }
+
   private void sealWithoutStragglers() {
+    timeIsUp = true;
     seal();
     job.schedule(RESEAL_GAP_MILLIS, this::sealWithoutStragglers);
   }
@@ -120,7 +135,7 @@ final class CellCollection {
   }
 
   private void seal() {
-    if (merging || !news) {
+    if (merging || !news || calls.isCancelled()) {
       return;
     }
     merging = true;

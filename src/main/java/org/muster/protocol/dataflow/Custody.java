@@ -41,6 +41,7 @@ final class Custody {
   private final long id;
   private final Job job;
   private final Runnable onEnd;
+  private final CellCollection collection;
   private final Reducer reducer;
   private final List<Bundle> mergedByVersion = new ArrayList<>();
   private final Map<Slicing, Eventual<List<Bundle>>> slices = new HashMap<>();
@@ -52,12 +53,13 @@ final class Custody {
     this.id = context.loop().random().nextLong();
     this.job = new Job(context, query, this::report);
     this.onEnd = onEnd;
+    this.collection = new CellCollection(job, this::sealed);
     this.reducer = new Reducer(job, attempt);
   }
 
   void start(CollectRequest request) {
     job.context().counters().add(Counter.CELLS_COLLECTED, 1);
-    new CellCollection(job, this::sealed).start(request);
+    collection.start(request);
     linkToOtherCustodians();
   }
 
@@ -85,6 +87,7 @@ final class Custody {
         && partition < partitions
         && partitions <= round.getSourcesCount()
         && holds(round.getSources(partition).getSeal())) {
+      collection.roundHasBegun();
       reducer.run(request).then(responder::reply);
     } else {
       responder.reply(ReduceReply.getDefaultInstance());

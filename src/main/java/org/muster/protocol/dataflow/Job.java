@@ -38,9 +38,12 @@ final class Job implements Cancellable {
     return query;
   }
 
-  <Q extends MessageLite, R extends MessageLite> void call(
+  <Q extends MessageLite, R extends MessageLite> Cancellable call(
       String site, Procedure<Q, R> procedure, Q request, ReplyListener<R> listener) {
-    scope.add(context.calls().call(site, procedure, request, query.getIssuedAtMillis(), listener));
+    Cancellable call =
+        context.calls().call(site, procedure, request, query.getIssuedAtMillis(), listener);
+    scope.add(call);
+    return call;
   }
 
   void schedule(long delayMillis, Runnable task) {
