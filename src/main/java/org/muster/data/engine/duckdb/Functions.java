@@ -8,11 +8,13 @@ import static org.duckdb.DuckDBColumnType.UBIGINT;
 import static org.duckdb.DuckDBColumnType.UTINYINT;
 import static org.duckdb.DuckDBColumnType.VARCHAR;
 
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBDataChunkReader;
 import org.duckdb.DuckDBFunctions;
@@ -22,6 +24,7 @@ import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 import org.muster.data.engine.rows.Field;
 import org.muster.data.engine.rows.JsonRows;
+import org.muster.data.engine.rows.Numerics;
 import org.muster.data.engine.rows.QueryException;
 import org.muster.data.engine.rows.Rows;
 import org.muster.data.engine.rows.Vector;
@@ -57,6 +60,16 @@ public final class Functions {
       listed.withVolatile().withVectorizedFunction(Functions::listed).register(connection);
     }
     rowWise(connection, scalar("finite", DOUBLE, DOUBLE), Functions::finite);
+    rowWise(
+        connection,
+        scalar("quotient_digits", VARCHAR, VARCHAR, VARCHAR),
+        (arguments, row, result) ->
+            result.setString(
+                row,
+                Numerics.divide(number(arguments, 0, row), number(arguments, 1, row))
+                    .toPlainString()));
+    spread(connection, "variance_digits", variance -> variance);
+    spread(connection, "deviation_digits", Numerics::root);
     rowWise(
         connection,
         scalar("address_text", VARCHAR, UTINYINT, UBIGINT, UBIGINT),
@@ -111,6 +124,33 @@ public final class Functions {
     result.setDouble(row, value);
   }
 
+  private static void spread(Connection connection, String name, UnaryOperator<BigDecimal> finish)
+      throws SQLException {
+    rowWise(
+        connection,
+        scalar(name, VARCHAR, BIGINT, BIGINT, VARCHAR, VARCHAR, VARCHAR, VARCHAR, INTEGER),
+        (arguments, row, result) -> {
+          int scale = arguments.vector(6).getInt(row);
+          if (scale < 0 || scale > Numerics.MAX_SCALE) {
+            throw QueryException.invalidPlan("a scale that no number has");
+          }
+          BigDecimal squares =
+              Numerics.joinSquares(
+                  number(arguments, 3, row), number(arguments, 4, row), number(arguments, 5, row));
+          BigDecimal variance =
+              Numerics.variance(
+                  arguments.vector(0).getLong(row),
+                  arguments.vector(1).getLong(row),
+                  number(arguments, 2, row).movePointLeft(scale),
+                  squares.movePointLeft(2 * scale));
+          result.setString(row, finish.apply(variance).toPlainString());
+        });
+  }
+
+  private static BigDecimal number(DuckDBDataChunkReader arguments, int position, int row) {
+    return Numerics.parse(arguments.vector(position).getString(row));
+  }
+
   private static void addressText(
       DuckDBDataChunkReader arguments, int row, DuckDBWritableVector result) {
     IpAddress address =
@@ -139,7 +179,7 @@ public final class Functions {
         .withReturnType(result);
   }
 
-  /** The result is NULL where the first argument is. */
+  /** The result is NULL where any argument is. */
   private static void rowWise(
       Connection connection, DuckDBScalarFunctionBuilder builder, RowFunction function)
       throws SQLException {
@@ -152,10 +192,19 @@ public final class Functions {
     }
   }
 
+  private static boolean anyNull(DuckDBDataChunkReader arguments, int row) {
+    for (int position = 0; position < arguments.columnCount(); position++) {
+      if (arguments.vector(position).isNull(row)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static boolean applyToRows(
       RowFunction function, DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
     for (int row = 0; row < arguments.rowCount(); row++) {
-      if (arguments.vector(0).isNull(row)) {
+      if (anyNull(arguments, row)) {
         result.setNull(row);
         continue;
       }

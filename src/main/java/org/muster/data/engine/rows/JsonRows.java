@@ -86,7 +86,13 @@ public final class JsonRows implements RowSink {
       case HUGEINT -> json.writeNumber(vector.wholeNumber(row));
       case DECIMAL -> json.writeNumber(new BigDecimal(vector.text(row)).toPlainString());
       case DOUBLE -> json.writeNumber(Double.longBitsToDouble(value));
-      case TEXT -> json.writeString(vector.text(row));
+      case TEXT -> {
+        if (type.getDigits()) {
+          json.writeNumber(Numerics.parse(vector.text(row)).toPlainString());
+        } else {
+          json.writeString(vector.text(row));
+        }
+      }
       case TIMESTAMP -> json.writeString(timestamp(value));
       case DATE -> json.writeString(LocalDate.ofEpochDay(value).toString());
       case INTERVAL -> json.writeString(interval(value));

@@ -11,12 +11,17 @@ import org.muster.data.engine.rows.QueryException;
 
 /** The operators that are one DuckDB expression over arguments that are not addresses. */
 final class Templates {
-  private static final Pattern ARGUMENT = Pattern.compile("\\$([1-3])");
+  private static final Pattern ARGUMENT = Pattern.compile("\\$([1-7])");
+  private static final String MOMENTS =
+      "($1, $2, $3::VARCHAR, $4::VARCHAR, $5::VARCHAR, $6::VARCHAR, $7)";
 
   private static final ImmutableMap<Operator, String> TEMPLATES =
       ImmutableMap.<Operator, String>builder()
           .put(Operator.FAIL_IF, "CASE WHEN $1 THEN error($2) ELSE false END")
           .put(Operator.SIGNIFICANT_DIGITS, "printf('%.15g', $1)")
+          .put(Operator.QUOTIENT_DIGITS, "quotient_digits($1::VARCHAR, $2::VARCHAR)")
+          .put(Operator.VARIANCE_DIGITS, "variance_digits" + MOMENTS)
+          .put(Operator.DEVIATION_DIGITS, "deviation_digits" + MOMENTS)
           .put(Operator.ROUND, "round($1)")
           // DuckDB's own round_even is a macro that repeats its argument; this cast rounds alike.
           .put(Operator.ROUND_TO_EVEN, "CAST($1 AS HUGEINT)")

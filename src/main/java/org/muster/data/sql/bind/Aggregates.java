@@ -10,6 +10,7 @@ import org.muster.core.plan.Call.Operator;
 import org.muster.data.sql.syntax.Rejection;
 import org.muster.data.sql.syntax.Syntax;
 import org.muster.data.sql.tree.Aggregation;
+import org.muster.data.sql.tree.Apply;
 import org.muster.data.sql.tree.Aggregation.Kind;
 import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.Order;
@@ -47,7 +48,10 @@ final class Aggregates {
           "corr",
           "covar_pop",
           "covar_samp",
-          "regr_slope");
+          "regr_slope",
+          "regr_intercept",
+          "regr_r2",
+          "regr_count");
 
   private static final Constant ZERO = Constant.bigint(0);
   private static final Constant ONE = Constant.bigint(1);
@@ -100,8 +104,8 @@ final class Aggregates {
   private static int arity(String name) {
     return switch (name) {
       case "mode" -> 0;
-      case "string_agg", "corr", "covar_pop", "covar_samp", "regr_slope" -> 2;
-      default -> 1;
+      case "string_agg", "corr", "covar_pop", "covar_samp" -> 2;
+      default -> name.startsWith("regr_") ? 2 : 1;
     };
   }
 
@@ -127,7 +131,7 @@ final class Aggregates {
                   : arguments.as(0, SqlType.BIGINT));
       case "string_agg" -> stringAggregate();
       case "percentile_cont", "percentile_disc", "mode" -> orderStatistic(name);
-      case "corr", "covar_pop", "covar_samp", "regr_slope" -> dependence(name);
+      case "corr", "covar_pop", "covar_samp", "regr_slope", "regr_intercept", "regr_r2", "regr_count" -> dependence(name);
       default -> spread(name);
     };
   }
@@ -169,78 +173,47 @@ final class Aggregates {
   private Term spread(String name) {
     Term value = arguments.number(0);
     Term count = count(value);
-    Term squares =
-        value.type().isExact() && !distinct
-            ? squaredDeviations(value, count)
-            : Arithmetic.multiply(covariance(value, value), count);
     Term degrees = name.endsWith("_pop") ? count : Arithmetic.subtract(count, ONE);
-    Term variance = ratio(squares, degrees);
-    Term result = name.startsWith("stddev") ? Terms.compute(Operator.SQRT, variance) : variance;
-    if (name.startsWith("stddev") && value.type().isExact() && value.type().scale() == 0) {
-      Term divisor = Arithmetic.multiply(Terms.cast(count, SqlType.DOUBLE), degrees);
-      result =
-          Terms.choose(
-              hasNoFraction(Arithmetic.multiply(squares, count), divisor),
-              Terms.compute(Operator.ROUND, result),
-              result);
+    boolean root = name.startsWith("stddev");
+    if (value.type().isExact() && !distinct) {
+      return exactSpread(
+          root ? Operator.DEVIATION_DIGITS : Operator.VARIANCE_DIGITS, value, degrees);
     }
+    Term variance = ratio(Arithmetic.multiply(covariance(value, value), count), degrees);
+    Term result = root ? Terms.compute(Operator.SQRT, variance) : variance;
     return value.type().equals(SqlType.DOUBLE) ? result : Arithmetic.quotient(result);
   }
 
-  /**
-   * Whether PostgreSQL gives this quotient no digits after the point. It gives a deviation as few
-   * as its variance, which from 10^8 on is coarser than our tolerance. It estimates the quotient's
-   * size from each operand's leading digit in base 10,000, and wants 16 digits in all.
-   */
-  private static Term hasNoFraction(Term dividend, Term divisor) {
-    Term shift = Arithmetic.multiply(leadingUnit(divisor), Constant.floating(1e16));
-    Term sameShift = Terms.compute(Operator.FLOOR, Arithmetic.divide(dividend, shift));
-    return Terms.test(
-        Operator.GREATER,
-        sameShift,
-        Terms.compute(Operator.FLOOR, Arithmetic.divide(divisor, leadingUnit(divisor))));
-  }
-
-  private static Term leadingUnit(Term number) {
-    Term atLeastOne =
-        Terms.choose(Comparisons.compare(Operator.LESS, number, ONE), Constant.floating(1), number);
-    Term digits =
-        Arithmetic.divide(Terms.compute(Operator.LOG10, atLeastOne), Constant.floating(4));
-    return Terms.compute(
-        Operator.POWER, Constant.floating(10_000), Terms.compute(Operator.FLOOR, digits));
-  }
-
-  /**
-   * The sum of squared distances from the mean. The textbook formula subtracts two huge numbers, so
-   * that is done in integers, around the mean's whole part; only two positive terms become doubles.
-   */
-  private Term squaredDeviations(Term value, Term count) {
-
+  /** Squares of large values would not fit 128 bits, so each value is split into two limbs. */
+  private Term exactSpread(Operator operator, Term value, Term degrees) {
     int scale = value.type().scale();
     Term whole =
-        Terms.cast(
-            scale == 0
-                ? value
-                : Arithmetic.multiply(value, Constant.numeric(BigDecimal.TEN.pow(scale))),
-            SqlType.WHOLE);
-    Term sum = sum(whole);
-    Term divisor = Terms.cast(count, SqlType.WHOLE);
-    Term remainder = Terms.compute(Operator.MODULO, sum, divisor);
-    Term aroundWholeMean =
-        Arithmetic.subtract(
-            sum(Arithmetic.multiply(whole, whole)),
-            Arithmetic.multiply(
-                Terms.compute(Operator.DIVIDE, sum, divisor), Arithmetic.add(sum, remainder)));
-    Term excess = Terms.compute(Operator.ABS, remainder);
-    Term fraction =
-        Arithmetic.divide(
-            Terms.cast(
-                Arithmetic.multiply(excess, Arithmetic.subtract(divisor, excess)), SqlType.DOUBLE),
-            count);
-    Term total = Arithmetic.add(Arithmetic.subtract(aroundWholeMean, excess), fraction);
-    return scale == 0
-        ? total
-        : Arithmetic.divide(total, Constant.floating(Math.pow(10, 2.0 * scale)));
+        scale == 0
+            ? value
+            : Terms.cast(
+                Arithmetic.multiply(value, Constant.numeric(BigDecimal.TEN.pow(scale))),
+                SqlType.WHOLE);
+    List<Term> products;
+    if (whole.type().equals(SqlType.INTEGER)) {
+      products = List.of(ZERO, ZERO, sumOfProducts(whole, whole));
+    } else {
+      Term limb = Conversions.cast(Constant.bigint(1L << 32), whole.type());
+      Term high = Terms.compute(Operator.DIVIDE, whole, limb);
+      Term low = Terms.compute(Operator.MODULO, whole, limb);
+      products =
+          List.of(sumOfProducts(high, high), sumOfProducts(high, low), sumOfProducts(low, low));
+    }
+    List<Term> moments = new ArrayList<>();
+    moments.add(count(value));
+    moments.add(Terms.onlyIf(Comparisons.compare(Operator.GREATER, degrees, ZERO), degrees));
+    moments.add(sum(whole));
+    moments.addAll(products);
+    moments.add(Constant.integer(scale));
+    return Digits.asQuotient(Apply.of(operator, SqlType.DIGITS, moments));
+  }
+
+  private Term sumOfProducts(Term one, Term other) {
+    return sum(Arithmetic.multiply(Terms.cast(one, SqlType.WHOLE), other));
   }
 
   /** Statistics of two variables, over the rows in which both have a value. */
@@ -255,6 +228,18 @@ final class Aggregates {
       case "covar_samp" ->
           ratio(Arithmetic.multiply(covariance, count(x)), Arithmetic.subtract(count(x), ONE));
       case "regr_slope" -> ratio(covariance, covariance(x, x));
+      case "regr_intercept" ->
+          Arithmetic.subtract(
+              average(y), Arithmetic.multiply(ratio(covariance, covariance(x, x)), average(x)));
+      case "regr_r2" ->
+          Terms.onlyIf(
+              Comparisons.compare(Operator.GREATER, covariance(x, x), ZERO),
+              Terms.coalesce(
+                  ratio(
+                      Arithmetic.multiply(covariance, covariance),
+                      Arithmetic.multiply(covariance(x, x), covariance(y, y))),
+                  Constant.floating(1)));
+      case "regr_count" -> count(x);
       case "corr" ->
           ratio(
               covariance,

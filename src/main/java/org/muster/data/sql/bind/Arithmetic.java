@@ -96,8 +96,10 @@ final class Arithmetic {
       }
       type = SqlType.QUOTIENT;
     }
-    if (type.equals(SqlType.QUOTIENT)
-        || (type.kind() == SqlType.Kind.NUMERIC && operator == Operator.DIVIDE)) {
+    if (type.kind() == SqlType.Kind.NUMERIC && operator == Operator.DIVIDE) {
+      return Digits.quotient(left, right);
+    }
+    if (type.equals(SqlType.QUOTIENT)) {
       return quotient(
           Terms.compute(
               operator,

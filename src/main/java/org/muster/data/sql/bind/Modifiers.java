@@ -88,17 +88,31 @@ final class Modifiers {
     }
   }
 
-  /** Applies them to the input. Keys pass through {@code resolve}, as the values already have. */
-  Node apply(Node input, List<Term> values, UnaryOperator<Term> resolve) {
-    List<Order> keys = new ArrayList<>(Order.map(order, resolve));
+  /** Whether the values go into the answer as they are, and are not compared on the way. */
+  boolean onlyShows() {
+    return !nested && !distinct;
+  }
+
+  /** Applies them to the input. Keys are regrouped as the values were, and use their columns. */
+  Node apply(Node input, List<Term> values, UnaryOperator<Term> regroup, Map<Term, Term> columns) {
+    UnaryOperator<Term> resolve =
+        key -> columns.getOrDefault(regroup.apply(key), regroup.apply(key));
+    List<Order> keys = new ArrayList<>();
+    for (Order key : order) {
+      if (onlyShows()) {
+        Digits.finerKey(regroup.apply(key.term()))
+            .ifPresent(finer -> keys.add(new Order(finer, key.descending(), key.nullsFirst())));
+      }
+      keys.add(new Order(resolve.apply(key.term()), key.descending(), key.nullsFirst()));
+    }
     Node node = input;
     if (distinct) {
-      Set<Variable> columns = Terms.variables(values);
-      if (!keys.stream().allMatch(key -> key.term().readsOnly(columns))) {
+      Set<Variable> selected = Terms.variables(values);
+      if (!keys.stream().allMatch(key -> key.term().readsOnly(selected))) {
         throw query.reject(
             "with SELECT DISTINCT, ORDER BY expressions must appear in the select list");
       }
-      node = Node.Aggregate.distinct(node, columns, Node.Aggregate.Step.GROUPED);
+      node = Node.Aggregate.distinct(node, selected, Node.Aggregate.Step.GROUPED);
     }
     // A subquery may be computed twice, so which of several tied rows it keeps must not be chance.
     if (nested && (limit != null || offset > 0 || !distinctOn.isEmpty())) {

@@ -2,6 +2,7 @@ package org.muster.data.sql.bind;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.muster.data.sql.syntax.Syntax;
 import org.muster.data.sql.tree.Nodes;
 import org.muster.data.sql.tree.Query;
@@ -48,7 +49,7 @@ public final class QueryBinder {
                   "after a set operation, ORDER BY takes a result column's name or number");
             });
         yield new Bound(
-            modifiers.apply(combined.root(), values, term -> term), values, combined.names());
+            modifiers.apply(combined.root(), values, term -> term, Map.of()), values, combined.names());
       }
       case "RECURSIVE_CTE_NODE" ->
           throw query.reject("WITH RECURSIVE is not supported; write out each step as a join");

@@ -80,15 +80,15 @@ final class SelectBinder {
     Map<Variable, Term> results = Terms.identity(node.outputs());
     Map<Term, Term> columns = new HashMap<>();
     List<Term> values = new ArrayList<>();
+    List<Term> shown = new ArrayList<>();
     for (int i = 0; i < terms.size(); i++) {
       Term term = placed(items.get(i).syntax, regroup, terms.get(i));
-      values.add(term instanceof Constant ? term : Terms.assign(results, term));
+      values.add(term instanceof Constant ? term : Terms.assign(results, Digits.roundedExactly(term)));
       columns.put(term, values.getLast());
+      shown.add(modifiers.onlyShows() ? Digits.inFull(term).orElse(values.getLast()) : values.getLast());
     }
-    UnaryOperator<Term> resolve =
-        key -> columns.getOrDefault(regroup.apply(key), regroup.apply(key));
     return new Bound(
-        modifiers.apply(new Node.Project(node, results), values, resolve), values, names);
+        modifiers.apply(new Node.Project(node, results), values, regroup, columns), shown, names);
   }
 
   private static Term placed(Syntax syntax, UnaryOperator<Term> regroup, Term term) {

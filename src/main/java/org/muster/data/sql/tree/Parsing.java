@@ -14,7 +14,7 @@ public final class Parsing {
     String trimmed = text.strip();
     try {
       return switch (type.kind()) {
-        case TEXT, UNKNOWN -> Constant.text(text);
+        case TEXT, UNKNOWN, DIGITS -> Constant.text(text);
         case BOOLEAN -> Constant.of(truth(trimmed));
         case INTEGER -> Constant.integer(Integer.parseInt(trimmed));
         case BIGINT -> Constant.bigint(Long.parseLong(trimmed));

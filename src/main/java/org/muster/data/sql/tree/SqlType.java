@@ -15,6 +15,8 @@ public record SqlType(Kind kind, int scale) {
     /** A numeric that came from a division or a root, and is held as a double. */
     QUOTIENT("numeric", Type.Kind.DOUBLE),
     DOUBLE("double precision", Type.Kind.DOUBLE),
+    /** A numeric written out in full. It is only shown, or cast to another number. */
+    DIGITS("numeric", Type.Kind.TEXT),
     TEXT("text", Type.Kind.TEXT),
     DATE("date", Type.Kind.DATE),
     TIMESTAMP("timestamp", Type.Kind.TIMESTAMP),
@@ -40,6 +42,7 @@ public record SqlType(Kind kind, int scale) {
   public static final SqlType WHOLE = numeric(0);
   public static final SqlType QUOTIENT = new SqlType(Kind.QUOTIENT, 0);
   public static final SqlType DOUBLE = new SqlType(Kind.DOUBLE, 0);
+  public static final SqlType DIGITS = new SqlType(Kind.DIGITS, 0);
   public static final SqlType TEXT = new SqlType(Kind.TEXT, 0);
   public static final SqlType DATE = new SqlType(Kind.DATE, 0);
   public static final SqlType TIMESTAMP = new SqlType(Kind.TIMESTAMP, 0);
@@ -64,6 +67,7 @@ public record SqlType(Kind kind, int scale) {
     return Type.newBuilder()
         .setKind(equals(WHOLE) ? Type.Kind.HUGEINT : kind.heldAs)
         .setScale(scale)
+        .setDigits(kind == Kind.DIGITS)
         .setNullable(nullable)
         .build();
   }
