@@ -17,7 +17,8 @@ These options were reasoned about, not measured.
 | **a double, cut to 15 digits after each step** | one formatting call a value; inexact from 10^15 on |
 
 Variance is computed from exact 128-bit sums, around the whole part of the mean, so it merges in any
-order, and timestamps of 10^15 microseconds do not cancel.
+order, and timestamps of 10^15 microseconds do not cancel. That was later
+[replaced](unseen-questions.md), as 128 bits proved too few.
 
 ## The random queries
 

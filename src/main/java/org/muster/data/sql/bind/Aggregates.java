@@ -10,8 +10,8 @@ import org.muster.core.plan.Call.Operator;
 import org.muster.data.sql.syntax.Rejection;
 import org.muster.data.sql.syntax.Syntax;
 import org.muster.data.sql.tree.Aggregation;
-import org.muster.data.sql.tree.Apply;
 import org.muster.data.sql.tree.Aggregation.Kind;
+import org.muster.data.sql.tree.Apply;
 import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.Order;
 import org.muster.data.sql.tree.SqlType;
@@ -131,7 +131,14 @@ final class Aggregates {
                   : arguments.as(0, SqlType.BIGINT));
       case "string_agg" -> stringAggregate();
       case "percentile_cont", "percentile_disc", "mode" -> orderStatistic(name);
-      case "corr", "covar_pop", "covar_samp", "regr_slope", "regr_intercept", "regr_r2", "regr_count" -> dependence(name);
+      case "corr",
+          "covar_pop",
+          "covar_samp",
+          "regr_slope",
+          "regr_intercept",
+          "regr_r2",
+          "regr_count" ->
+          dependence(name);
       default -> spread(name);
     };
   }

@@ -49,7 +49,9 @@ public final class QueryBinder {
                   "after a set operation, ORDER BY takes a result column's name or number");
             });
         yield new Bound(
-            modifiers.apply(combined.root(), values, term -> term, Map.of()), values, combined.names());
+            modifiers.apply(combined.root(), values, term -> term, Map.of()),
+            values,
+            combined.names());
       }
       case "RECURSIVE_CTE_NODE" ->
           throw query.reject("WITH RECURSIVE is not supported; write out each step as a join");

@@ -83,9 +83,11 @@ final class SelectBinder {
     List<Term> shown = new ArrayList<>();
     for (int i = 0; i < terms.size(); i++) {
       Term term = placed(items.get(i).syntax, regroup, terms.get(i));
-      values.add(term instanceof Constant ? term : Terms.assign(results, Digits.roundedExactly(term)));
+      values.add(
+          term instanceof Constant ? term : Terms.assign(results, Digits.roundedExactly(term)));
       columns.put(term, values.getLast());
-      shown.add(modifiers.onlyShows() ? Digits.inFull(term).orElse(values.getLast()) : values.getLast());
+      shown.add(
+          modifiers.onlyShows() ? Digits.inFull(term).orElse(values.getLast()) : values.getLast());
     }
     return new Bound(
         modifiers.apply(new Node.Project(node, results), values, regroup, columns), shown, names);

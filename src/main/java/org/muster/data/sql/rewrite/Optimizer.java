@@ -31,6 +31,7 @@ public final class Optimizer {
     for (int pass = 0; pass < 2; pass++) {
       node = PruneColumns.prune(repeat(node, FILTERING), query.columns());
     }
+    node = once(node, new CompareWithExtremes());
     node = once(node, new RestrictToListedRows());
     node = repeat(node, List.of(new PushListTestThroughAggregate(), new MergeProjects()));
     node = once(node, new ExpandOrderStatistics());
