@@ -1,0 +1,40 @@
+# The journal
+
+One file for each decision: the problem, the options with their numbers, the choice, and the wrong
+guesses. Figures are those of the commit at the time, mostly from a shared machine. Older entries name
+packages without their layer. The present figures are in [bench/README.md](../bench/README.md).
+
+**The main job**
+- [main-job.md](main-job.md): the target, and what the arithmetic said beforehand
+- [attack-runs.md](attack-runs.md): following the bottleneck on real machines, up to 3,000 sites
+- [pier.md](pier.md): what comes from PIER, and what does not
+- [libraries.md](libraries.md): what is taken from libraries, and why no existing engine or DHT serves
+
+**The protocol**
+- [sealed-cells.md](sealed-cells.md): exact answers while sites fail
+- [tracks.md](tracks.md): making every hop direct
+- [failover.md](failover.md): twins, hedging, and who gets a role
+- [filter-pass.md](filter-pass.md): a first pass that only filters, built and left out
+- [links.md](links.md): TLS, framing and pacing
+- [roster.md](roster.md), [roll-calls.md](roll-calls.md): membership with no operator
+- [witnesses.md](witnesses.md): noticing that a disk has gone back in time
+
+**SQL and rows**
+- [sql-front-end.md](sql-front-end.md): why not Calcite
+- [plans-that-send-little.md](plans-that-send-little.md): the planner's rewrites
+- [agreeing-with-postgres.md](agreeing-with-postgres.md), [unseen-questions.md](unseen-questions.md): what fuzzing and fresh questions found
+- [site-store.md](site-store.md): batches and snapshots
+- [engine.md](engine.md), [sharing-between-queries.md](sharing-between-queries.md), [merging-and-packing.md](merging-and-packing.md): the cost of a query at a site and at a custodian
+
+**A real site**
+- [real-logs.md](real-logs.md): formats, following and collecting
+- [site-rules.md](site-rules.md): policy, audit and signatures
+- [analyst-tools.md](analyst-tools.md), [postgres-protocol.md](postgres-protocol.md): the clients
+- [peer-footprint.md](peer-footprint.md): what a peer's JVM costs
+
+**Testing, and what it found**
+- [simulator.md](simulator.md), [simulator-findings.md](simulator-findings.md)
+- [synthetic-load.md](synthetic-load.md), [fault-runs.md](fault-runs.md), [builds-and-test-pacts.md](builds-and-test-pacts.md)
+- [outside-check.md](outside-check.md): the promises, checked from outside
+- [snapshot-race.md](snapshot-race.md): the one bug that gave wrong answers under load
+- [mute-members.md](mute-members.md): a member that is linked and says nothing
