@@ -57,12 +57,15 @@ final class Admission {
   /** Up to here a peer's neighbours are too few to stand for the pact, so everyone is told. */
   private static final int SMALL_PACT = 64;
 
-  private record Report(long heardAt, long millis) {}
+  private static final long HEAVY_ROLE_LIFETIME_MILLIS = 30_000;
+
+  private record Report(long heardAt, long millis, boolean fromRoles) {}
 
   private final Overlay overlay;
   private final Engine engine;
   private final Map<String, Report> reports = new LinkedHashMap<>();
   private final Turnover turnover;
+  private long heavyRoleAt = Long.MIN_VALUE / 2;
   private double excessRefusals;
   private long decidedAt = Long.MIN_VALUE / 2;
   private long reportedAt = Long.MIN_VALUE / 2;
@@ -77,17 +80,18 @@ final class Admission {
   void reportBacklog() {
     long now = overlay.loop().now();
     long millis = ownBacklogMillis();
-    long worthReporting = turnover.open() > 0 ? WORTH_SPARING_MILLIS : WORTH_REPORTING_MILLIS;
-    if (millis >= worthReporting && now - reportedAt >= REPORT_GAP_MILLIS) {
+    boolean fromRoles = now - heavyRoleAt < HEAVY_ROLE_LIFETIME_MILLIS;
+    long worthReporting = fromRoles ? WORTH_SPARING_MILLIS : WORTH_REPORTING_MILLIS;
+    if (millis >= worthReporting && now - reportedAt >= REPORT_GAP_MILLIS && !isOldNews(millis)) {
       reportedAt = now;
-      Backlog backlog = Backlog.newBuilder().setMillis(millis).build();
+      Backlog backlog = Backlog.newBuilder().setMillis(millis).setFromRoles(fromRoles).build();
       sample().forEach(site -> overlay.calls().notice(site, Procedures.BUSY, backlog));
     }
   }
 
   void heard(Backlog backlog, Responder<Empty> sender) {
     long millis = Math.clamp(backlog.getMillis(), 0, Timetable.LONGEST_MILLIS);
-    reports.put(sender.caller(), new Report(overlay.loop().now(), millis));
+    reports.put(sender.caller(), new Report(overlay.loop().now(), millis, backlog.getFromRoles()));
     sender.reply(Empty.getDefaultInstance());
   }
 
@@ -108,7 +112,12 @@ final class Admission {
    */
   boolean isBehindOthers(String site) {
     forgetOldReports();
-    return reports.containsKey(site) && 3 * reports.size() <= sample().size();
+    Report report = reports.get(site);
+    return report != null && report.fromRoles() && 6 * reports.size() <= sample().size();
+  }
+
+  void tookHeavyRole() {
+    heavyRoleAt = overlay.loop().now();
   }
 
   Turnover turnover() {
@@ -135,6 +144,16 @@ final class Admission {
     return behind <= Math.max(0, tolerated)
         && ownBacklogMillis() <= limit
         && (turnover.expectedMillis() <= limit || !telling);
+  }
+
+  /**
+   * Whether enough neighbours have said as much for any root to act on it. If everyone in a large
+   * pact reported, the reports alone would keep it behind.
+   */
+  private boolean isOldNews(long millis) {
+    forgetOldReports();
+    long alike = reports.values().stream().filter(report -> 4 * report.millis() >= 3 * millis).count();
+    return overlay.roster().members().size() > SMALL_PACT && 5 * alike > sample().size();
   }
 
   private void forgetOldReports() {

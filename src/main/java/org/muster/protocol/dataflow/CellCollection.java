@@ -46,7 +46,11 @@ final class CellCollection {
   /** How much longer than its cell-mates such a site may take. */
   private static final long WARMING_UP_GRACE_MILLIS = 600;
 
+  /** From this many rows on, the custodian has real work, and every cell will have a reducer. */
+  private static final long HEAVY_ROWS = 64_000;
+
   private final Job job;
+  private final Runnable onHeavy;
   private final BiConsumer<Seal.Builder, Bundle> onSeal;
   private final Map<String, Reason> missing = new LinkedHashMap<>();
   private final List<Receipt> covered = new ArrayList<>();
@@ -58,13 +62,15 @@ final class CellCollection {
 
   private final Set<String> warmingUp = new HashSet<>();
   private final Scope calls = new Scope();
+  private long rowsIn;
   private boolean timeIsUp;
   private boolean graceBegun;
   private boolean news = true;
   private boolean merging;
 
-  CellCollection(Job job, BiConsumer<Seal.Builder, Bundle> onSeal) {
+  CellCollection(Job job, Runnable onHeavy, BiConsumer<Seal.Builder, Bundle> onSeal) {
     this.job = job;
+    this.onHeavy = onHeavy;
     this.onSeal = onSeal;
   }
 
@@ -206,6 +212,11 @@ final class CellCollection {
       missing.remove(name);
       covered.add(receipt.get());
       bundles.add(rows.getBundle());
+      long before = rowsIn;
+      rows.getBundle().getBatchesList().forEach(batch -> rowsIn += batch.getRows());
+      if (before < HEAVY_ROWS && rowsIn >= HEAVY_ROWS) {
+        onHeavy.run();
+      }
       otherMembers.addAll(reply.getOtherMembersList());
 
       if (Analysis.isWanted(job.query().getPlan())) {

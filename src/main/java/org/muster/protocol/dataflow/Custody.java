@@ -53,14 +53,13 @@ final class Custody {
     this.id = context.loop().random().nextLong();
     this.job = new Job(context, query, this::report);
     this.onEnd = onEnd;
-    this.collection = new CellCollection(job, this::sealed);
+    this.collection = new CellCollection(job, this::turnedHeavy, this::sealed);
     this.reducer = new Reducer(job, attempt);
   }
 
   void start(CollectRequest request) {
     job.context().counters().add(Counter.CELLS_COLLECTED, 1);
     collection.start(request);
-    linkToOtherCustodians();
   }
 
   void collect(CollectRequest request, Responder<CollectReply> responder) {
@@ -161,7 +160,15 @@ final class Custody {
     }
   }
 
-  /** A custodian that stands in for an absent owner has no links on the track yet. */
+  private void turnedHeavy() {
+    job.context().admission().tookHeavyRole();
+    linkToOtherCustodians();
+  }
+
+  /**
+   * A custodian that stands in for an absent owner has no links on the track yet. A light query has
+   * few reducers, and is not worth a handshake with every cell.
+   */
   private void linkToOtherCustodians() {
     var overlay = job.context().overlay();
     Cells cells = new Cells(overlay.roster(), job.query().getCellBits());

@@ -15,6 +15,9 @@ final class Layouts {
   /** With fewer, a reducer's fixed costs outweigh its work. */
   private static final long ROWS_PER_PARTITION = 16_000;
 
+  /** Each partition also costs a slice from every seal, which should be worth its frames. */
+  private static final long ROWS_PER_SLICE = 1_000;
+
   /** A key is hot when it alone is this share of a fair partition. */
   private static final double HOT_SHARE = 0.1;
 
@@ -56,7 +59,8 @@ final class Layouts {
         rehashed += rows.getOrDefault(exchange, 0L);
       }
     }
-    int wanted = Math.clamp(Math.ceilDiv(rehashed, ROWS_PER_PARTITION), 1, most);
+    long perPartition = Math.max(ROWS_PER_PARTITION, ROWS_PER_SLICE * most);
+    int wanted = Math.clamp(Math.ceilDiv(rehashed, perPartition), 1, most);
     // The engine has dealt large merges into a power of two of buckets, and need not deal again.
     return Integer.highestOneBit(Math.min(2 * wanted - 1, most));
   }

@@ -154,6 +154,12 @@ public final class Links {
     }
   }
 
+  /** About how long the site takes to reply to something that needs no work. */
+  long usualMillis(String site) {
+    Contact contact = contacts.get(site);
+    return contact == null ? 0 : patience.usualMillis(contact, loop.now());
+  }
+
   void forgetIdle() {
     long horizon = loop.now() - FORGET_AFTER_MILLIS;
     for (Contact contact : List.copyOf(contacts.values())) {

@@ -40,7 +40,7 @@ final class OutgoingCalls {
     } else {
       call.send();
     }
-    renewWithin(procedure.vigilance().gapMillis(0));
+    renewWithin(procedure.vigilance().gapMillis(0, links.usualMillis(site)));
     return call;
   }
 
@@ -89,8 +89,9 @@ final class OutgoingCalls {
     boolean probing = !links.suspects(site);
     List<Long> sent = new ArrayList<>();
     long gap = Long.MAX_VALUE;
+    long usualMillis = links.usualMillis(site);
     for (Call<?> call : calls.values()) {
-      gap = Math.min(gap, call.procedure.vigilance().gapMillis(loop.now() - call.openedAt));
+      gap = Math.min(gap, call.procedure.vigilance().gapMillis(loop.now() - call.openedAt, usualMillis));
       // A probe would overtake a request that is still queued, and find it unknown.
       if (probing && call.stage == Stage.SENT) {
         call.probed = true;

@@ -9,9 +9,9 @@ package org.muster.protocol.overlay;
 public enum Vigilance {
   /** Everything else waits on the callee, and there are few such calls. */
   CLOSE(150, 8, 1_000),
-  NORMAL(200, 2, 2_000),
+  NORMAL(200, 2, 4_000),
   /** Someone else watches the callee, or nobody waits; renewals only repair lost frames. */
-  PATIENT(1_500, 2, 3_000);
+  PATIENT(1_500, 2, 4_000);
 
   private final long shortestMillis;
   private final long ageDivisor;
@@ -23,7 +23,9 @@ public enum Vigilance {
     this.longestMillis = longestMillis;
   }
 
-  long gapMillis(long ageMillis) {
-    return Math.clamp(ageMillis / ageDivisor, shortestMillis, longestMillis);
+  /** Probing before a prompt reply could have come would only triple the frames of a call. */
+  long gapMillis(long ageMillis, long usualReplyMillis) {
+    long soonest = this == CLOSE ? usualReplyMillis / 2 : usualReplyMillis * 3 / 2;
+    return Math.clamp(Math.max(ageMillis / ageDivisor, soonest), shortestMillis, longestMillis);
   }
 }
