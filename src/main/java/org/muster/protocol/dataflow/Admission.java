@@ -152,7 +152,8 @@ final class Admission {
    */
   private boolean isOldNews(long millis) {
     forgetOldReports();
-    long alike = reports.values().stream().filter(report -> 4 * report.millis() >= 3 * millis).count();
+    long alike =
+        reports.values().stream().filter(report -> 4 * report.millis() >= 3 * millis).count();
     return overlay.roster().members().size() > SMALL_PACT && 5 * alike > sample().size();
   }
 

@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow;
 
+import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,10 +25,12 @@ import org.muster.protocol.dataflow.wire.SliceRequest;
 import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Responder;
+import org.muster.protocol.overlay.SoftTable;
 
 /** One peer's part in all queries. It takes up whichever role it is called to. */
 public final class Dataflow {
   private static final int MOST_ROOTS = 512;
+  private static final long OUTCOME_KEPT_MILLIS = 8_000;
   private static final int MOST_CUSTODIES = 2_048;
 
   private static final Outcome UNSOUND_QUERY =
@@ -46,6 +49,10 @@ public final class Dataflow {
   private final Archive archive;
   private final BooleanSupplier rosterIsCurrent;
   private final Contributor contributor;
+
+  /** By signature. If a reply is lost, running the query again would often be too late. */
+  private final SoftTable<ByteString, Outcome> outcomes;
+
   private final Map<Long, Root> rootsByKey = new HashMap<>();
   private final Map<Long, Custody> custodiesByAttempt = new HashMap<>();
 
@@ -65,6 +72,7 @@ public final class Dataflow {
             new Admission(overlay, engine),
             new Counters());
     this.archive = archive;
+    this.outcomes = new SoftTable<>(overlay.loop(), _ -> {});
     this.contributor = new Contributor(context);
     Calls calls = overlay.calls();
     calls.serve(Procedures.RUN, this::run);
@@ -108,8 +116,12 @@ public final class Dataflow {
 
   private void run(Query query, RunRequest request, Responder<Outcome> responder) {
     long key = query.getKey();
+    ByteString signature = request.getQuery().getSignature();
+    Outcome known = outcomes.get(signature);
     if (!responder.caller().equals(query.getAskingSite())) {
       responder.reply(UNSOUND_QUERY);
+    } else if (known != null) {
+      responder.reply(known);
     } else if (rootsByKey.containsKey(key)) {
       responder.putOff();
     } else if (rootsByKey.size() >= MOST_ROOTS
@@ -125,6 +137,9 @@ public final class Dataflow {
               request,
               outcome -> {
                 rootsByKey.remove(key);
+                if (outcome.hasAnswer() && outcomes.size() < MOST_ROOTS) {
+                  outcomes.put(signature, outcome, OUTCOME_KEPT_MILLIS);
+                }
                 responder.reply(outcome);
               });
       rootsByKey.put(key, root);

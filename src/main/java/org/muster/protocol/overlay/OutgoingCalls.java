@@ -91,7 +91,9 @@ final class OutgoingCalls {
     long gap = Long.MAX_VALUE;
     long usualMillis = links.usualMillis(site);
     for (Call<?> call : calls.values()) {
-      gap = Math.min(gap, call.procedure.vigilance().gapMillis(loop.now() - call.openedAt, usualMillis));
+      gap =
+          Math.min(
+              gap, call.procedure.vigilance().gapMillis(loop.now() - call.openedAt, usualMillis));
       // A probe would overtake a request that is still queued, and find it unknown.
       if (probing && call.stage == Stage.SENT) {
         call.probed = true;
