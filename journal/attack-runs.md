@@ -33,3 +33,40 @@ did: the largest site on 20 Mbit/s sent 11.5. What gave way was CPU, in four pla
    also given one peer there three tracks. Dealing tracks evenly did not by itself help under churn.
    Letting a custodian that is 150 ms behind say so, and giving new roles to its heir, did.
 
+## 1,512 and 3,000 sites
+
+With the faster merge, and on other machines, which were faster: a site used 0.08 of a core where the
+rehearsals' had used 0.18. We cannot say how much of the gain is which.
+
+| sites | build | steady p50 | steady p99 | surge, answers a second | surge, missed | surge, healthy covered |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,512 | 980cdd3 | 1.72 s | 3.54 s | 11.6 | 112 of 1,061 | 98.7% |
+| 3,000 | 2c93b53 | 1.99 s | 4.02 s | 11.0 | 131 of 967 | 99.15% |
+
+**The surge is missed.** 200 analysts at 11 answers a second wait 18 s, by Little's law. Sites used
+only half of their CPU. We infer that the limit is the largest sites on thin links: they send
+12 Mbit/s at 7 questions a second, so they are full at 11.6. Every large question then waits for its
+ceiling.
+
+Between the two runs we moved the ceiling 1.5 s earlier, and stopped collecting once the last possible
+round had begun. **It did not visibly help.** All but one of the misses at 3,000 were sent in the surge's
+first 40 s, and then there was 1 in 285. Our guess is that 200 questions sent together reach their
+ceilings together, and their merges queue. The lasting cure is to send less:
+[filter-pass.md](filter-pass.md).
+
+## 3,000 peers on one machine
+
+`wide` has a hundredth of the data and a hundredth of a core for each peer, so frames are the whole
+cost. We ran it late, and it collapsed at 2 questions a second: 106 of 200 missed, and in three runs on
+another machine 110 to 117 of 120. The loops took 24 of the 32 cores, and the engine 6.
+
+The profile was flat: sending, TLS and some handshakes. By arithmetic, three of our own remedies fed on
+load. Each peer that was behind told 110 neighbours so every second; each custodian that was spared or
+succeeded shook hands with every cell; and calls were probed before a reply could have come.
+
+Now a peer keeps quiet if a fifth of its neighbours have already reported as much; only heavy roles are
+spared or pre-linked; probes wait for a usual reply; and a partition must be worth its slices. All four
+went in together (3bd9c07 has them), so we do not know each one's share. In one run, 2 of 140 missed,
+with a median of 8.8 s. That is still far from the goal of 3 s, and the loops still take most of the
+machine. **The attack load has not been run again since these changes**, and they make a stall slower to
+notice, by up to about 0.3 s on the longest links.

@@ -78,3 +78,10 @@ another. One that complains twice is now dismissed itself.
   still suspects it. The two cases that I traced had woken 32 and 49 ms earlier. In a pact of under
   1,000, that one site is more than 0.1%.
 - The slowest 1% grows too fast with the pact. See [scaling](../docs/scaling.md).
+
+## A lost reply ran the whole query again
+
+The sweep of 10,000 seeds at 2c93b53 had one failure, seed 5718, on links that lost 16% of frames. The
+root's reply was lost 18 s into the query. The asking peer put the query again, and the root, which had
+forgotten it, started from nothing. A root now keeps an answer for 8 s. With only that change on that
+commit, the seed passes.
