@@ -69,4 +69,5 @@ spared or pre-linked; probes wait for a usual reply; and a partition must be wor
 went in together (3bd9c07 has them), so we do not know each one's share. In one run, 2 of 140 missed,
 with a median of 8.8 s. That is still far from the goal of 3 s, and the loops still take most of the
 machine. **The attack load has not been run again since these changes**, and they make a stall slower to
-notice, by up to about 0.3 s on the longest links.
+notice. The test that a stall is noticed within 1.1 s failed on them, so the wait before a first probe
+was cut again, from 1.5 usual replies to 1.25; `wide` was measured with 1.5.

@@ -25,7 +25,7 @@ public enum Vigilance {
 
   /** Probing before a prompt reply could have come would only triple the frames of a call. */
   long gapMillis(long ageMillis, long usualReplyMillis) {
-    long soonest = this == CLOSE ? usualReplyMillis / 2 : usualReplyMillis * 3 / 2;
+    long soonest = this == CLOSE ? usualReplyMillis / 2 : usualReplyMillis * 5 / 4;
     return Math.clamp(Math.max(ageMillis / ageDivisor, soonest), shortestMillis, longestMillis);
   }
 }
