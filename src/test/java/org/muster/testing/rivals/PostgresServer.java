@@ -74,6 +74,8 @@ public record PostgresServer(Path programs, Path folder, String host) {
   private void run(String program, String... arguments) throws IOException {
     List<String> command =
         new ArrayList<>(AS_ROOT ? List.of("runuser", "-u", "postgres", "--") : List.of());
+    // The coordinator needs a socket for each site, and the usual soft limit is 1,024.
+    command.addAll(List.of("sh", "-c", "ulimit -n \"$(ulimit -Hn)\"; exec \"$@\"", "sh"));
     command.add(programs.resolve(program).toString());
     command.add("--pgdata=" + folder);
     command.addAll(List.of(arguments));
