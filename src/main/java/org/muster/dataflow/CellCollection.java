@@ -1,10 +1,13 @@
 package org.muster.dataflow;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
@@ -19,6 +22,8 @@ import org.muster.overlay.Cells;
 import org.muster.overlay.ReplyListener;
 import org.muster.query.Bundle;
 import org.muster.query.Contribution;
+import org.muster.query.CoveredSite;
+import org.muster.query.MissingSite;
 import org.muster.query.MissingSite.Reason;
 import org.muster.query.Receipt;
 import org.muster.roster.Member;
@@ -56,6 +61,9 @@ final class CellCollection {
   private final List<Bundle> bundles = new ArrayList<>();
 
   private final Set<String> warmingUp = new HashSet<>();
+  private final Map<String, CoveredSite> counted = new HashMap<>();
+  private ByteString filterDigest = ByteString.EMPTY;
+  private List<MissingSite> uncounted = List.of();
   private boolean graceBegun;
   private boolean news = true;
   private boolean merging;
@@ -72,9 +80,15 @@ final class CellCollection {
     var contribute =
         ContributeRequest.newBuilder()
             .setQuery(request.getQuery())
+            .setPass(request.getPass())
             .addAllRosterSummary(request.getRosterSummaryList())
             .build();
+    filterDigest = request.getPass().getFilterDigest();
+    request.getCountedList().forEach(site -> counted.put(site.getSite(), site));
     for (Member member : cells.members(cell)) {
+      if (!filterDigest.isEmpty() && !counted.containsKey(member.site())) {
+        continue;
+      }
       missing.put(member.site(), Reason.LATE);
       job.call(member.site(), Procedures.CONTRIBUTE, contribute, new Site(member.site()));
     }
@@ -87,6 +101,8 @@ final class CellCollection {
         Math.clamp(
             request.getSealWithinMillis(), SHORTEST_COLLECTION_MILLIS, Timetable.LONGEST_MILLIS),
         this::sealWithoutStragglers);
+    uncounted = request.getUncountedList();
+    sealIfComplete();
   }
 
   private void sealWithoutStragglers() {
@@ -129,7 +145,7 @@ final class CellCollection {
     Seal.Builder seal =
         job.context().attestations().seal(job.query(), covered).addAllOtherMembers(otherMembers);
     missing.forEach((site, reason) -> seal.addMissingBuilder().setSite(site).setReason(reason));
-    seal.addAllEfforts(efforts);
+    seal.addAllEfforts(efforts).addAllMissing(uncounted).setFilterDigest(filterDigest);
     List<Bundle> inputs = List.copyOf(bundles);
     bundles.clear();
     job.<Bundle>compute(
@@ -184,7 +200,9 @@ final class CellCollection {
     private void accept(ContributeReply reply) {
       Contribution.Rows rows = reply.getContribution().getRows();
       Optional<Receipt> receipt = job.context().attestations().receiptFor(job.query(), name, rows);
-      if (receipt.isEmpty()) {
+      boolean wasCounted =
+          filterDigest.isEmpty() || Objects.equals(rows.getSnapshot(), counted.get(name));
+      if (receipt.isEmpty() || !wasCounted || !reply.getFilterDigest().equals(filterDigest)) {
         missing.put(name, Reason.FAILED);
         return;
       }

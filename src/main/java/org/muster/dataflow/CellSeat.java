@@ -140,7 +140,11 @@ final class CellSeat implements Cancellable {
     public void replied(CollectReply reply) {
       switch (reply.getKindCase()) {
         case SEAL -> {
-          if (!context.attestations().isSealedBy(site, query, reply.getSeal())) {
+          if (!context.attestations().isSealedBy(site, query, reply.getSeal())
+              || !reply
+                  .getSeal()
+                  .getFilterDigest()
+                  .equals(request.get().getPass().getFilterDigest())) {
             lose();
             return;
           }
@@ -187,7 +191,7 @@ final class CellSeat implements Cancellable {
     private void askForNextSeal() {
       CollectRequest.Builder next = request.get();
       if (seal != null) {
-        next.setKnown(seal.getId());
+        next.setKnown(seal.getId()).clearCounted().clearUncounted().getPassBuilder().clearFilter();
       }
       call =
           context

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.dataflow.Counters.Counter;
 import org.muster.dataflow.wire.ContributeReply;
 import org.muster.dataflow.wire.ContributeRequest;
+import org.muster.dataflow.wire.Pass;
 import org.muster.overlay.Responder;
 import org.muster.overlay.SoftTable;
 import org.muster.query.Contribution;
@@ -26,7 +27,8 @@ final class Contributor {
   private static final long MOST_KEPT_BYTES = 32 << 20;
   private static final int MOST_QUERIES = 4_096;
 
-  private record Waiter(Responder<ContributeReply> responder, List<Long> rosterSummary) {}
+  private record Waiter(
+      Responder<ContributeReply> responder, List<Long> rosterSummary, Pass pass) {}
 
   private static final class Entry {
     final List<Waiter> waiters = new ArrayList<>();
@@ -39,10 +41,12 @@ final class Contributor {
   /** By signature, which has been checked, and so stands for the whole query. */
   private final SoftTable<ByteString, Entry> entries;
 
+  private final Sifter sifter;
   private long keptBytes;
 
   Contributor(Context context) {
     this.context = context;
+    this.sifter = new Sifter(context);
     this.entries = new SoftTable<>(context.loop(), this::drop);
   }
 
@@ -59,10 +63,12 @@ final class Contributor {
                 contribute(
                     query,
                     request.getQuery().getSignature(),
-                    new Waiter(responder, request.getRosterSummaryList())));
+                    new Waiter(responder, request.getRosterSummaryList(), request.getPass())));
   }
 
-  private void contribute(Query query, ByteString key, Waiter waiter) {
+  private void contribute(Query query, ByteString signature, Waiter waiter) {
+    Pass pass = waiter.pass();
+    ByteString key = signature.concat(pass.toBuilder().clearFilter().build().toByteString());
     Entry known = entries.get(key);
     if (known != null && known.contribution != null) {
       reply(waiter, known.contribution);
@@ -76,12 +82,12 @@ final class Contributor {
       await(key, entry, waiter);
       context.admission().reportBacklog();
       entry.work =
-          context
-              .engine()
-              .contribute(
-                  query,
-                  contribution ->
-                      computed(key, entry, context.attestations().signed(query, contribution)));
+          sifter.contribute(
+              query,
+              signature,
+              pass,
+              contribution ->
+                  computed(key, entry, pass, context.attestations().signed(query, contribution)));
     }
   }
 
@@ -98,7 +104,7 @@ final class Contributor {
             });
   }
 
-  private void computed(ByteString key, Entry entry, Contribution contribution) {
+  private void computed(ByteString key, Entry entry, Pass pass, Contribution contribution) {
     int bytes = contribution.getSerializedSize();
     context.counters().add(Counter.CONTRIBUTIONS, 1);
     context.counters().add(Counter.CONTRIBUTION_BYTES, bytes);
@@ -106,6 +112,7 @@ final class Contributor {
     entry.waiters.clear();
     entries.remove(key, entry);
     if (contribution.hasRows()
+        && !pass.getCounting()
         && keptBytes + bytes <= MOST_KEPT_BYTES
         && entries.size() < MOST_QUERIES / 2) {
       entry.contribution = contribution;
@@ -121,6 +128,7 @@ final class Contributor {
         .reply(
             ContributeReply.newBuilder()
                 .setContribution(contribution)
+                .setFilterDigest(waiter.pass().getFilterDigest())
                 .addAllOtherMembers(context.overlay().roster().namesBeyond(waiter.rosterSummary()))
                 .build());
   }

@@ -145,6 +145,8 @@ public final class Dataflow {
     } else if (!rosterIsCurrent.getAsBoolean()) {
       // It would leave out the sites that joined its cell while it was away.
       responder.reply(RESIGNED);
+    } else if (!Passes.isIntact(request.getPass())) {
+      responder.reply(RESIGNED);
     } else if (custodiesByAttempt.size() >= MOST_CUSTODIES) {
       responder.putOff();
     } else {
@@ -153,7 +155,12 @@ public final class Dataflow {
           .open(request.getQuery(), responder, RESIGNED)
           .ifPresent(
               query -> {
-                Custody custody = new Custody(context, query, attempt, () -> custodyEnded(attempt));
+                Custody custody =
+                    new Custody(
+                        context,
+                        Passes.queryFor(query, request.getPass()),
+                        attempt,
+                        () -> custodyEnded(attempt));
                 context.admission().turnover().opened(attempt);
                 custodiesByAttempt.put(attempt, custody);
                 custody.collect(request, responder);

@@ -23,6 +23,13 @@ public interface Engine {
   /** Runs stage 0 on one snapshot, which holds every batch acknowledged before this call. */
   Cancellable contribute(Query query, Consumer<Contribution> done);
 
+  /** For a plan with a sieve: the numbers of the buckets that a contribution's keys fall in. */
+  Cancellable count(Query query, Bundle contribution, Consumer<Computed<Bundle>> done);
+
+  /** A contribution without the rows that the result of the counting pass rules out. */
+  Cancellable sift(
+      Query query, Bundle contribution, ByteString filter, Consumer<Computed<Bundle>> done);
+
   /** Makes one bundle of any number of contributions and earlier merges; possibly of none. */
   Cancellable merge(Query query, List<Bundle> bundles, Consumer<Computed<Bundle>> done);
 

@@ -2,13 +2,16 @@ package org.muster.dataflow;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.dataflow.CellSeat.Sealed;
 import org.muster.dataflow.Counters.Counter;
 import org.muster.dataflow.wire.CollectRequest;
+import org.muster.dataflow.wire.Pass;
 import org.muster.dataflow.wire.ReduceRequest;
 import org.muster.dataflow.wire.Round;
 import org.muster.dataflow.wire.RunRequest;
@@ -16,6 +19,7 @@ import org.muster.dataflow.wire.SignedQuery;
 import org.muster.overlay.Cells;
 import org.muster.query.Bundle;
 import org.muster.query.Layout;
+import org.muster.query.Manifest;
 import org.muster.query.Outcome;
 import org.muster.query.Progress;
 import org.muster.query.Query;
@@ -59,15 +63,38 @@ final class Root implements CellSeat.Listener, Cancellable {
   private final List<Started> rounds = new ArrayList<>();
   private final Scope computing = new Scope();
   private final Scope scope = new Scope();
+  private final RunRequest run;
+  private final Pass pass;
+  private final long deadline;
+
+  /** In a second pass, what the first made of each cell. */
+  private final Map<Integer, Manifest.Builder> firstPass = new HashMap<>();
+
+  private @Nullable Root second;
   private @Nullable Choice answered;
   private long healingUntil = Long.MIN_VALUE;
 
   Root(Context context, Archive archive, Query query, RunRequest request, Consumer<Outcome> done) {
+    this(context, archive, query, request, Passes.first(query), done);
+  }
+
+  private Root(
+      Context context,
+      Archive archive,
+      Query query,
+      RunRequest request,
+      Pass pass,
+      Consumer<Outcome> done) {
+    long remaining = Math.clamp(request.getRemainingMillis(), 0, Timetable.LONGEST_MILLIS);
+    long leftForSecond = pass.getCounting() ? Math.min(remaining * 15 / 100, 3_000) : 0;
+    this.run = request;
+    this.pass = pass;
+    this.deadline = context.loop().now() + remaining;
     this.context = context;
     this.archive = archive;
     this.query = query;
     this.signed = request.getQuery();
-    this.timetable = Timetable.of(context.loop().now(), request.getRemainingMillis());
+    this.timetable = Timetable.of(context.loop().now(), remaining - leftForSecond);
     this.done = done;
     this.mayResign = request.getMayResign();
     this.attempt = context.loop().random().nextLong();
@@ -77,12 +104,13 @@ final class Root implements CellSeat.Listener, Cancellable {
   }
 
   void start() {
-    context.counters().add(Counter.QUERIES_ROOTED, 1);
+    context.counters().add(Counter.QUERIES_ROOTED, Passes.isSecond(pass) ? 0 : 1);
     scope.add(computing);
     scope.add(
         context.loop().schedule(timetable.replyBy() - context.loop().now(), this::runOutOfTime));
     for (int cell = 0; cell < cells().count(); cell++) {
-      seats.add(new CellSeat(context, query, cell, this::collectRequest, this));
+      int number = cell;
+      seats.add(new CellSeat(context, query, cell, () -> collectRequest(number), this));
     }
     seats.forEach(computing::add);
     seats.get(home).fillWithSelf();
@@ -90,12 +118,18 @@ final class Root implements CellSeat.Listener, Cancellable {
   }
 
   Progress progress() {
+    if (second != null) {
+      return second.progress();
+    }
     return (answered == null ? choice() : answered).progress();
   }
 
   @Override
   public void cancel() {
     scope.cancel();
+    if (second != null) {
+      second.cancel();
+    }
   }
 
   @Override
@@ -139,8 +173,12 @@ final class Root implements CellSeat.Listener, Cancellable {
     changed();
   }
 
-  private CollectRequest.Builder collectRequest() {
+  private CollectRequest.Builder collectRequest(int cell) {
+    Manifest.Builder first = firstPass.getOrDefault(cell, Manifest.newBuilder());
     return CollectRequest.newBuilder()
+        .setPass(pass)
+        .addAllCounted(first.getCoveredList())
+        .addAllUncounted(first.getMissingList())
         .setAttempt(attempt)
         .setQuery(signed)
         .setSealWithinMillis(timetable.sealBy() - context.loop().now())
@@ -197,7 +235,9 @@ final class Root implements CellSeat.Listener, Cancellable {
                   request.setPartition(partition).build(),
                   query.getIssuedAtMillis(),
                   reply -> {
-                    if (reply.hasRows()) {
+                    if (reply.hasRows() && pass.getCounting()) {
+                      startSecondPass(choice, reply.getRows());
+                    } else if (reply.hasRows()) {
                       store(choice, Analysis.rows(query.getPlan(), choice, reply));
                     } else {
                       mend(started, reducer, reply.getSilentSourcesList());
@@ -210,7 +250,7 @@ final class Root implements CellSeat.Listener, Cancellable {
   private Layout layoutFor(List<Bundle> bundles) {
     return !rounds.isEmpty() && rounds.getLast().layout().getPartitions() <= bundles.size()
         ? rounds.getLast().layout()
-        : Layouts.choose(query.getPlan(), bundles);
+        : Layouts.choose(Passes.queryFor(query, pass).getPlan(), bundles);
   }
 
   /**
@@ -225,6 +265,21 @@ final class Root implements CellSeat.Listener, Cancellable {
           silent.size() > 1 || silent.getFirst().cell() == home ? reducer : silent.getFirst();
       seats.get(culprit.cell()).dismiss(culprit.custodian());
     }
+  }
+
+  private void startSecondPass(Choice counted, ByteString filter) {
+    scope.cancel();
+    RunRequest rest = run.toBuilder().setRemainingMillis(deadline - context.loop().now()).build();
+    Root next = new Root(context, archive, query, rest, Passes.second(filter), done);
+    for (Sealed held : counted.seals()) {
+      next.firstPass.put(
+          held.cell(),
+          Manifest.newBuilder()
+              .addAllCovered(held.seal().getCoveredList())
+              .addAllMissing(held.seal().getMissingList()));
+    }
+    second = next;
+    next.start();
   }
 
   private void store(Choice choice, ByteString rows) {

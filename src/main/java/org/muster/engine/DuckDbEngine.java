@@ -17,6 +17,7 @@ import org.muster.dataflow.Engine;
 import org.muster.engine.duckdb.Functions;
 import org.muster.engine.duckdb.Interruption;
 import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.rows.Buckets;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.run.Computation;
 import org.muster.engine.run.Site;
@@ -123,6 +124,17 @@ public final class DuckDbEngine implements Engine {
   public Cancellable finish(Query query, List<Bundle> slices, Consumer<Computed<ByteString>> done) {
     List<Bundle> copy = List.copyOf(slices);
     return submit(query, computation -> computation.finish(copy), done);
+  }
+
+  @Override
+  public Cancellable count(Query query, Bundle contribution, Consumer<Computed<Bundle>> done) {
+    return submit(query, _ -> Buckets.count(query.getPlan(), contribution), done);
+  }
+
+  @Override
+  public Cancellable sift(
+      Query query, Bundle contribution, ByteString filter, Consumer<Computed<Bundle>> done) {
+    return submit(query, _ -> Buckets.sift(query.getPlan(), contribution, filter), done);
   }
 
   @Override

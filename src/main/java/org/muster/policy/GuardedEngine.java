@@ -73,6 +73,17 @@ public final class GuardedEngine implements Engine {
   }
 
   @Override
+  public Cancellable count(Query query, Bundle contribution, Consumer<Computed<Bundle>> done) {
+    return engine.count(query, contribution, done);
+  }
+
+  @Override
+  public Cancellable sift(
+      Query query, Bundle contribution, ByteString filter, Consumer<Computed<Bundle>> done) {
+    return engine.sift(query, contribution, filter, done);
+  }
+
+  @Override
   public long backlogMillis() {
     return engine.backlogMillis();
   }

@@ -8,6 +8,7 @@ import org.muster.plan.Plan;
 import org.muster.sql.bind.Listings;
 import org.muster.sql.bind.QueryBinder;
 import org.muster.sql.distribute.Distributor;
+import org.muster.sql.distribute.Sieves;
 import org.muster.sql.explain.Explanation;
 import org.muster.sql.rewrite.Optimizer;
 import org.muster.sql.syntax.Parser;
@@ -35,7 +36,7 @@ public final class Planner {
               Optimizer.optimize(QueryBinder.bind(Parser.parse(request.query()), asOf)));
       checkNesting(plan);
       return switch (request.kind()) {
-        case RUN -> plan;
+        case RUN -> Boolean.getBoolean("muster.sieve") ? Sieves.mark(plan) : plan;
         case EXPLAIN -> listing(Explanation.of(plan));
         case EXPLAIN_ANALYZE -> Explanation.analyzing(plan);
       };

@@ -173,6 +173,17 @@ public final class TamperedPact {
     }
 
     @Override
+    public Cancellable count(Query query, Bundle contribution, Consumer<Computed<Bundle>> done) {
+      return loop.schedule(0, () -> done.accept(new Computed.Value<>(contribution)));
+    }
+
+    @Override
+    public Cancellable sift(
+        Query query, Bundle contribution, ByteString filter, Consumer<Computed<Bundle>> done) {
+      return loop.schedule(0, () -> done.accept(new Computed.Value<>(contribution)));
+    }
+
+    @Override
     public long backlogMillis() {
       return 0;
     }

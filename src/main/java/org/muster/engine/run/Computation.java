@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.muster.engine.duckdb.Interruption;
 import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.rows.Batches;
+import org.muster.engine.rows.Buckets;
 import org.muster.engine.rows.Dealer;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.JsonRows;
@@ -80,6 +81,9 @@ public final class Computation {
   }
 
   public Bundle merge(List<Bundle> bundles) throws SQLException {
+    if (plan.getSieve().getCounting()) {
+      return Buckets.merge(bundles);
+    }
     List<Batch> merged = new ArrayList<>();
     for (int number : producedBy(0)) {
       Exchange exchange = plan.getExchanges(number);
@@ -101,6 +105,9 @@ public final class Computation {
     if (layout.getPartitions() == 1) {
       return List.of(merged);
     }
+    if (plan.getSieve().getCounting()) {
+      return Buckets.split(merged, layout.getPartitions());
+    }
     List<Sender> senders = new ArrayList<>();
     for (int number : producedBy(0)) {
       senders.add(sender(number, layout));
@@ -111,6 +118,9 @@ public final class Computation {
   }
 
   public List<Bundle> reduce(int stage, List<Bundle> slices, Layout layout) throws SQLException {
+    if (plan.getSieve().getCounting()) {
+      return Buckets.reduce(slices, plan.getSieve().getThreshold(), layout.getPartitions());
+    }
     checkPlan(stage > 0 && stage < plan.getStagesCount(), "no such stage");
     List<Sender> senders = new ArrayList<>();
     List<Target> targets = new ArrayList<>();
@@ -125,6 +135,9 @@ public final class Computation {
   }
 
   public ByteString finish(List<Bundle> slices) throws SQLException {
+    if (plan.getSieve().getCounting()) {
+      return Buckets.filter(slices);
+    }
     List<Type> types = plan.getColumnsList().stream().map(Column::getType).toList();
     JsonRows rows = new JsonRows(types);
     Target target = new Target(plan.getResult(), types, rows);

@@ -24,7 +24,7 @@ final class Dealer {
     this.query = query;
     this.layout = layout;
     this.random = random;
-    shape = Shape.of(query.getSql());
+    shape = Shape.of(query);
     for (int partition = 0; partition < layout.getPartitions(); partition++) {
       slices.add(Bundle.newBuilder());
     }

@@ -29,6 +29,16 @@ public final class ModelEngine implements Engine {
   /** Enough for a custodian, which goes by real sizes, to tell a large merge from a small one. */
   private static final int MERGED_BYTES_IN_MEMORY = 40 << 10;
 
+  /** Adding to a counter, or copying one, against merging or dealing a row. */
+  private static final double COST_OF_COUNTING = 0.3;
+
+  private static final double MILLIS_PER_HASHED_ROW = 50e-6;
+  private static final double COMMON_SURVIVING = 0.8;
+  private static final double RARE_SURVIVING = 0.02;
+
+  /** A few thousand stands for a filter that names only the receiving site's own buckets. */
+  private static final int FILTER_BYTES = Integer.getInteger("muster.sieve.filterBytes", 65_000);
+
   private record Total(Provenance provenance, Volume volume, long destination) {}
 
   private final ModelSite site;
@@ -48,7 +58,7 @@ public final class ModelEngine implements Engine {
 
   @Override
   public Cancellable contribute(Query query, Consumer<Contribution> done) {
-    Shape shape = Shape.of(query.getSql());
+    Shape shape = Shape.of(query);
     double millis = site.charge(MILLIS_PER_JOB + shape.scanMillis() * site.size());
     return work.submit(query, millis, () -> done.accept(contribution(query, shape)));
   }
@@ -80,7 +90,7 @@ public final class ModelEngine implements Engine {
       List<Bundle> slices,
       Layout layout,
       Consumer<Computed<List<Bundle>>> done) {
-    Shape shape = Shape.of(query.getSql());
+    Shape shape = Shape.of(query);
     Total input = input(shape, stage, slices);
     if (stage == 1) {
       site.countRehashed(input.volume().rows());
@@ -102,9 +112,49 @@ public final class ModelEngine implements Engine {
 
   @Override
   public Cancellable finish(Query query, List<Bundle> slices, Consumer<Computed<ByteString>> done) {
-    Shape shape = Shape.of(query.getSql());
+    Shape shape = Shape.of(query);
     Total input = input(shape, shape.lastStage(), slices);
+    if (query.getPlan().getSieve().getCounting()) {
+      Parcel filter =
+          new Parcel(
+              FILTER_BYTES,
+              query.getIssuedAtMillis(),
+              input.provenance(),
+              Volume.NOTHING,
+              Parcel.UNDEALT);
+      return compute(query, 0, () -> filter.toBatch(0, 0).getData(), done);
+    }
     return compute(query, input.volume().rows() * MILLIS_PER_ROW, input.provenance()::toJson, done);
+  }
+
+  @Override
+  public Cancellable count(Query query, Bundle contribution, Consumer<Computed<Bundle>> done) {
+    Parcel whole = Parcel.decode(contribution.getBatches(0).getData());
+    Flow flow = Shape.COUNTING.flows().getFirst();
+    Parcel counts = Dealer.parcel(query, flow, whole.provenance(), whole.volume(), Parcel.UNDEALT);
+    return compute(
+        query,
+        whole.volume().rows() * MILLIS_PER_HASHED_ROW,
+        () -> Bundle.newBuilder().addBatches(counts.toBatch(0, 0)).build(),
+        done);
+  }
+
+  @Override
+  public Cancellable sift(
+      Query query, Bundle contribution, ByteString filter, Consumer<Computed<Bundle>> done) {
+    Parcel whole = Parcel.decode(contribution.getBatches(0).getData());
+    Volume survivors =
+        new Volume(
+            Math.round(whole.volume().common() * COMMON_SURVIVING),
+            Math.round(whole.volume().rare() * RARE_SURVIVING),
+            0);
+    Flow flow = Shape.of(query).flows().getFirst();
+    Parcel sifted = Dealer.parcel(query, flow, whole.provenance(), survivors, Parcel.UNDEALT);
+    return compute(
+        query,
+        whole.volume().rows() * MILLIS_PER_HASHED_ROW,
+        () -> contribution.toBuilder().setBatches(0, sifted.toBatch(0, 0)).build(),
+        done);
   }
 
   @Override
@@ -114,9 +164,10 @@ public final class ModelEngine implements Engine {
 
   private <T> Cancellable compute(
       Query query, double coreMillis, Supplier<T> result, Consumer<Computed<T>> done) {
+    double cost = query.getPlan().getSieve().getCounting() ? COST_OF_COUNTING : 1;
     return work.submit(
         query,
-        site.charge(MILLIS_PER_JOB + coreMillis),
+        site.charge(MILLIS_PER_JOB + cost * coreMillis),
         () ->
             done.accept(
                 site.isFailing()
@@ -150,7 +201,7 @@ public final class ModelEngine implements Engine {
   }
 
   private static Bundle merged(Query query, List<Bundle> bundles) {
-    Shape shape = Shape.of(query.getSql());
+    Shape shape = Shape.of(query);
     Bundle.Builder merged = Bundle.newBuilder();
     for (int exchange = 0; exchange < shape.flows().size(); exchange++) {
       Flow flow = shape.flows().get(exchange);

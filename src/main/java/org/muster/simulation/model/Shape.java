@@ -16,6 +16,7 @@ import org.muster.plan.Exchange;
 import org.muster.plan.Plan;
 import org.muster.plan.Stage;
 import org.muster.query.CoveredSite;
+import org.muster.query.Query;
 
 /**
  * A kind of question: its stages and exchanges, and what they cost at full size. The first six are
@@ -79,6 +80,16 @@ public enum Shape {
           fromStage(1, BROADCAST, 16, 1),
           fromStage(2, GATHER, 16, 0.0003)),
       List.of(once(0), everywhere(1, 2, 3), once(0, 4))),
+  /**
+   * The first pass of a flagship that has a sieve. Its sites' rows come from their contributions.
+   */
+  COUNTING(
+      0,
+      0,
+      List.of(
+          fromSites(HASH, 1, new Volume(4_500, 15_500, 0), 80_000), fromStage(1, GATHER, 1, 0.003)),
+      List.of(everywhere(0), once(1))),
+
   /** Fails at every site whose sequence is odd, as a division by zero might. */
   DIVISION_BY_ZERO(0, 2, List.of(fromSites(GATHER, 8, new Volume(1, 0, 0), 1)), List.of(once(0)));
 
@@ -97,6 +108,10 @@ public enum Shape {
   /** A model query's text is its shape's label and a number. */
   static Shape of(String sql) {
     return valueOf(sql.substring(0, sql.indexOf(' ')));
+  }
+
+  static Shape of(Query query) {
+    return query.getPlan().getSieve().getCounting() ? COUNTING : of(query.getSql());
   }
 
   public String sql(int number) {
@@ -121,6 +136,10 @@ public enum Shape {
     for (Flow flow : flows) {
       plan.addExchanges(
           Exchange.newBuilder().setStage(flow.stage()).setDistribution(flow.distribution()));
+    }
+    if ((this == FLAGSHIP || this == FLAGSHIP_ANY_BLOCKLIST)
+        && Boolean.getBoolean("muster.sieve")) {
+      plan.getSieveBuilder().setThreshold(40).addSifted(0);
     }
     if (this == SKEWED_JOIN) {
       plan.getExchangesBuilder(0).setSpreadAgainst(1);
