@@ -66,7 +66,7 @@ succeeded shook hands with every cell; and calls were probed before a reply coul
 
 Now a peer keeps quiet if a fifth of its neighbours have already reported as much; only heavy roles are
 spared or pre-linked; probes wait for a usual reply; and a partition must be worth its slices. All four
-went in together (3bd9c07 has them), so we do not know each one's share. In one run, 2 of 140 missed,
+went in together (92522ce), so we do not know each one's share. In one run, 2 of 140 missed,
 with a median of 8.8 s. That is still far from the goal of 3 s, and the loops still take most of the
 machine. **The attack load has been run since only at 240 sites** (steady p99 2.4 s). The changes make a stall slower to
 notice. The test that a stall is noticed within 1.1 s failed on them, so the wait before a first probe

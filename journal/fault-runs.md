@@ -70,3 +70,14 @@ everything, and made the next wave. It now keeps its last rate for 30 s.
 The last run also had the steadiest machine, so how much of its gain is due to the change is not known. In a
 pact of 3,000 a peer holds too few queries for turnover to count, and the queues decide alone. One risk is
 untested: a surge whose waits stay near 15 s could tip into the short queue, and stay there.
+
+## On twelve machines
+
+Run twice, at 7c9c2bb and 3bd9c07, with 36 sites under load: losses of power that drop unsynced writes
+(in the first run also of all machines at once), a partition of three machines from nine, a full disk,
+a destroyed machine, and clocks ten minutes ahead and behind. All six checks held both times, over
+2,570 and 15,651 answers, and 12,956 and 7,839 acknowledged batches.
+
+A different run on such machines found a plain bug. Test pacts took their ports from below 32,768,
+assuming Linux's usual range for outgoing connections. These machines' range began at 16,384, and peers
+found their ports taken. `Ports` now reads the range.
