@@ -85,3 +85,10 @@ The sweep of 10,000 seeds at 2c93b53 had one failure, seed 5718, on links that l
 root's reply was lost 18 s into the query. The asking peer put the query again, and the root, which had
 forgotten it, started from nothing. A root now keeps an answer for 8 s. With only that change on that
 commit, the seed passes.
+
+## Still open: seed 4686
+
+All 10,000 seeds passed at 3bd9c07. The next change to the protocol, of one constant, shifts every run,
+and at 9611f7b one seed fails: `./muster simulate mixed --seed 4686`. Some sites in it are each cut from
+many others. A query is refused, with no root replying, while 124 of 127 sites are healthy. No answer is
+wrong. **The cause has not been found.** The earlier pass shows only that such cases are rare.
