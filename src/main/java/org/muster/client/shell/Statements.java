@@ -1,5 +1,6 @@
 package org.muster.client.shell;
 
+import org.muster.data.sql.syntax.Lexeme;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -11,22 +12,18 @@ import java.util.regex.Pattern;
  * @param rest what follows the last one; empty if that is only space and comments
  */
 record Statements(List<String> complete, String rest) {
-  private static final Pattern PIECE =
-      Pattern.compile(
-          "(?<blank>--[^\\n]*|/\\*.*?\\*/|\\s+)|/\\*.*|'[^']*'?|\"[^\"]*\"?|.", Pattern.DOTALL);
-
   static Statements of(String text) {
     List<String> complete = new ArrayList<>();
     int start = 0;
     boolean blank = true;
-    for (Matcher piece = PIECE.matcher(text); piece.find(); ) {
-      if (piece.group().equals(";")) {
+    for (Lexeme piece : Lexeme.split(text)) {
+      if (piece.in(text).equals(";")) {
         if (!blank) {
           complete.add(text.substring(start, piece.start()).strip());
         }
         start = piece.end();
         blank = true;
-      } else if (piece.group("blank") == null) {
+      } else if (piece.kind() != Lexeme.Kind.BLANK) {
         blank = false;
       }
     }

@@ -11,6 +11,7 @@ class StatementsTest {
     assertThat(Statements.of("SELECT 'it''s;' AS \";\" /* ; */; SELECT 2 -- ;"))
         .isEqualTo(new Statements(List.of("SELECT 'it''s;' AS \";\" /* ; */"), "SELECT 2 -- ;"));
     assertThat(Statements.of("SELECT 'open;").complete()).isEmpty();
+    assertThat(Statements.of("SELECT $$;$$, E'\\';' /* /* */ ; */;").complete()).hasSize(1);
     assertThat(Statements.of("SELECT 1;; -- it's done"))
         .isEqualTo(new Statements(List.of("SELECT 1"), ""));
   }

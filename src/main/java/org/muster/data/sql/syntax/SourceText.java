@@ -1,5 +1,8 @@
 package org.muster.data.sql.syntax;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.EnumSet;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,10 +19,8 @@ import java.util.regex.Pattern;
  * preserved.
  */
 record SourceText(String text, Map<Integer, String> operatorsByOffset) {
-  private static final Pattern QUOTED =
-      Pattern.compile(
-          "(?s)--[^\\n]*+|/\\*.*?\\*/|\\b[eE]'(?:[^'\\\\]++|\\\\.|'')*+'|'[^']*+'|\"[^\"]*+\""
-              + "|\\$(\\w*+)\\$.*?\\$\\1\\$");
+  private static final Set<Lexeme.Kind> QUOTED =
+      EnumSet.of(Lexeme.Kind.STRING, Lexeme.Kind.DOLLAR_STRING, Lexeme.Kind.QUOTED_NAME, Lexeme.Kind.UNFINISHED);
 
   private static final String CAST_TO =
       "(?:::\\s*+|\\bas\\s++(?=[\\w ]++(?:\\([\\d, ]++\\))?\\s*+\\)))";
@@ -53,9 +54,12 @@ record SourceText(String text, Map<Integer, String> operatorsByOffset) {
   static SourceText of(String sql) {
     char[] folded = sql.toCharArray();
     char[] unquoted = sql.toCharArray();
-    Matcher quoted = QUOTED.matcher(sql);
-    while (quoted.find()) {
-      Arrays.fill(unquoted, quoted.start(), quoted.end(), '\0');
+    for (Lexeme lexeme : Lexeme.split(sql)) {
+      if (lexeme.kind() == Lexeme.Kind.BLANK) {
+        Arrays.fill(unquoted, lexeme.start(), lexeme.end(), ' ');
+      } else if (QUOTED.contains(lexeme.kind())) {
+        Arrays.fill(unquoted, lexeme.start(), lexeme.end(), '\0');
+      }
     }
     for (int i = 0; i < unquoted.length; i++) {
       if (unquoted[i] >= 'A' && unquoted[i] <= 'Z') {
@@ -71,7 +75,7 @@ record SourceText(String text, Map<Integer, String> operatorsByOffset) {
             throw new Rejection(message, offset(sql, found.start()));
           }
         });
-    EMPTY_SELECT.matcher(code).results().forEach(empty -> folded[empty.start(1)] = '*');
+    EMPTY_SELECT.matcher(code).results().mapToInt(empty -> empty.start(1)).filter(gap -> Character.isWhitespace(folded[gap])).forEach(gap -> folded[gap] = '*');
     Map<Integer, String> operators = new HashMap<>();
     Matcher operator = UNPARSABLE.matcher(code);
     while (operator.find()) {
@@ -89,7 +93,7 @@ record SourceText(String text, Map<Integer, String> operatorsByOffset) {
       return;
     }
     String operator = operatorsByOffset.get(tree.path("query_location").asInt(-1));
-    if (operator != null && tree instanceof com.fasterxml.jackson.databind.node.ObjectNode node) {
+    if (operator != null && tree instanceof ObjectNode node) {
       node.put("function_name", operator);
     }
     tree.forEach(this::restoreOperators);

@@ -1,5 +1,6 @@
 package org.muster.site.postgres.statement;
 
+import org.muster.data.sql.syntax.Lexeme;
 import java.util.List;
 import java.util.Optional;
 import org.muster.client.Answer;
@@ -85,7 +86,7 @@ public final class Interpreter {
         return new Call(statement, start, argument + 1, Optional.empty());
       }
       boolean literal =
-          statement.kind(argument) == SqlText.Kind.STRING || statement.has(argument, "null");
+          statement.kind(argument) == Lexeme.Kind.STRING || statement.has(argument, "null");
       if (!literal || !statement.has(argument + 1, ")")) {
         throw new SqlError(State.INVALID_QUERY, function + " takes an answer's ID, in quotes.");
       }

@@ -1,5 +1,6 @@
 package org.muster.site.postgres.statement;
 
+import org.muster.data.sql.syntax.Lexeme;
 import com.google.common.collect.ImmutableSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,7 +43,7 @@ final class SessionCommands {
   }
 
   static boolean covers(SqlText statement) {
-    return statement.kind(0) == SqlText.Kind.WORD && WORDS.contains(statement.value(0));
+    return statement.kind(0) == Lexeme.Kind.WORD && WORDS.contains(statement.value(0));
   }
 
   boolean inTransaction() {

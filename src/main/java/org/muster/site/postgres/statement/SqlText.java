@@ -1,5 +1,7 @@
 package org.muster.site.postgres.statement;
 
+import org.muster.data.sql.syntax.Lexeme.Kind;
+import org.muster.data.sql.syntax.Lexeme;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -11,56 +13,24 @@ import java.util.regex.Pattern;
  * which words are not inside strings or comments. Parsing is the planner's business.
  */
 public final class SqlText {
-  enum Kind {
-    WORD,
-    QUOTED_NAME,
-    STRING,
-    NUMBER,
-    PARAMETER,
-    SYMBOL
-  }
-
   /**
    * @param value a word in lower case; a name or a plain string without its quotes
    * @param depth how many brackets are open around it
    */
   record Token(Kind kind, String value, int start, int end, int depth) {}
 
-  private static final Pattern LEXEME =
-      Pattern.compile(
-          """
-          (?<blank>\\s++|--[^\\n\\r]*+)
-          |(?<string>[eE]'(?:[^'\\\\]++|\\\\.|'')*+'|'(?:[^']++|'')*+')
-          |(?<name>"(?:[^"]++|"")*+")
-          |(?<parameter>\\$[1-9]\\d{0,3}+(?!\\d))
-          |(?<dollars>\\$(?:[\\p{L}_][\\p{L}\\w]*+)?\\$)
-          |(?<word>[\\p{L}_][\\p{L}\\w$]*+)
-          |(?<number>\\d++(?:\\.\\d*+)?|\\.\\d++)
-          |/\\*|.""",
-          Pattern.COMMENTS | Pattern.DOTALL);
-  private static final Pattern COMMENT_MARK = Pattern.compile("/\\*|\\*/");
-
   private final String text;
   private final List<Token> tokens = new ArrayList<>();
 
   public SqlText(String text) {
     this.text = text;
-    Matcher lexeme = LEXEME.matcher(text);
     int depth = 0;
-    for (int start = 0, end; start < text.length(); start = end) {
-      lexeme.region(start, text.length()).lookingAt();
-      String found = lexeme.group();
-      end = lexeme.end();
-      if (found.equals("/*")) {
-        end = endOfComment(start);
-      } else if (lexeme.group("dollars") != null) {
-        int closing = text.indexOf(found, end);
-        String value = text.substring(end, closing < 0 ? text.length() : closing);
-        end = closing < 0 ? text.length() : closing + found.length();
-        tokens.add(new Token(Kind.STRING, value, start, end, depth));
-      } else if (lexeme.group("blank") == null) {
+    for (Lexeme lexeme : Lexeme.split(text)) {
+      if (lexeme.kind() != Kind.BLANK) {
+        String found = lexeme.in(text);
         depth -= found.equals(")") ? 1 : 0;
-        tokens.add(token(lexeme, depth));
+        Kind kind = lexeme.kind() == Kind.DOLLAR_STRING ? Kind.STRING : lexeme.kind();
+        tokens.add(new Token(kind, valueOf(lexeme.kind(), found), lexeme.start(), lexeme.end(), depth));
         depth += found.equals("(") ? 1 : 0;
       }
     }
@@ -193,36 +163,14 @@ public final class SqlText {
     }
   }
 
-  private static Token token(Matcher lexeme, int depth) {
-    String value = lexeme.group();
-    Kind kind = Kind.SYMBOL;
-    if (lexeme.group("string") != null) {
-      kind = Kind.STRING;
-      value = value.substring(value.indexOf('\'') + 1, value.length() - 1).replace("''", "'");
-    } else if (lexeme.group("name") != null) {
-      kind = Kind.QUOTED_NAME;
-      value = value.substring(1, value.length() - 1).replace("\"\"", "\"");
-    } else if (lexeme.group("parameter") != null) {
-      kind = Kind.PARAMETER;
-      value = value.substring(1);
-    } else if (lexeme.group("word") != null) {
-      kind = Kind.WORD;
-      value = value.toLowerCase(Locale.ROOT);
-    } else if (lexeme.group("number") != null) {
-      kind = Kind.NUMBER;
-    }
-    return new Token(kind, value, lexeme.start(), lexeme.end(), depth);
-  }
-
-  /** Comments nest. */
-  private int endOfComment(int start) {
-    Matcher mark = COMMENT_MARK.matcher(text).region(start, text.length());
-    for (int open = 0; mark.find(); ) {
-      open += mark.group().equals("/*") ? 1 : -1;
-      if (open == 0) {
-        return mark.end();
-      }
-    }
-    return text.length();
+  private static String valueOf(Kind kind, String found) {
+    return switch (kind) {
+      case STRING -> found.substring(found.indexOf('\'') + 1, found.length() - 1).replace("''", "'");
+      case DOLLAR_STRING -> found.substring(found.indexOf('$', 1) + 1, found.lastIndexOf('$', found.length() - 2));
+      case QUOTED_NAME -> found.substring(1, found.length() - 1).replace("\"\"", "\"");
+      case PARAMETER -> found.substring(1);
+      case WORD -> found.toLowerCase(Locale.ROOT);
+      case BLANK, NUMBER, SYMBOL, UNFINISHED -> found;
+    };
   }
 }
