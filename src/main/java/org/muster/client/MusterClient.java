@@ -57,10 +57,6 @@ public final class MusterClient {
     this.token = token;
   }
 
-  public URI url() {
-    return url;
-  }
-
   public Status status() throws IOException {
     return Json.MAPPER.convertValue(get("/v1/status"), Status.class);
   }

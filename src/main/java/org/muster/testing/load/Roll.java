@@ -58,10 +58,6 @@ public final class Roll {
     return unnamed < founders ? Optional.of("it leaves out " + SeededPact.siteName(unnamed)) : flaw;
   }
 
-  public int members() {
-    return members;
-  }
-
   public double coverage() {
     return (double) covered.cardinality() / members;
   }

@@ -46,11 +46,6 @@ public record PactDesign(
     return new PactDesign(UUID.randomUUID().toString(), founders, 1, false, null, null, List.of());
   }
 
-  public PactDesign withSeed(String other) {
-    return new PactDesign(
-        other, founders, sitesPerProcess, addressPerSite, logs, network, javaOptions);
-  }
-
   public PactDesign withSitesPerProcess(int count) {
     return new PactDesign(seed, founders, count, addressPerSite, logs, network, javaOptions);
   }

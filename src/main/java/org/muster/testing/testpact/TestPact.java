@@ -135,10 +135,6 @@ public final class TestPact implements AutoCloseable {
     return sites().get(number);
   }
 
-  public static void awaitReady(List<PactSite> sites) throws IOException {
-    awaitReady(sites, Map.of());
-  }
-
   private static void awaitReady(List<PactSite> sites, Map<String, Process> byPidFile)
       throws IOException {
     for (PactSite site : sites) {

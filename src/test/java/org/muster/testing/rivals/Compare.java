@@ -107,7 +107,7 @@ public final class Compare {
     Contest contest = Contest.frozen(sites, scale);
     MusterPact pact = pact("muster", THIS_CHECKOUT, contest, 1);
     pact.start();
-    try (Session pool = new PooledDuckDb(contest, folder.resolve("pooled.duckdb"));
+    try (Session pool = PooledDuckDb.open(contest, folder.resolve("pooled.duckdb"));
         Session session = pact.open()) {
       Heat.checkRows(pool, contest);
       Heat.checkRows(session, contest);

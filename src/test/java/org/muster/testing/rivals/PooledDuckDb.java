@@ -20,7 +20,7 @@ import org.muster.data.synthetic.SiteLogs;
  * The floor: every site's logs in one DuckDB file, which the pact forbids, and the question written
  * by hand for it. It has one thread, so that no CPU goes on waiting.
  */
-final class PooledDuckDb implements Contender.Session {
+final class PooledDuckDb {
   private static final String FLAGSHIP =
       """
       WITH by_site AS MATERIALIZED (
@@ -39,12 +39,11 @@ final class PooledDuckDb implements Contender.Session {
         count(DISTINCT (high, low)), sum(bytes) AS total_bytes
       FROM listed GROUP BY ALL ORDER BY total_bytes DESC, family, net_high, net_low LIMIT 100""";
 
-  private final DuckDBConnection connection;
-  private final String sql;
+  private PooledDuckDb() {}
 
-  PooledDuckDb(Contest contest, Path file) throws SQLException {
-    connection = DriverManager.getConnection("jdbc:duckdb:" + file).unwrap(DuckDBConnection.class);
-    sql =
+  static Contender.Session open(Contest contest, Path file) throws SQLException {
+    DuckDBConnection connection = DriverManager.getConnection("jdbc:duckdb:" + file).unwrap(DuckDBConnection.class);
+    String sql =
         FLAGSHIP.formatted(
             contest.asOf().minusSeconds(Contest.WINDOW_SECONDS).toEpochMilli(),
             contest.flagship().threshold());
@@ -55,41 +54,20 @@ final class PooledDuckDb implements Contender.Session {
           CREATE TABLE blocklist (site INT, family UTINYINT, network_high UBIGINT, network_low UBIGINT,
             bits INT, high_mask UBIGINT, low_mask UBIGINT)""");
       for (int site = 0; site < contest.sites(); site++) {
-        load(contest.scenario().site(site), contest.sequence());
+        load(connection, contest.scenario().site(site), contest.sequence());
       }
       statement.execute("CHECKPOINT; SET threads = 1");
     }
+    return new JdbcSession(connection, sql, PooledDuckDb::texts);
   }
 
-  @Override
-  public List<List<String>> rows() throws SQLException {
-    List<List<String>> rows = new ArrayList<>();
-    try (Statement statement = connection.createStatement();
-        ResultSet result = statement.executeQuery(sql)) {
-      while (result.next()) {
-        IpAddress address = new IpAddress(result.getInt(1), result.getLong(2), result.getLong(3));
-        String network = new IpNetwork(address, address.family() == 4 ? 24 : 48).toString();
-        rows.add(List.of(network, result.getString(4), result.getString(5)));
-      }
-    }
-    return rows;
+  private static List<String> texts(ResultSet row) throws SQLException {
+    IpAddress address = new IpAddress(row.getInt(1), row.getLong(2), row.getLong(3));
+    String network = new IpNetwork(address, address.family() == 4 ? 24 : 48).toString();
+    return List.of(network, row.getString(4), row.getString(5));
   }
 
-  @Override
-  public void ask() throws SQLException {
-    rows();
-  }
-
-  @Override
-  public void close() {
-    try {
-      connection.close();
-    } catch (SQLException failure) {
-      throw new IllegalStateException(failure);
-    }
-  }
-
-  private void load(SiteLogs logs, long sequence) throws SQLException {
+  private static void load(DuckDBConnection connection, SiteLogs logs, long sequence) throws SQLException {
     List<long[]> flows = new ArrayList<>();
     logs.scan(
         Table.FLOWS,

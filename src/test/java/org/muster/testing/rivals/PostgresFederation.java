@@ -64,33 +64,7 @@ final class PostgresFederation implements Contender {
   public Session open() throws SQLException {
     Connection connection = coordinator().connect();
     connection.setNetworkTimeout(Runnable::run, 30_000);
-    return new Session() {
-      @Override
-      public List<List<String>> rows() throws SQLException {
-        List<List<String>> rows = new ArrayList<>();
-        try (Statement statement = connection.createStatement();
-            ResultSet result = statement.executeQuery(flagship())) {
-          while (result.next()) {
-            rows.add(List.of(result.getString(1), result.getString(2), result.getString(3)));
-          }
-        }
-        return rows;
-      }
-
-      @Override
-      public void ask() throws SQLException {
-        rows();
-      }
-
-      @Override
-      public void close() {
-        try {
-          connection.close();
-        } catch (SQLException failure) {
-          throw new IllegalStateException(failure);
-        }
-      }
-    };
+    return new JdbcSession(connection, flagship(), row -> List.of(row.getString(1), row.getString(2), row.getString(3)));
   }
 
   @Override
