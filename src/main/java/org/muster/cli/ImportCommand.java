@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import org.muster.client.MusterClient;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.Schema;
-import org.muster.data.ingest.Tally;
+import org.muster.data.ingest.RecordTally;
 import org.muster.data.ingest.files.Importer;
 import org.muster.data.ingest.files.LogFormat;
 import org.muster.data.ingest.lines.LineOptions;
@@ -79,7 +79,7 @@ final class ImportCommand implements Callable<Integer> {
                 client.ingest(Schema.name(table), BodyPublishers.ofByteArray(csv), key),
             problem -> notes().println(terminal ? ERASE_LINE + problem : problem));
     run(importer, totalBytes);
-    Tally tally = importer.tally();
+    RecordTally tally = importer.tally();
     spec.commandLine().getOut().println(summary(tally));
     return tally.stored() == 0 && tally.malformedInAll() > 0 ? ExitCode.SOFTWARE : ExitCode.OK;
   }
@@ -131,7 +131,7 @@ final class ImportCommand implements Callable<Integer> {
     notes().append(terminal ? ERASE_LINE + text : text + "\n").flush();
   }
 
-  private static String summary(Tally tally) {
+  private static String summary(RecordTally tally) {
     String reasons =
         tally.malformed().entrySet().stream()
             .map(count -> count.getValue() + " " + count.getKey())

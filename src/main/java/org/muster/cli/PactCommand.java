@@ -10,8 +10,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.Charter;
+import org.muster.core.roster.CharterRules;
 import org.muster.core.roster.Roster;
-import org.muster.core.roster.Rules;
 import org.muster.core.roster.SignedRecord;
 import org.muster.site.enrolment.Papers;
 import org.muster.site.enrolment.Wording;
@@ -50,7 +50,7 @@ final class PactCommand {
       throws IOException {
     Charter.Builder draft =
         Charter.newBuilder()
-            .setVersion(Rules.VERSION)
+            .setVersion(CharterRules.VERSION)
             .setName(name)
             .setSignaturesNeeded(signatures);
     for (Path steward : stewards) {

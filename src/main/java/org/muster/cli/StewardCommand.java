@@ -5,7 +5,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import org.muster.core.identity.Signatures;
 import org.muster.core.identity.SigningKey;
-import org.muster.core.roster.Rules;
+import org.muster.core.roster.CharterRules;
 import org.muster.core.roster.Steward;
 import org.muster.site.enrolment.Papers;
 import org.muster.site.enrolment.Stewardship;
@@ -23,7 +23,7 @@ final class StewardCommand {
 
   @Command(description = "Make a steward's key in this folder.")
   void init(@Parameters(paramLabel = "NAME") String name) throws IOException {
-    Rules.checkName("steward's name", name);
+    CharterRules.checkName("steward's name", name);
     SigningKey key = SigningKey.generate();
     key.write(Path.of(name + ".key"));
     Papers.write(
@@ -47,7 +47,7 @@ final class StewardCommand {
           String reason,
       @Parameters(paramLabel = "SITE") String site)
       throws IOException {
-    Rules.checkName("site's name", site);
+    CharterRules.checkName("site's name", site);
     Stewardship steward = signer.open();
     Path file = Path.of(site + ".expulsion");
     out().println(Wording.of(steward.expel(site, reason, file), steward.charter()));

@@ -1,10 +1,8 @@
 package org.muster.client.shell;
 
-import org.muster.data.sql.syntax.Lexeme;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import org.muster.data.sql.syntax.Lexeme;
 
 /**
  * Typed text, cut at the semicolons that are outside quotes and comments.

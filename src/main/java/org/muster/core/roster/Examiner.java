@@ -1,6 +1,6 @@
 package org.muster.core.roster;
 
-import static org.muster.core.roster.Rules.require;
+import static org.muster.core.roster.CharterRules.require;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -27,7 +27,7 @@ final class Examiner {
       CacheBuilder.newBuilder().weakValues().build();
 
   Examiner(Charter charter) {
-    Rules.check(charter);
+    CharterRules.check(charter);
     this.charter = charter;
     this.pact = Records.pactOf(charter);
     this.founders = Maps.uniqueIndex(charter.getFoundersList(), SiteDetails::getSite);
@@ -73,7 +73,7 @@ final class Examiner {
   }
 
   private Map<KindCase, Entry> entries(SiteRecords records) {
-    Rules.checkName("site's name", records.getSite());
+    CharterRules.checkName("site's name", records.getSite());
     require(records.getRecordsCount() > 0, "there is no record");
     require(records.getSerializedSize() <= MAX_RECORDS_BYTES, "the records are too large");
     Map<KindCase, Entry> entries = new EnumMap<>(KindCase.class);
@@ -91,13 +91,13 @@ final class Examiner {
     switch (statement.getKindCase()) {
       case ADMISSION -> {
         SiteDetails details = statement.getAdmission().getDetails();
-        Rules.check(details);
+        CharterRules.check(details);
         require(details.getSite().equals(statement.getSite()), "the record names two sites");
         require(generation > 0, "an admission's generation starts at 1");
       }
       case MOVE -> {
         Statement.Move move = statement.getMove();
-        Rules.checkLink(move.getAddress(), move.getLinkMegabits());
+        CharterRules.checkLink(move.getAddress(), move.getLinkMegabits());
         require(move.getGeneration() == generation, "the move belongs to another admission");
       }
       case RESIGNATION ->

@@ -21,7 +21,7 @@ public final class SeededPact {
     this.seed = seed;
     Charter.Builder charter =
         Charter.newBuilder()
-            .setVersion(Rules.VERSION)
+            .setVersion(CharterRules.VERSION)
             .setName("test")
             .setSignaturesNeeded(SIGNATURES_NEEDED);
     for (int index = 0; index < STEWARDS; index++) {

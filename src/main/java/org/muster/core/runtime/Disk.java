@@ -12,8 +12,6 @@ public interface Disk {
 
   Optional<ByteString> read(String name) throws IOException;
 
-  void delete(String name) throws IOException;
-
   /** Sorted. */
   List<String> names() throws IOException;
 }

@@ -4,14 +4,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One record cannot be used. It has no stack trace, since a bad source throws millions. */
 public final class MalformedException extends RuntimeException {
-  private final Reason reason;
+  private final DropReason reason;
 
-  public MalformedException(Reason reason, @Nullable String detail) {
+  public MalformedException(DropReason reason, @Nullable String detail) {
     super(detail, null, false, false);
     this.reason = reason;
   }
 
-  public Reason reason() {
+  public DropReason reason() {
     return reason;
   }
 }

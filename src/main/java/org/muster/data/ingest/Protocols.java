@@ -37,7 +37,7 @@ public final class Protocols {
       default -> {
         Integer number = Ints.tryParse(text);
         if (number == null) {
-          throw new MalformedException(Reason.BAD_VALUE, "unknown protocol '" + text + "'");
+          throw new MalformedException(DropReason.BAD_VALUE, "unknown protocol '" + text + "'");
         }
         yield number;
       }

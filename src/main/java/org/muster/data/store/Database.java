@@ -49,13 +49,14 @@ final class Database implements AutoCloseable {
     writer = origin.duplicate();
   }
 
-  static Database open(Folder folder, String site, Limits limits) throws IOException, SQLException {
+  static Database open(StoreFolder folder, String site, Limits limits)
+      throws IOException, SQLException {
     if (!Files.exists(folder.database())) {
       create(folder, site, limits);
     }
     if (Files.exists(folder.writeAheadLog())) {
       // A killed process may have written a batch and not synced it. It is about to be served.
-      Folder.sync(folder.writeAheadLog());
+      StoreFolder.sync(folder.writeAheadLog());
     }
     Database database = new Database(folder.database(), limits);
     try {
@@ -69,7 +70,7 @@ final class Database implements AutoCloseable {
   }
 
   /** Builds the file under another name, so that a crash cannot leave half a database. */
-  private static void create(Folder folder, String site, Limits limits)
+  private static void create(StoreFolder folder, String site, Limits limits)
       throws IOException, SQLException {
     Path draft = folder.database().resolveSibling("draft.duckdb");
     Files.deleteIfExists(draft);
@@ -90,7 +91,7 @@ final class Database implements AutoCloseable {
     folder.syncNames();
   }
 
-  private void checkOwner(Folder folder, String site) throws SQLException, StoreException {
+  private void checkOwner(StoreFolder folder, String site) throws SQLException, StoreException {
     try (Statement statement = writer.createStatement();
         ResultSet owner = statement.executeQuery("SELECT * FROM owner")) {
       owner.next();

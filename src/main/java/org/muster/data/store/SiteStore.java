@@ -34,7 +34,7 @@ public final class SiteStore implements Closeable {
     T run(Open open) throws SQLException, IOException;
   }
 
-  private final Folder folder;
+  private final StoreFolder folder;
   private final String site;
   private final Limits limits;
   private final Pins pins;
@@ -46,7 +46,7 @@ public final class SiteStore implements Closeable {
   private long blocklistsDeletedBefore;
   private long recordsDeletedBefore = Head.NEVER;
 
-  private SiteStore(Folder folder, String site, Limits limits) {
+  private SiteStore(StoreFolder folder, String site, Limits limits) {
     this.folder = folder;
     this.site = site;
     this.limits = limits;
@@ -59,7 +59,7 @@ public final class SiteStore implements Closeable {
 
   /** Makes the folder if there is none, and locks it. */
   public static SiteStore open(Path folder, String site, Limits limits) throws StoreException {
-    SiteStore store = new SiteStore(Folder.lock(folder), site, limits);
+    SiteStore store = new SiteStore(StoreFolder.lock(folder), site, limits);
     try {
       store.ensureOpen();
       return store;

@@ -12,13 +12,13 @@ import java.util.Optional;
 import org.muster.site.api.Caller.Right;
 import org.muster.site.http.Exchange;
 import org.muster.site.http.HttpException;
-import org.muster.site.http.Router;
+import org.muster.site.http.RequestRouter;
 
 /**
  * The table of calls, filled before the server starts. A call is named as in {@code "GET
  * /v1/answers/{id}"}; only a path's last part can be a parameter.
  */
-public final class Routes implements Router {
+public final class Routes implements RequestRouter {
   private static final String BEARER = "Bearer ";
   private static final long SMALL_BODY_BYTES = 256 << 10;
 

@@ -17,7 +17,7 @@ import org.muster.site.api.Routes.Call;
 public final class SiteCalls {
   private SiteCalls() {}
 
-  public static void addTo(Routes routes, Site site) {
+  public static void addTo(Routes routes, SiteView site) {
     routes.add("GET /v1/status", call -> reply(call, site.status(), SiteCalls::status));
     routes.add("GET /v1/members", call -> reply(call, site.status(), SiteCalls::members));
     routes.add("GET /v1/keys", call -> reply(call, site.status(), SiteCalls::keys));
@@ -36,7 +36,7 @@ public final class SiteCalls {
         call.exchange()::reply);
   }
 
-  private static JsonNode status(Site.Status status) {
+  private static JsonNode status(SiteView.Status status) {
     return JSON.createObjectNode()
         .put("site", status.site())
         .put("ready", status.ready())
@@ -44,7 +44,7 @@ public final class SiteCalls {
         .put("members", status.roster().members().size());
   }
 
-  private static JsonNode keys(Site.Status status) {
+  private static JsonNode keys(SiteView.Status status) {
     ObjectNode reply = JSON.createObjectNode();
     ObjectNode keys = reply.putObject("keys");
     for (Member member : status.roster().members()) {
@@ -53,7 +53,7 @@ public final class SiteCalls {
     return reply;
   }
 
-  private static JsonNode members(Site.Status status) {
+  private static JsonNode members(SiteView.Status status) {
     ObjectNode reply = JSON.createObjectNode();
     ArrayNode members = reply.putArray("members");
     status.roster().members().stream()

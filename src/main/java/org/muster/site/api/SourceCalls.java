@@ -5,7 +5,7 @@ import static org.muster.site.api.Replies.JSON;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
-import org.muster.data.ingest.Tally;
+import org.muster.data.ingest.RecordTally;
 import org.muster.data.ingest.sources.SourceStatus;
 import org.muster.site.api.Caller.Right;
 
@@ -22,7 +22,7 @@ public final class SourceCalls {
     ObjectNode reply = JSON.createObjectNode();
     ArrayNode list = reply.putArray("sources");
     for (SourceStatus source : sources) {
-      Tally tally = source.tally();
+      RecordTally tally = source.tally();
       ObjectNode entry =
           list.addObject()
               .put("name", source.name())

@@ -10,7 +10,7 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import org.muster.core.identity.SigningKey;
-import org.muster.core.roster.Rules;
+import org.muster.core.roster.CharterRules;
 import org.muster.core.roster.SiteDetails;
 import org.muster.site.configuration.ConfigurationFile;
 import org.muster.site.configuration.LogRetention;
@@ -40,7 +40,7 @@ public record NewSite(
   public SiteDetails writeInto(Path folder) throws IOException {
     SigningKey key = SigningKey.generate();
     SiteDetails complete = details.toBuilder().setPublicKey(key.publicKey()).build();
-    Rules.check(complete);
+    CharterRules.check(complete);
     Path configurationFile = Files.createDirectories(folder).resolve("muster.toml");
     if (Files.exists(configurationFile)) {
       throw new FileAlreadyExistsException(configurationFile.toString());

@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.roster.Charter;
+import org.muster.core.roster.CharterRules;
 import org.muster.core.roster.Records;
-import org.muster.core.roster.Rules;
 import org.muster.core.roster.SignedRecord;
 import org.muster.core.roster.SiteDetails;
 import org.muster.core.roster.SiteRecords;
@@ -35,7 +35,7 @@ public record Stewardship(Charter charter, SigningKey key) {
     }
     if (statement.hasAdmission()) {
       SiteDetails details = statement.getAdmission().getDetails();
-      Rules.check(details);
+      CharterRules.check(details);
       if (!Records.isSignedBy(record, details.getPublicKey())) {
         throw new IOException(file + " is not signed by the key that it asks you to admit.");
       }

@@ -10,7 +10,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import org.muster.site.api.Routes;
-import org.muster.site.api.Site;
+import org.muster.site.api.SiteView;
 import org.muster.site.http.Exchange;
 
 /** {@code /v1/health} for people, {@code /healthz} for probes, {@code /metrics} for Prometheus. */
@@ -20,7 +20,7 @@ public final class HealthCalls {
 
   private HealthCalls() {}
 
-  public static void addTo(Routes routes, Checkup checkup, Site site) {
+  public static void addTo(Routes routes, Checkup checkup, SiteView site) {
     routes.add(
         "GET /v1/health",
         call ->
@@ -40,7 +40,7 @@ public final class HealthCalls {
                 text -> exchange.reply(200, PROMETHEUS_TEXT, ByteString.copyFromUtf8(text))));
   }
 
-  private static void probe(Exchange exchange, Site.Status status) {
+  private static void probe(Exchange exchange, SiteView.Status status) {
     exchange.reply(
         status.ready() ? 200 : 503,
         PLAIN_TEXT,

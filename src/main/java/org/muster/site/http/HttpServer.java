@@ -35,7 +35,8 @@ public final class HttpServer implements AutoCloseable {
   /**
    * @param threads of the NIO kind
    */
-  public HttpServer(EventLoopGroup threads, Settings settings, Router router) throws IOException {
+  public HttpServer(EventLoopGroup threads, Settings settings, RequestRouter router)
+      throws IOException {
     connections = new DefaultChannelGroup(threads.next(), true);
     ChannelFuture bound =
         new ServerBootstrap()
@@ -63,7 +64,7 @@ public final class HttpServer implements AutoCloseable {
     listener = bound.channel();
   }
 
-  private void accept(Channel channel, Settings settings, Router router) {
+  private void accept(Channel channel, Settings settings, RequestRouter router) {
     if (connections.size() >= MAX_CONNECTIONS) {
       var _ = channel.close();
       return;
@@ -75,7 +76,7 @@ public final class HttpServer implements AutoCloseable {
         .addLast(
             new HttpServerCodec(),
             new HttpServerKeepAliveHandler(),
-            new Connection(router, settings.spoolFolder(), settings.patience()));
+            new HttpConnection(router, settings.spoolFolder(), settings.patience()));
   }
 
   public InetSocketAddress address() {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.files.FileDisk;
 import org.muster.data.ingest.files.LogFormat;
 import org.muster.data.ingest.lines.LineOptions;
-import org.muster.data.ingest.sources.Listener;
+import org.muster.data.ingest.sources.ListeningAddress;
 import org.muster.data.ingest.sources.SourceStatus;
 import org.muster.data.ingest.sources.Sources;
 import org.muster.data.store.Retention;
@@ -72,8 +72,8 @@ final class PeerLogs implements Closeable {
       LogFormat format = LogFormat.named(source.format());
       LineOptions options = options(source.timeZone(), source.defaultAction());
       if (source.listen() != null) {
-        Listener listener =
-            new Listener(SiteConfiguration.socket(source.listen()), source.allowed());
+        ListeningAddress listener =
+            new ListeningAddress(SiteConfiguration.socket(source.listen()), source.allowed());
         if (format == LogFormat.NETFLOW) {
           sources.collectFlows(
               listener, new FileDisk(configuration.stateDir().resolve("templates")));

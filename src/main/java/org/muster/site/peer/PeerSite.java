@@ -8,10 +8,10 @@ import org.muster.core.transport.netty.NettyTransport;
 import org.muster.core.transport.netty.Traffic;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.recovery.Standing;
-import org.muster.site.api.Site;
+import org.muster.site.api.SiteView;
 
 /** Reads the peer's state, on its loop, for callers on other threads. */
-final class PeerSite implements Site {
+final class PeerSite implements SiteView {
   private final Loop loop;
   private final ProtocolStack stack;
   private final NettyTransport transport;

@@ -8,14 +8,14 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.muster.site.postgres.statement.Interpreter;
-import org.muster.site.postgres.statement.Literals;
+import org.muster.site.postgres.statement.ParameterLiterals;
 import org.muster.site.postgres.statement.Result;
 import org.muster.site.postgres.statement.SqlText;
-import org.muster.site.postgres.wire.Field;
 import org.muster.site.postgres.wire.Formats;
 import org.muster.site.postgres.wire.Incoming;
 import org.muster.site.postgres.wire.Outgoing;
 import org.muster.site.postgres.wire.Outgoing.Signal;
+import org.muster.site.postgres.wire.ResultColumn;
 import org.muster.site.postgres.wire.SqlError;
 import org.muster.site.postgres.wire.SqlError.State;
 import org.muster.site.postgres.wire.ValueType;
@@ -130,7 +130,7 @@ final class Conversation {
     }
     List<String> literals = new ArrayList<>();
     for (int type : prepared.types()) {
-      literals.add(Literals.of(type, message.value(), formats.isBinary(literals.size())));
+      literals.add(ParameterLiterals.of(type, message.value(), formats.isBinary(literals.size())));
     }
     portals.remove(name);
     if (portals.size() >= MOST_PORTALS) {
@@ -151,14 +151,15 @@ final class Conversation {
     }
     Prepared prepared = statement(name);
     SqlText statement =
-        new SqlText(prepared.sql()).bind(prepared.types().stream().map(Literals::nullOf).toList());
-    List<Field> fields = statement.isEmpty() ? List.of() : interpreter.describe(statement);
+        new SqlText(prepared.sql())
+            .bind(prepared.types().stream().map(ParameterLiterals::nullOf).toList());
+    List<ResultColumn> fields = statement.isEmpty() ? List.of() : interpreter.describe(statement);
     output.parameterTypes(
         prepared.types().stream().map(type -> type == 0 ? ValueType.TEXT.oid() : type).toList());
     sendFields(fields, Formats.TEXT);
   }
 
-  private void sendFields(List<Field> fields, Formats formats) throws IOException {
+  private void sendFields(List<ResultColumn> fields, Formats formats) throws IOException {
     if (fields.isEmpty()) {
       output.signal(Signal.NO_DATA);
     } else {

@@ -30,7 +30,7 @@ public final class PostgresServer implements Closeable {
   private final Services services;
 
   /** By the secret with which a client cancels its question, from another connection. */
-  private final Map<Long, Connection> connections = new ConcurrentHashMap<>();
+  private final Map<Long, PostgresConnection> connections = new ConcurrentHashMap<>();
 
   private PostgresServer(ServerSocket listener, Services services) {
     this.listener = listener;
@@ -62,7 +62,7 @@ public final class PostgresServer implements Closeable {
   @Override
   public void close() throws IOException {
     listener.close();
-    connections.values().forEach(Connection::close);
+    connections.values().forEach(PostgresConnection::close);
   }
 
   private void acceptAll() {
@@ -81,7 +81,8 @@ public final class PostgresServer implements Closeable {
 
   private void admit(Socket socket) {
     long cancelKey = RANDOM.nextLong();
-    Connection connection = new Connection(socket, services, cancelKey, this::cancel);
+    PostgresConnection connection =
+        new PostgresConnection(socket, services, cancelKey, this::cancel);
     if (connections.size() >= MOST_CONNECTIONS) {
       connection.turnAway();
       return;
@@ -100,6 +101,6 @@ public final class PostgresServer implements Closeable {
   }
 
   private void cancel(long cancelKey) {
-    Optional.ofNullable(connections.get(cancelKey)).ifPresent(Connection::cancelQuestion);
+    Optional.ofNullable(connections.get(cancelKey)).ifPresent(PostgresConnection::cancelQuestion);
   }
 }

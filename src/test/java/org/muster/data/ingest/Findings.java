@@ -53,7 +53,7 @@ public final class Findings implements RecordSink {
 
   @Override
   public void malformed(String place, MalformedException problem) {
-    problems.add(Tally.describe(place, problem));
+    problems.add(RecordTally.describe(place, problem));
   }
 
   /** Each row with its fields in the order of the schema. */

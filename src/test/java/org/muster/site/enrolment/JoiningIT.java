@@ -20,8 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.muster.client.MusterClient;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.roster.Charter;
+import org.muster.core.roster.CharterRules;
 import org.muster.core.roster.Records;
-import org.muster.core.roster.Rules;
 import org.muster.core.roster.SiteDetails;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.roster.Steward;
@@ -51,7 +51,7 @@ class JoiningIT {
   void oneContactIsEnoughAndAClosedPortIsReported() throws Exception {
     Charter charter =
         Charter.newBuilder()
-            .setVersion(Rules.VERSION)
+            .setVersion(CharterRules.VERSION)
             .setSignaturesNeeded(1)
             .addStewards(Steward.newBuilder().setName("ada").setPublicKey(steward.publicKey()))
             .addFounders(create(0, address(7900), List.of()))

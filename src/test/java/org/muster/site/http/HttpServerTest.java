@@ -23,7 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.muster.site.http.Router.Action;
+import org.muster.site.http.RequestRouter.Action;
 
 @Timeout(60)
 class HttpServerTest {

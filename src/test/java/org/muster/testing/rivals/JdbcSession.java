@@ -8,7 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Puts one statement to a database, again and again. */
-record JdbcSession(Connection connection, String sql, RowReader reader) implements Contender.Session {
+record JdbcSession(Connection connection, String sql, RowReader reader)
+    implements Contender.Session {
   /** Gives the result's present row as texts. */
   interface RowReader {
     List<String> read(ResultSet result) throws SQLException;

@@ -42,7 +42,8 @@ final class PooledDuckDb {
   private PooledDuckDb() {}
 
   static Contender.Session open(Contest contest, Path file) throws SQLException {
-    DuckDBConnection connection = DriverManager.getConnection("jdbc:duckdb:" + file).unwrap(DuckDBConnection.class);
+    DuckDBConnection connection =
+        DriverManager.getConnection("jdbc:duckdb:" + file).unwrap(DuckDBConnection.class);
     String sql =
         FLAGSHIP.formatted(
             contest.asOf().minusSeconds(Contest.WINDOW_SECONDS).toEpochMilli(),
@@ -67,7 +68,8 @@ final class PooledDuckDb {
     return List.of(network, row.getString(4), row.getString(5));
   }
 
-  private static void load(DuckDBConnection connection, SiteLogs logs, long sequence) throws SQLException {
+  private static void load(DuckDBConnection connection, SiteLogs logs, long sequence)
+      throws SQLException {
     List<long[]> flows = new ArrayList<>();
     logs.scan(
         Table.FLOWS,

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -64,7 +63,10 @@ final class PostgresFederation implements Contender {
   public Session open() throws SQLException {
     Connection connection = coordinator().connect();
     connection.setNetworkTimeout(Runnable::run, 30_000);
-    return new JdbcSession(connection, flagship(), row -> List.of(row.getString(1), row.getString(2), row.getString(3)));
+    return new JdbcSession(
+        connection,
+        flagship(),
+        row -> List.of(row.getString(1), row.getString(2), row.getString(3)));
   }
 
   @Override

@@ -66,13 +66,6 @@ public final class FileDisk implements Disk {
   }
 
   @Override
-  public void delete(String name) throws IOException {
-    if (Files.deleteIfExists(file(name))) {
-      sync(folder);
-    }
-  }
-
-  @Override
   public List<String> names() throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
       return files

@@ -13,7 +13,7 @@ import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
 import org.muster.data.ingest.MalformedException;
 import org.muster.data.ingest.RecordSink;
-import org.muster.data.ingest.Tally;
+import org.muster.data.ingest.RecordTally;
 import org.muster.data.ingest.lines.LineOptions;
 import org.muster.data.store.BadRowException;
 
@@ -26,7 +26,7 @@ public final class Importer implements RecordSink {
   private final Consumer<String> problems;
   private final LogFiles reader;
   private final Map<Table, Upload> uploads = new EnumMap<>(Table.class);
-  private final Tally tally = new Tally();
+  private final RecordTally tally = new RecordTally();
   private volatile CountingInputStream file =
       new CountingInputStream(InputStream.nullInputStream());
   private volatile long bytesOfEarlierFiles;
@@ -43,7 +43,7 @@ public final class Importer implements RecordSink {
   }
 
   /** May be read while the import runs. */
-  public Tally tally() {
+  public RecordTally tally() {
     return tally;
   }
 
@@ -94,7 +94,7 @@ public final class Importer implements RecordSink {
   @Override
   public void malformed(String place, MalformedException problem) {
     if (tally.addMalformed(place, problem) <= PROBLEMS_SHOWN_FOR_A_REASON) {
-      problems.accept(Tally.describe(place, problem));
+      problems.accept(RecordTally.describe(place, problem));
     }
   }
 

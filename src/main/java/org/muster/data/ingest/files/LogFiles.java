@@ -8,8 +8,8 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.muster.data.ingest.DropReason;
 import org.muster.data.ingest.MalformedException;
-import org.muster.data.ingest.Reason;
 import org.muster.data.ingest.RecordSink;
 import org.muster.data.ingest.lines.LineOptions;
 import org.muster.data.ingest.lines.LineParser;
@@ -74,7 +74,7 @@ public final class LogFiles {
             bad ->
                 sink.malformed(
                     name + ":" + bad.line(),
-                    new MalformedException(Reason.BAD_VALUE, bad.problem())))
+                    new MalformedException(DropReason.BAD_VALUE, bad.problem())))
         .forEachRemaining(sink::row);
   }
 

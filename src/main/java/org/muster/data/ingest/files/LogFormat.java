@@ -42,7 +42,10 @@ public enum LogFormat {
 
   /** Whether it is a log of lines, which can be followed as it grows or be sent by syslog. */
   public boolean isLineLog() {
-    return this == ZEEK || this == SURICATA || this == NETFILTER || this == PF;
+    return switch (this) {
+      case ZEEK, SURICATA, NETFILTER, PF -> true;
+      case BLOCKLIST, NETFLOW, CSV, PARQUET -> false;
+    };
   }
 
   /** A parser for one file or stream of lines. */

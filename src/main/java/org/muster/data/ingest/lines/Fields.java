@@ -8,9 +8,9 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import com.google.common.primitives.Longs;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.IpAddress;
+import org.muster.data.ingest.DropReason;
 import org.muster.data.ingest.MalformedException;
 import org.muster.data.ingest.Protocols;
-import org.muster.data.ingest.Reason;
 
 /** One record's values by name, whatever their syntax was. */
 interface Fields {
@@ -27,12 +27,12 @@ interface Fields {
   static JsonNode jsonObject(String line) {
     int start = line.indexOf('{');
     if (start < 0) {
-      throw new MalformedException(Reason.BAD_SYNTAX, "not a JSON object");
+      throw new MalformedException(DropReason.BAD_SYNTAX, "not a JSON object");
     }
     try {
       return JSON.readTree(line.substring(start));
     } catch (JsonProcessingException e) {
-      throw new MalformedException(Reason.BAD_SYNTAX, "not JSON: " + e.getOriginalMessage());
+      throw new MalformedException(DropReason.BAD_SYNTAX, "not JSON: " + e.getOriginalMessage());
     }
   }
 
@@ -43,7 +43,7 @@ interface Fields {
   default String text(String name) {
     String text = find(name);
     if (text == null) {
-      throw new MalformedException(Reason.MISSING_FIELD, "no " + name);
+      throw new MalformedException(DropReason.MISSING_FIELD, "no " + name);
     }
     return text;
   }
@@ -55,7 +55,7 @@ interface Fields {
   default long number(String name) {
     Long number = Longs.tryParse(text(name));
     if (number == null) {
-      throw new MalformedException(Reason.BAD_VALUE, name + " is '" + text(name) + "'");
+      throw new MalformedException(DropReason.BAD_VALUE, name + " is '" + text(name) + "'");
     }
     return number;
   }

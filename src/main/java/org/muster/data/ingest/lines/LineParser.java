@@ -2,8 +2,8 @@ package org.muster.data.ingest.lines;
 
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.muster.data.ingest.DropReason;
 import org.muster.data.ingest.MalformedException;
-import org.muster.data.ingest.Reason;
 import org.muster.data.ingest.RecordSink;
 
 /** Reads the lines of one file or stream, in order. */
@@ -12,7 +12,7 @@ public abstract class LineParser {
   public final void accept(String line, Supplier<String> place, RecordSink sink) {
     try {
       if (line.length() > LineReader.MAX_LINE_BYTES) {
-        throw new MalformedException(Reason.TOO_LONG, "the line is longer than 1 MB");
+        throw new MalformedException(DropReason.TOO_LONG, "the line is longer than 1 MB");
       }
       if (!line.isBlank()) {
         parse(line, sink);
@@ -20,7 +20,7 @@ public abstract class LineParser {
     } catch (MalformedException e) {
       sink.malformed(place.get(), e);
     } catch (IllegalArgumentException | ArithmeticException e) {
-      sink.malformed(place.get(), new MalformedException(Reason.BAD_VALUE, e.getMessage()));
+      sink.malformed(place.get(), new MalformedException(DropReason.BAD_VALUE, e.getMessage()));
     }
   }
 

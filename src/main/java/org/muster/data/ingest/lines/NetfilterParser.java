@@ -10,9 +10,9 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.muster.core.schema.FirewallEvent;
+import org.muster.data.ingest.DropReason;
 import org.muster.data.ingest.MalformedException;
 import org.muster.data.ingest.Protocols;
-import org.muster.data.ingest.Reason;
 import org.muster.data.ingest.RecordSink;
 
 /** The kernel's packet log, as iptables, nftables and ufw write it. */
@@ -51,7 +51,7 @@ public final class NetfilterParser extends LineParser {
     Matcher start = INTERFACES.matcher(line);
     if (!start.find() || start.start() > LONGEST_PREAMBLE) {
       if (line.contains(" SRC=")) {
-        throw new MalformedException(Reason.MISSING_FIELD, "no IN= and OUT=");
+        throw new MalformedException(DropReason.MISSING_FIELD, "no IN= and OUT=");
       }
       sink.skipped();
       return;

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.muster.core.schema.FirewallEvent;
+import org.muster.data.ingest.DropReason;
 import org.muster.data.ingest.MalformedException;
 import org.muster.data.ingest.Protocols;
-import org.muster.data.ingest.Reason;
 import org.muster.data.ingest.RecordSink;
 
 /** The filterlog of pfSense and OPNsense: values separated by commas, after a syslog header. */
@@ -39,7 +39,7 @@ public final class PfParser extends LineParser {
     List<String> values =
         matcher.find(tag) ? Splitter.on(',').splitToList(matcher.group(1)) : List.of();
     if (values.size() <= VERSION) {
-      throw new MalformedException(Reason.BAD_SYNTAX, "too few values after filterlog");
+      throw new MalformedException(DropReason.BAD_SYNTAX, "too few values after filterlog");
     }
     String action =
         switch (values.get(ACTION)) {
@@ -47,7 +47,8 @@ public final class PfParser extends LineParser {
           case "block" -> "deny";
           case "reject" -> "reject";
           case "rdr", "nat", "binat", "match", "scrub" -> null;
-          default -> throw new MalformedException(Reason.BAD_VALUE, "action " + values.get(ACTION));
+          default ->
+              throw new MalformedException(DropReason.BAD_VALUE, "action " + values.get(ACTION));
         };
     if (action == null) {
       sink.skipped();
@@ -73,7 +74,7 @@ public final class PfParser extends LineParser {
         switch (values.get(VERSION)) {
           case "4" -> IPV4;
           case "6" -> IPV6;
-          default -> throw new MalformedException(Reason.BAD_VALUE, "neither IPv4 nor IPv6");
+          default -> throw new MalformedException(DropReason.BAD_VALUE, "neither IPv4 nor IPv6");
         };
     return name -> {
       int index = layout.getOrDefault(name, values.size());

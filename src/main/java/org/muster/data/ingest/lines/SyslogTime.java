@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.muster.core.schema.Timestamps;
+import org.muster.data.ingest.DropReason;
 import org.muster.data.ingest.MalformedException;
-import org.muster.data.ingest.Reason;
 
 /** The time at the start of a syslog line, in the form of RFC 3164 or RFC 5424. */
 final class SyslogTime {
@@ -40,14 +40,15 @@ final class SyslogTime {
     }
     Matcher traditional = TRADITIONAL.matcher(line);
     if (!traditional.lookingAt()) {
-      throw new MalformedException(Reason.MISSING_FIELD, "the line does not start with a time");
+      throw new MalformedException(DropReason.MISSING_FIELD, "the line does not start with a time");
     }
     try {
       int month = MONTHS.indexOf(traditional.group(1)) + 1;
       MonthDay day = MonthDay.of(month, Integer.parseInt(traditional.group(2)));
       return inLatestYear(day, LocalTime.parse(traditional.group(3)), clock);
     } catch (DateTimeException e) {
-      throw new MalformedException(Reason.BAD_VALUE, "'" + traditional.group() + "' is no time");
+      throw new MalformedException(
+          DropReason.BAD_VALUE, "'" + traditional.group() + "' is no time");
     }
   }
 

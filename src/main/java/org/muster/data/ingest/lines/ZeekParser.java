@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.Timestamps;
+import org.muster.data.ingest.DropReason;
 import org.muster.data.ingest.MalformedException;
 import org.muster.data.ingest.Protocols;
-import org.muster.data.ingest.Reason;
 import org.muster.data.ingest.RecordSink;
 
 /** Zeek's conn.log, as TSV or as JSON. */
@@ -50,12 +50,12 @@ public final class ZeekParser extends LineParser {
 
   private Fields tabSeparated(String line) {
     if (header == null) {
-      throw new MalformedException(Reason.NO_HEADER, "neither JSON nor after a #fields line");
+      throw new MalformedException(DropReason.NO_HEADER, "neither JSON nor after a #fields line");
     }
     List<String> values = TABS.splitToList(line);
     if (values.size() != columns.size()) {
       throw new MalformedException(
-          Reason.BAD_SYNTAX, values.size() + " fields, but #fields names " + columns.size());
+          DropReason.BAD_SYNTAX, values.size() + " fields, but #fields names " + columns.size());
     }
     return name -> {
       Integer column = columns.get(name);
@@ -67,7 +67,7 @@ public final class ZeekParser extends LineParser {
   private static void emit(Fields fields, RecordSink sink) {
     // Zeek's other logs have the same first columns, and would pass for empty flows.
     if (fields.find("conn_state") == null && fields.find("orig_pkts") == null) {
-      throw new MalformedException(Reason.MISSING_FIELD, "no conn_state: is this a conn.log?");
+      throw new MalformedException(DropReason.MISSING_FIELD, "no conn_state: is this a conn.log?");
     }
     IpAddress source = fields.address("id.orig_h");
     int named =
@@ -100,7 +100,7 @@ public final class ZeekParser extends LineParser {
 
   private static long millis(String seconds) {
     if (!DECIMAL.matcher(seconds).matches()) {
-      throw new MalformedException(Reason.BAD_VALUE, "'" + seconds + "' is not in seconds");
+      throw new MalformedException(DropReason.BAD_VALUE, "'" + seconds + "' is not in seconds");
     }
     return new BigDecimal(seconds).movePointRight(3).toBigInteger().longValueExact();
   }

@@ -4,9 +4,9 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
+import org.muster.data.ingest.DropReason;
 import org.muster.data.ingest.MalformedException;
 import org.muster.data.ingest.Protocols;
-import org.muster.data.ingest.Reason;
 import org.muster.data.ingest.RecordSink;
 
 /** One record's values, and their meaning as rows. Reused from record to record. */
@@ -100,7 +100,7 @@ final class DataRecord {
   @SuppressWarnings("EnumOrdinal")
   private IpAddress address(Element element, boolean ipv6) {
     if (!has(element)) {
-      throw new MalformedException(Reason.MISSING_FIELD, "a record without both addresses");
+      throw new MalformedException(DropReason.MISSING_FIELD, "a record without both addresses");
     }
     return ipv6
         ? IpAddress.ipv6(highHalves[element.ordinal()], get(element))

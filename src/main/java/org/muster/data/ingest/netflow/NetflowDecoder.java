@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.function.Supplier;
+import org.muster.data.ingest.DropReason;
 import org.muster.data.ingest.MalformedException;
-import org.muster.data.ingest.Reason;
 import org.muster.data.ingest.RecordSink;
 import org.muster.data.ingest.netflow.WaitingSets.Waiting;
 
@@ -60,7 +60,7 @@ public final class NetflowDecoder {
         sink.malformed(place.get(), e);
         return;
       }
-    } while (!Wire.onlyZerosRemain(bytes));
+    } while (!CheckedReads.onlyZerosRemain(bytes));
   }
 
   /** Reports data sets that arrived before this time, and whose template has not come, as lost. */
@@ -82,56 +82,59 @@ public final class NetflowDecoder {
   }
 
   private void message(String sender, ByteBuffer bytes, Supplier<String> place, long now) {
-    int version = Wire.unsigned16(bytes);
-    int countOrLength = Wire.unsigned16(bytes);
+    int version = CheckedReads.unsigned16(bytes);
+    int countOrLength = CheckedReads.unsigned16(bytes);
     switch (version) {
       case NETFLOW_V5 -> {
         if (countOrLength > V5_MOST_RECORDS) {
-          throw new MalformedException(Reason.BAD_VALUE, "it claims " + countOrLength + " records");
+          throw new MalformedException(
+              DropReason.BAD_VALUE, "it claims " + countOrLength + " records");
         }
-        ByteBuffer fields = Wire.take(bytes, 20);
-        long uptime = Wire.unsigned(fields, 4);
-        long export = Wire.unsigned(fields, 4) * 1000 + Wire.unsigned(fields, 4) / 1_000_000;
+        ByteBuffer fields = CheckedReads.take(bytes, 20);
+        long uptime = CheckedReads.unsigned(fields, 4);
+        long export =
+            CheckedReads.unsigned(fields, 4) * 1000 + CheckedReads.unsigned(fields, 4) / 1_000_000;
         int length = countOrLength * V5_RECORD.shortestRecord();
         int present = Math.min(length, bytes.remaining());
         Header header = new Header(new Exporter(sender, version, 0), export, uptime);
-        records(header, V5_RECORD, Wire.take(bytes, present), place);
-        Wire.skip(bytes, length - present);
+        records(header, V5_RECORD, CheckedReads.take(bytes, present), place);
+        CheckedReads.skip(bytes, length - present);
       }
       case Exporter.NETFLOW_V9 -> {
-        ByteBuffer fields = Wire.take(bytes, 16);
-        long uptime = Wire.unsigned(fields, 4);
-        long export = Wire.unsigned(fields, 4) * 1000;
+        ByteBuffer fields = CheckedReads.take(bytes, 16);
+        long uptime = CheckedReads.unsigned(fields, 4);
+        long export = CheckedReads.unsigned(fields, 4) * 1000;
         Exporter exporter = new Exporter(sender, version, fields.getInt(12));
         sets(new Header(exporter, export, uptime), bytes, place, now);
       }
       case Exporter.IPFIX -> {
-        ByteBuffer body = Wire.take(bytes, countOrLength - 4);
-        ByteBuffer fields = Wire.take(body, 12);
+        ByteBuffer body = CheckedReads.take(bytes, countOrLength - 4);
+        ByteBuffer fields = CheckedReads.take(body, 12);
         Exporter exporter = new Exporter(sender, version, fields.getInt(8));
-        sets(new Header(exporter, Wire.unsigned(fields, 4) * 1000, 0), body, place, now);
+        sets(new Header(exporter, CheckedReads.unsigned(fields, 4) * 1000, 0), body, place, now);
       }
-      default -> throw new MalformedException(Reason.UNKNOWN_VERSION, "version " + version);
+      default -> throw new MalformedException(DropReason.UNKNOWN_VERSION, "version " + version);
     }
   }
 
   private void sets(Header header, ByteBuffer bytes, Supplier<String> place, long now) {
     boolean ipfix = header.exporter().isIpfix();
     int templateSet = ipfix ? 2 : 0;
-    while (bytes.remaining() >= SET_HEADER_BYTES && !Wire.onlyZerosRemain(bytes)) {
+    while (bytes.remaining() >= SET_HEADER_BYTES && !CheckedReads.onlyZerosRemain(bytes)) {
       // Version 9 has no length, and exporters get its count wrong. No set has the number 9.
       if (!ipfix && bytes.getShort(bytes.position()) == Exporter.NETFLOW_V9) {
         return;
       }
-      int id = Wire.unsigned16(bytes);
-      ByteBuffer set = Wire.take(bytes, Wire.unsigned16(bytes) - SET_HEADER_BYTES);
+      int id = CheckedReads.unsigned16(bytes);
+      ByteBuffer set = CheckedReads.take(bytes, CheckedReads.unsigned16(bytes) - SET_HEADER_BYTES);
       try {
         if (id == templateSet || id == templateSet + 1) {
           templateRecords(header.exporter(), set, id != templateSet);
         } else if (id >= Template.FIRST_ID) {
           dataSet(header, id, set, place, now);
         } else {
-          throw new MalformedException(Reason.BAD_SYNTAX, "the set number " + id + " is reserved");
+          throw new MalformedException(
+              DropReason.BAD_SYNTAX, "the set number " + id + " is reserved");
         }
       } catch (MalformedException e) {
         sink.malformed(place.get(), e);
@@ -140,7 +143,7 @@ public final class NetflowDecoder {
   }
 
   private void templateRecords(Exporter exporter, ByteBuffer set, boolean options) {
-    while (set.remaining() >= 4 && !Wire.onlyZerosRemain(set)) {
+    while (set.remaining() >= 4 && !CheckedReads.onlyZerosRemain(set)) {
       Template template = Template.parse(set, exporter.isIpfix(), options);
       // RFC 7011 has a collector ignore withdrawals over UDP, where they may be out of order.
       if (!template.fields().isEmpty()) {
@@ -187,7 +190,7 @@ public final class NetflowDecoder {
     } catch (MalformedException e) {
       sink.malformed(place.get(), e);
     } catch (IllegalArgumentException e) {
-      sink.malformed(place.get(), new MalformedException(Reason.BAD_VALUE, e.getMessage()));
+      sink.malformed(place.get(), new MalformedException(DropReason.BAD_VALUE, e.getMessage()));
     }
   }
 }

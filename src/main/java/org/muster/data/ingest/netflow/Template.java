@@ -5,8 +5,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.muster.data.ingest.DropReason;
 import org.muster.data.ingest.MalformedException;
-import org.muster.data.ingest.Reason;
 
 /**
  * The layout of a data set's records.
@@ -28,29 +28,29 @@ record Template(
 
   static Template parse(ByteBuffer set, boolean ipfix, boolean options) {
     int start = set.position();
-    int id = Wire.unsigned16(set);
-    int count = Wire.unsigned16(set);
+    int id = CheckedReads.unsigned16(set);
+    int count = CheckedReads.unsigned16(set);
     int scopeFields = 0;
     if (options && !ipfix) {
       // Version 9 gives two lengths in bytes here, and numbers its scope fields apart.
       scopeFields = count / 4;
-      count = scopeFields + Wire.unsigned16(set) / 4;
+      count = scopeFields + CheckedReads.unsigned16(set) / 4;
     } else if (options && count > 0) {
-      Wire.skip(set, 2);
+      CheckedReads.skip(set, 2);
     }
     if (count > MOST_FIELDS || (count > 0 && id < FIRST_ID)) {
       throw new MalformedException(
-          Reason.BAD_TEMPLATE, "template " + id + ", " + count + " fields");
+          DropReason.BAD_TEMPLATE, "template " + id + ", " + count + " fields");
     }
     List<Field> fields = new ArrayList<>();
     int shortest = 0;
     for (int i = 0; i < count; i++) {
-      int number = Wire.unsigned16(set);
-      int length = Wire.unsigned16(set);
+      int number = CheckedReads.unsigned16(set);
+      int length = CheckedReads.unsigned16(set);
       boolean vendors = ipfix && (number & ENTERPRISE_BIT) != 0;
       Element element =
           vendors
-              ? Element.find(Wire.unsigned(set, 4), number & ~ENTERPRISE_BIT, length)
+              ? Element.find(CheckedReads.unsigned(set, 4), number & ~ENTERPRISE_BIT, length)
               : Element.find(0, number, length);
       if (length > 0) {
         fields.add(new Field(i < scopeFields ? null : element, length));
@@ -58,7 +58,8 @@ record Template(
       }
     }
     if (count > 0 && fields.isEmpty()) {
-      throw new MalformedException(Reason.BAD_TEMPLATE, "template " + id + " has empty records");
+      throw new MalformedException(
+          DropReason.BAD_TEMPLATE, "template " + id + " has empty records");
     }
     ByteString record = ByteString.copyFrom(set.slice(start, set.position() - start));
     return new Template(id, options, List.copyOf(fields), shortest, record);
@@ -69,17 +70,18 @@ record Template(
     for (Field field : fields) {
       Element element = field.element();
       if (element == null) {
-        Wire.skip(set, field.length() == VARIABLE_LENGTH ? variableLength(set) : field.length());
+        CheckedReads.skip(
+            set, field.length() == VARIABLE_LENGTH ? variableLength(set) : field.length());
       } else if (field.length() > Long.BYTES) {
-        into.setWide(element, Wire.unsigned(set, 8), Wire.unsigned(set, 8));
+        into.setWide(element, CheckedReads.unsigned(set, 8), CheckedReads.unsigned(set, 8));
       } else {
-        into.set(element, Wire.unsigned(set, field.length()));
+        into.set(element, CheckedReads.unsigned(set, field.length()));
       }
     }
   }
 
   private static int variableLength(ByteBuffer set) {
-    int length = (int) Wire.unsigned(set, 1);
-    return length < 255 ? length : Wire.unsigned16(set);
+    int length = (int) CheckedReads.unsigned(set, 1);
+    return length < 255 ? length : CheckedReads.unsigned16(set);
   }
 }

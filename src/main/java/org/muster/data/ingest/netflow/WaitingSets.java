@@ -4,8 +4,8 @@ import com.google.common.collect.LinkedListMultimap;
 import com.google.protobuf.ByteString;
 import java.util.Iterator;
 import java.util.List;
+import org.muster.data.ingest.DropReason;
 import org.muster.data.ingest.MalformedException;
-import org.muster.data.ingest.Reason;
 import org.muster.data.ingest.RecordSink;
 
 /**
@@ -47,7 +47,8 @@ final class WaitingSets {
       bytes -= weight(waiting);
       sink.malformed(
           waiting.place(),
-          new MalformedException(Reason.NO_TEMPLATE, "a set of template " + waiting.templateId()));
+          new MalformedException(
+              DropReason.NO_TEMPLATE, "a set of template " + waiting.templateId()));
     }
   }
 

@@ -27,13 +27,13 @@ final class DatagramReceiver implements Closeable {
 
   private final DatagramSocket socket;
   private final DatagramPacket packet = new DatagramPacket(new byte[1 << 16], 1 << 16);
-  private final Listener listener;
+  private final ListeningAddress listener;
   private final RecordSink sink;
   private final Handler handler;
   private final Poller poller;
   private long tickedAtNanos = System.nanoTime();
 
-  DatagramReceiver(Listener listener, String name, RecordSink sink, Handler handler)
+  DatagramReceiver(ListeningAddress listener, String name, RecordSink sink, Handler handler)
       throws IOException {
     this.listener = listener;
     this.sink = sink;

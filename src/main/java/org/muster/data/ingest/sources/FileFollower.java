@@ -13,8 +13,8 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
+import org.muster.data.ingest.DropReason;
 import org.muster.data.ingest.MalformedException;
-import org.muster.data.ingest.Reason;
 import org.muster.data.ingest.lines.LineParser;
 import org.muster.data.store.Bookmark;
 import org.muster.data.store.LogBatch;
@@ -111,7 +111,7 @@ final class FileFollower implements Closeable {
       }
       status.malformed(
           live + ":" + position.getLines(),
-          new MalformedException(Reason.TRUNCATED, "the file is gone, with any later lines"));
+          new MalformedException(DropReason.TRUNCATED, "the file is gone, with any later lines"));
       position = finished(position);
       commit(new RowList(status), position);
     }
@@ -190,7 +190,8 @@ final class FileFollower implements Closeable {
           throw cutShort;
         }
         status.malformed(
-            log.path().toString(), new MalformedException(Reason.TRUNCATED, "a broken archive"));
+            log.path().toString(),
+            new MalformedException(DropReason.TRUNCATED, "a broken archive"));
         return true;
       }
       if (line == null) {

@@ -13,8 +13,8 @@ import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import org.muster.core.schema.Row;
+import org.muster.data.ingest.DropReason;
 import org.muster.data.ingest.MalformedException;
-import org.muster.data.ingest.Reason;
 import org.muster.data.ingest.RecordSink;
 import org.muster.data.store.LogBatch;
 import org.muster.data.store.SiteStore;
@@ -49,7 +49,8 @@ final class RowQueue implements RecordSink, Closeable {
   @Override
   public void row(Row row) {
     if (!queue.offer(row)) {
-      malformed(status.name(), new MalformedException(Reason.QUEUE_FULL, "the store is behind"));
+      malformed(
+          status.name(), new MalformedException(DropReason.QUEUE_FULL, "the store is behind"));
     }
   }
 

@@ -5,7 +5,7 @@ import java.nio.file.FileSystemException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.muster.data.ingest.MalformedException;
-import org.muster.data.ingest.Tally;
+import org.muster.data.ingest.RecordTally;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,7 +14,7 @@ public final class SourceStatus {
   private static final Logger LOG = LoggerFactory.getLogger(SourceStatus.class);
 
   private final String name;
-  private final Tally tally = new Tally();
+  private final RecordTally tally = new RecordTally();
   private volatile @Nullable String trouble;
 
   SourceStatus(String name) {
@@ -26,7 +26,7 @@ public final class SourceStatus {
   }
 
   /** Since the peer started. */
-  public Tally tally() {
+  public RecordTally tally() {
     return tally;
   }
 
@@ -38,7 +38,7 @@ public final class SourceStatus {
   void malformed(String place, MalformedException problem) {
     long count = tally.addMalformed(place, problem);
     if (Long.bitCount(count) == 1) {
-      LOG.warn("{}: {}; {} such so far", name, Tally.describe(place, problem), count);
+      LOG.warn("{}: {}; {} such so far", name, RecordTally.describe(place, problem), count);
     }
   }
 

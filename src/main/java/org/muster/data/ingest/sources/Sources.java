@@ -48,7 +48,7 @@ public final class Sources implements Closeable {
   }
 
   /** Collects NetFlow v5, v9 and IPFIX over UDP. */
-  public void collectFlows(Listener listener, Disk templates) throws IOException {
+  public void collectFlows(ListeningAddress listener, Disk templates) throws IOException {
     String file = "port-" + listener.address().getPort();
     listen(
         "netflow " + listener,
@@ -57,7 +57,7 @@ public final class Sources implements Closeable {
                 listener, name, queue, new NetflowCollector(queue, templates, file)));
   }
 
-  public void serveSyslog(Listener listener, LogFormat format, LineOptions options)
+  public void serveSyslog(ListeningAddress listener, LogFormat format, LineOptions options)
       throws IOException {
     listen(
         format + " " + listener,

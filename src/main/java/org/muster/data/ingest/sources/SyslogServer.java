@@ -17,8 +17,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.muster.data.ingest.DropReason;
 import org.muster.data.ingest.MalformedException;
-import org.muster.data.ingest.Reason;
 import org.muster.data.ingest.lines.LineParser;
 import org.muster.data.ingest.lines.LineReader;
 
@@ -31,13 +31,13 @@ final class SyslogServer implements Closeable {
   /** Digits, a space and the priority's bracket, at most. */
   private static final int COUNTED_FRAME_START = 9;
 
-  private final Listener listener;
+  private final ListeningAddress listener;
   private final Supplier<LineParser> parsers;
   private final RowQueue queue;
   private final Closer closer = Closer.create();
   private final Set<Socket> connections = ConcurrentHashMap.newKeySet();
 
-  SyslogServer(Listener listener, String name, Supplier<LineParser> parsers, RowQueue queue)
+  SyslogServer(ListeningAddress listener, String name, Supplier<LineParser> parsers, RowQueue queue)
       throws IOException {
     this.listener = listener;
     this.parsers = parsers;
@@ -130,12 +130,13 @@ final class SyslogServer implements Closeable {
       }
       length = 10 * length + next - '0';
       if (next < '0' || next > '9' || length > LineReader.MAX_LINE_BYTES) {
-        throw new MalformedException(Reason.BAD_SYNTAX, "a frame does not start with its length");
+        throw new MalformedException(
+            DropReason.BAD_SYNTAX, "a frame does not start with its length");
       }
     }
     byte[] frame = in.readNBytes(length);
     if (frame.length < length) {
-      throw new MalformedException(Reason.TRUNCATED, "the connection ended inside a frame");
+      throw new MalformedException(DropReason.TRUNCATED, "the connection ended inside a frame");
     }
     return new String(frame, UTF_8).strip();
   }

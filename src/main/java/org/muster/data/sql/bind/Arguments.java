@@ -8,7 +8,7 @@ import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 
 /** The arguments of a call, converted on request to what the function takes. */
-record Arguments(String function, List<Term> terms, Statement statement) {
+record Arguments(String function, List<Term> terms, StatementContext statement) {
   int size() {
     return terms.size();
   }

@@ -13,7 +13,7 @@ public final class QueryBinder {
   private QueryBinder() {}
 
   public static Query bind(Syntax statement, Instant asOf) {
-    Scope scope = Scope.of(new Statement(asOf));
+    Scope scope = Scope.of(new StatementContext(asOf));
     if (statement.child("from_table").is("type", "SHOW_REF")) {
       return Listings.show(statement.child("from_table"), scope);
     }
@@ -25,11 +25,11 @@ public final class QueryBinder {
     return query;
   }
 
-  static Bound bindNested(Syntax query, Scope outer) {
+  static BoundQuery bindNested(Syntax query, Scope outer) {
     return bind(query, outer, true);
   }
 
-  private static Bound bind(Syntax query, Scope outer, boolean nested) {
+  private static BoundQuery bind(Syntax query, Scope outer, boolean nested) {
     outer.statement().countQueryBlock();
     Scope scope = outer;
     for (Syntax definition : query.child("cte_map").children("map")) {
@@ -48,7 +48,7 @@ public final class QueryBinder {
               throw key.reject(
                   "after a set operation, ORDER BY takes a result column's name or number");
             });
-        yield new Bound(
+        yield new BoundQuery(
             modifiers.apply(combined.root(), values, term -> term, Map.of()),
             values,
             combined.names());

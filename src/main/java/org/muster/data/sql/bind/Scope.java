@@ -15,14 +15,14 @@ record Scope(
     @Nullable Scope outer,
     List<Column> columns,
     Map<String, Definition> definitions,
-    Statement statement) {
+    StatementContext statement) {
   /** A column that USING has merged is {@code hidden}: only its qualified name reaches it. */
   record Column(String table, String name, Variable variable, boolean hidden) {}
 
   /** A WITH query. It is bound anew at each use, in the scope where it was written. */
   record Definition(Syntax syntax, Scope scope) {}
 
-  static Scope of(Statement statement) {
+  static Scope of(StatementContext statement) {
     return new Scope(null, List.of(), ImmutableMap.of(), statement);
   }
 

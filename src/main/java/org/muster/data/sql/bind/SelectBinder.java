@@ -38,7 +38,7 @@ final class SelectBinder {
     grouping = new Grouping(scope);
   }
 
-  Bound bind(Modifiers modifiers) {
+  BoundQuery bind(Modifiers modifiers) {
     if (select.has("qualify")
         || select.has("sample")
         || !select.is("aggregate_handling", "STANDARD_HANDLING")) {
@@ -89,7 +89,7 @@ final class SelectBinder {
       shown.add(
           modifiers.onlyShows() ? Digits.inFull(term).orElse(values.getLast()) : values.getLast());
     }
-    return new Bound(
+    return new BoundQuery(
         modifiers.apply(new Node.Project(node, results), values, regroup, columns), shown, names);
   }
 

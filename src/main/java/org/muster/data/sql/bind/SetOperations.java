@@ -24,8 +24,8 @@ final class SetOperations {
   private SetOperations() {}
 
   static Query bind(Syntax operation, Scope scope) {
-    Bound left = QueryBinder.bindNested(operation.child("left"), scope);
-    Bound right = QueryBinder.bindNested(operation.child("right"), scope);
+    BoundQuery left = QueryBinder.bindNested(operation.child("left"), scope);
+    BoundQuery right = QueryBinder.bindNested(operation.child("right"), scope);
     String kind = operation.text("setop_type");
     if (left.values().size() != right.values().size()) {
       throw operation.reject("both sides of " + kind + " must have the same number of columns");

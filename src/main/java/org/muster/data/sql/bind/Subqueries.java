@@ -36,7 +36,7 @@ final class Subqueries {
   /** Their left sides are placeholders. */
   private final List<Node.Join> joins = new ArrayList<>();
 
-  Term exists(Bound query) {
+  Term exists(BoundQuery query) {
     Node rows = query.root();
     if (rows instanceof Node.Sort sort && sort.offset() == 0 && Uniqueness.mostRows(sort) > 0) {
       rows = sort.input();
@@ -44,7 +44,7 @@ final class Subqueries {
     return mark(rows, Constant.TRUE);
   }
 
-  Term scalar(Bound bound) {
+  Term scalar(BoundQuery bound) {
     Query query = bound.close();
     if (query.columns().size() != 1) {
       throw new Rejection("a subquery used as a value must have one column");
@@ -81,7 +81,7 @@ final class Subqueries {
   /**
    * {@code operands = ANY (query)}, or another comparison: NULL if no row matches but one might.
    */
-  Term any(List<Term> operands, Function<List<Term>, Term> test, Bound bound) {
+  Term any(List<Term> operands, Function<List<Term>, Term> test, BoundQuery bound) {
     Query query = bound.close();
     if (query.columns().size() != operands.size()) {
       throw new Rejection(

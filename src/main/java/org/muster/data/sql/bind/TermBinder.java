@@ -221,7 +221,7 @@ final class TermBinder {
     Syntax query = syntax.child("subquery").child("node");
     if (!syntax.is("subquery_type", "ANY")) {
       Subqueries collector = allowed(subqueries, "a subquery");
-      Bound bound = QueryBinder.bindNested(query, scope);
+      BoundQuery bound = QueryBinder.bindNested(query, scope);
       return syntax.is("subquery_type", "EXISTS")
           ? collector.exists(bound)
           : collector.scalar(bound);

@@ -44,7 +44,21 @@ public record Lexeme(Kind kind, int start, int end) {
           |.""",
           Pattern.COMMENTS | Pattern.DOTALL);
   private static final Map<String, Kind> KINDS_BY_GROUP =
-      ImmutableMap.of("blank", Kind.BLANK, "string", Kind.STRING, "name", Kind.QUOTED_NAME, "unfinished", Kind.UNFINISHED, "parameter", Kind.PARAMETER, "word", Kind.WORD, "number", Kind.NUMBER);
+      ImmutableMap.of(
+          "blank",
+          Kind.BLANK,
+          "string",
+          Kind.STRING,
+          "name",
+          Kind.QUOTED_NAME,
+          "unfinished",
+          Kind.UNFINISHED,
+          "parameter",
+          Kind.PARAMETER,
+          "word",
+          Kind.WORD,
+          "number",
+          Kind.NUMBER);
   private static final Pattern COMMENT_MARK = Pattern.compile("/\\*|\\*/");
 
   /** The pieces cover the whole text, in order. */

@@ -1,15 +1,15 @@
 package org.muster.data.sql.syntax;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.EnumSet;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ImmutableMap;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -20,7 +20,11 @@ import java.util.regex.Pattern;
  */
 record SourceText(String text, Map<Integer, String> operatorsByOffset) {
   private static final Set<Lexeme.Kind> QUOTED =
-      EnumSet.of(Lexeme.Kind.STRING, Lexeme.Kind.DOLLAR_STRING, Lexeme.Kind.QUOTED_NAME, Lexeme.Kind.UNFINISHED);
+      EnumSet.of(
+          Lexeme.Kind.STRING,
+          Lexeme.Kind.DOLLAR_STRING,
+          Lexeme.Kind.QUOTED_NAME,
+          Lexeme.Kind.UNFINISHED);
 
   private static final String CAST_TO =
       "(?:::\\s*+|\\bas\\s++(?=[\\w ]++(?:\\([\\d, ]++\\))?\\s*+\\)))";
@@ -75,7 +79,12 @@ record SourceText(String text, Map<Integer, String> operatorsByOffset) {
             throw new Rejection(message, offset(sql, found.start()));
           }
         });
-    EMPTY_SELECT.matcher(code).results().mapToInt(empty -> empty.start(1)).filter(gap -> Character.isWhitespace(folded[gap])).forEach(gap -> folded[gap] = '*');
+    EMPTY_SELECT
+        .matcher(code)
+        .results()
+        .mapToInt(empty -> empty.start(1))
+        .filter(gap -> Character.isWhitespace(folded[gap]))
+        .forEach(gap -> folded[gap] = '*');
     Map<Integer, String> operators = new HashMap<>();
     Matcher operator = UNPARSABLE.matcher(code);
     while (operator.find()) {

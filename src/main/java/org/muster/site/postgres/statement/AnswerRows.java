@@ -10,7 +10,7 @@ import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
-import org.muster.site.postgres.wire.Field;
+import org.muster.site.postgres.wire.ResultColumn;
 import org.muster.site.postgres.wire.ValueType;
 
 /** An answer as a PostgreSQL client sees it: rows, and always a notice of what they cover. */
@@ -19,11 +19,13 @@ final class AnswerRows {
 
   private AnswerRows() {}
 
-  static Result of(Answer answer, List<Field> moreFields, List<String> moreValues) {
-    List<Field> fields =
+  static Result of(Answer answer, List<ResultColumn> moreFields, List<String> moreValues) {
+    List<ResultColumn> fields =
         Stream.concat(
                 answer.columns().stream()
-                    .map(column -> new Field(column.name(), ValueType.ofColumn(column.type()))),
+                    .map(
+                        column ->
+                            new ResultColumn(column.name(), ValueType.ofColumn(column.type()))),
                 moreFields.stream())
             .toList();
     List<List<@Nullable String>> rows =

@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.muster.client.Answer;
 import org.muster.core.schema.Schema;
-import org.muster.site.postgres.wire.Field;
+import org.muster.site.postgres.wire.ResultColumn;
 import org.muster.site.postgres.wire.SqlError;
 import org.muster.site.postgres.wire.ValueType;
 
@@ -82,7 +82,7 @@ final class Catalogue {
   /** With an answer, the query may also read its manifest. */
   Result query(SqlText statement, Optional<Answer> answer) throws SqlError {
     if (isSurelyEmpty(statement)) {
-      return Result.select(List.of(new Field("none", ValueType.TEXT)), List.of());
+      return Result.select(List.of(new ResultColumn("none", ValueType.TEXT)), List.of());
     }
     return CatalogueDatabase.query(translate(statement).toString(), database, user, answer);
   }

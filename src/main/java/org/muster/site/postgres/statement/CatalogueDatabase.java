@@ -31,7 +31,7 @@ import org.muster.client.Answer;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
-import org.muster.site.postgres.wire.Field;
+import org.muster.site.postgres.wire.ResultColumn;
 import org.muster.site.postgres.wire.SqlError;
 import org.muster.site.postgres.wire.SqlError.State;
 import org.muster.site.postgres.wire.ValueType;
@@ -136,11 +136,11 @@ final class CatalogueDatabase {
     try (Statement statement = connection.createStatement()) {
       statement.setQueryTimeout(LONGEST_SECONDS);
       try (ResultSet results = statement.executeQuery(bounded)) {
-        List<Field> fields = fieldsOf(results.getMetaData());
+        List<ResultColumn> fields = fieldsOf(results.getMetaData());
         List<List<@Nullable String>> rows = new ArrayList<>();
         while (results.next()) {
           List<@Nullable String> row = new ArrayList<>();
-          for (Field field : fields) {
+          for (ResultColumn field : fields) {
             row.add(text(results, row.size() + 1, field.type()));
           }
           rows.add(row);
@@ -175,8 +175,8 @@ final class CatalogueDatabase {
     }
   }
 
-  private static List<Field> fieldsOf(ResultSetMetaData columns) throws SQLException {
-    List<Field> fields = new ArrayList<>();
+  private static List<ResultColumn> fieldsOf(ResultSetMetaData columns) throws SQLException {
+    List<ResultColumn> fields = new ArrayList<>();
     for (int column = 1; column <= columns.getColumnCount(); column++) {
       ValueType type =
           switch (columns.getColumnTypeName(column)) {
@@ -190,7 +190,8 @@ final class CatalogueDatabase {
           };
       // PostgreSQL names a column after its function, without the arguments.
       fields.add(
-          new Field(columns.getColumnLabel(column).replaceFirst("(?s)(_star)?\\(.*", ""), type));
+          new ResultColumn(
+              columns.getColumnLabel(column).replaceFirst("(?s)(_star)?\\(.*", ""), type));
     }
     return fields;
   }

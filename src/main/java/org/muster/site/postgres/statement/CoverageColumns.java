@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import org.muster.client.Answer;
-import org.muster.site.postgres.wire.Field;
+import org.muster.site.postgres.wire.ResultColumn;
 import org.muster.site.postgres.wire.SqlError;
 import org.muster.site.postgres.wire.SqlError.State;
 import org.muster.site.postgres.wire.ValueType;
@@ -49,7 +49,7 @@ final class CoverageColumns {
   private static final int CALL_TOKENS = 3;
 
   private final List<Fact> facts = new ArrayList<>();
-  private final List<Field> fields = new ArrayList<>();
+  private final List<ResultColumn> fields = new ArrayList<>();
   private final SqlText question;
 
   CoverageColumns(SqlText statement) throws SqlError {
@@ -82,7 +82,7 @@ final class CoverageColumns {
     return question;
   }
 
-  List<Field> fields() {
+  List<ResultColumn> fields() {
     return fields;
   }
 
@@ -96,7 +96,7 @@ final class CoverageColumns {
     int next = call + CALL_TOKENS + (statement.has(call + CALL_TOKENS, "as") ? 1 : 0);
     boolean named = statement.isName(next) && !statement.has(next, "from");
     facts.add(fact);
-    fields.add(new Field(named ? statement.value(next) : fact.function(), fact.type));
+    fields.add(new ResultColumn(named ? statement.value(next) : fact.function(), fact.type));
     return named ? next + 1 : next;
   }
 

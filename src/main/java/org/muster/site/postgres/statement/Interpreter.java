@@ -1,11 +1,11 @@
 package org.muster.site.postgres.statement;
 
-import org.muster.data.sql.syntax.Lexeme;
 import java.util.List;
 import java.util.Optional;
 import org.muster.client.Answer;
+import org.muster.data.sql.syntax.Lexeme;
 import org.muster.site.api.Questions;
-import org.muster.site.postgres.wire.Field;
+import org.muster.site.postgres.wire.ResultColumn;
 import org.muster.site.postgres.wire.SqlError;
 import org.muster.site.postgres.wire.SqlError.State;
 
@@ -44,7 +44,7 @@ public final class Interpreter {
   }
 
   /** The columns that running it would give. No question is asked. */
-  public List<Field> describe(SqlText given) throws SqlError {
+  public List<ResultColumn> describe(SqlText given) throws SqlError {
     SqlText statement = Catalogue.expandShorthand(given);
     if (SessionCommands.covers(statement)) {
       return session.describe(statement);

@@ -18,7 +18,7 @@ import org.muster.data.sql.Planner;
 import org.muster.site.api.Questions;
 import org.muster.site.api.Questions.Question;
 import org.muster.site.api.Verdict;
-import org.muster.site.postgres.wire.Field;
+import org.muster.site.postgres.wire.ResultColumn;
 import org.muster.site.postgres.wire.SqlError;
 import org.muster.site.postgres.wire.SqlError.State;
 import org.muster.site.postgres.wire.ValueType;
@@ -38,18 +38,19 @@ final class PactQuestions {
   }
 
   /** Plans the question, and does not ask it. */
-  List<Field> describe(SqlText statement) throws SqlError {
+  List<ResultColumn> describe(SqlText statement) throws SqlError {
     CoverageColumns coverage = new CoverageColumns(unqualified(statement));
     String sql = coverage.question().toString();
     try {
-      List<Field> fields = new ArrayList<>();
+      List<ResultColumn> fields = new ArrayList<>();
       new Planner()
           .plan(sql, Instant.ofEpochMilli(settings.asOfMillis()))
           .getColumnsList()
           .forEach(
               column ->
                   fields.add(
-                      new Field(column.getName(), ValueType.ofColumn(column.getTypeName()))));
+                      new ResultColumn(
+                          column.getName(), ValueType.ofColumn(column.getTypeName()))));
       fields.addAll(coverage.fields());
       return fields;
     } catch (InvalidQueryException problem) {

@@ -3,7 +3,7 @@ package org.muster.site.postgres.statement;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.muster.site.postgres.wire.Field;
+import org.muster.site.postgres.wire.ResultColumn;
 
 /**
  * What a statement gives.
@@ -14,14 +14,14 @@ import org.muster.site.postgres.wire.Field;
  */
 public record Result(
     String command,
-    List<Field> fields,
+    List<ResultColumn> fields,
     List<List<@Nullable String>> rows,
     Optional<String> notice) {
   static Result of(String command) {
     return new Result(command, List.of(), List.of(), Optional.empty());
   }
 
-  static Result select(List<Field> fields, List<List<@Nullable String>> rows) {
+  static Result select(List<ResultColumn> fields, List<List<@Nullable String>> rows) {
     return new Result("SELECT", fields, rows, Optional.empty());
   }
 

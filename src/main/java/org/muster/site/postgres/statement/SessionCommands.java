@@ -1,6 +1,5 @@
 package org.muster.site.postgres.statement;
 
-import org.muster.data.sql.syntax.Lexeme;
 import com.google.common.collect.ImmutableSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,7 +8,8 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.muster.site.postgres.wire.Field;
+import org.muster.data.sql.syntax.Lexeme;
+import org.muster.site.postgres.wire.ResultColumn;
 import org.muster.site.postgres.wire.SqlError;
 import org.muster.site.postgres.wire.SqlError.State;
 import org.muster.site.postgres.wire.ValueType;
@@ -50,7 +50,7 @@ final class SessionCommands {
     return inTransaction;
   }
 
-  List<Field> describe(SqlText statement) throws SqlError {
+  List<ResultColumn> describe(SqlText statement) throws SqlError {
     return statement.has(0, "show") ? show(statement).fields() : List.of();
   }
 
@@ -136,7 +136,8 @@ final class SessionCommands {
   }
 
   private static Result shown(List<List<@Nullable String>> rows, String... columns) {
-    List<Field> fields = Stream.of(columns).map(name -> new Field(name, ValueType.TEXT)).toList();
+    List<ResultColumn> fields =
+        Stream.of(columns).map(name -> new ResultColumn(name, ValueType.TEXT)).toList();
     return new Result("SHOW", fields, rows, Optional.empty());
   }
 

@@ -1,12 +1,10 @@
 package org.muster.site.postgres.statement;
 
-import org.muster.data.sql.syntax.Lexeme.Kind;
-import org.muster.data.sql.syntax.Lexeme;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import org.muster.data.sql.syntax.Lexeme;
+import org.muster.data.sql.syntax.Lexeme.Kind;
 
 /**
  * SQL cut into tokens, which is enough to find where statements end, where parameters stand, and
@@ -30,7 +28,8 @@ public final class SqlText {
         String found = lexeme.in(text);
         depth -= found.equals(")") ? 1 : 0;
         Kind kind = lexeme.kind() == Kind.DOLLAR_STRING ? Kind.STRING : lexeme.kind();
-        tokens.add(new Token(kind, valueOf(lexeme.kind(), found), lexeme.start(), lexeme.end(), depth));
+        tokens.add(
+            new Token(kind, valueOf(lexeme.kind(), found), lexeme.start(), lexeme.end(), depth));
         depth += found.equals("(") ? 1 : 0;
       }
     }
@@ -165,8 +164,10 @@ public final class SqlText {
 
   private static String valueOf(Kind kind, String found) {
     return switch (kind) {
-      case STRING -> found.substring(found.indexOf('\'') + 1, found.length() - 1).replace("''", "'");
-      case DOLLAR_STRING -> found.substring(found.indexOf('$', 1) + 1, found.lastIndexOf('$', found.length() - 2));
+      case STRING ->
+          found.substring(found.indexOf('\'') + 1, found.length() - 1).replace("''", "'");
+      case DOLLAR_STRING ->
+          found.substring(found.indexOf('$', 1) + 1, found.lastIndexOf('$', found.length() - 2));
       case QUOTED_NAME -> found.substring(1, found.length() - 1).replace("\"\"", "\"");
       case PARAMETER -> found.substring(1);
       case WORD -> found.toLowerCase(Locale.ROOT);

@@ -77,11 +77,11 @@ public final class Outgoing {
     send('t', body);
   }
 
-  public void fields(List<Field> fields, Formats formats) throws IOException {
+  public void fields(List<ResultColumn> fields, Formats formats) throws IOException {
     ByteArrayDataOutput body = ByteStreams.newDataOutput();
     body.writeShort(fields.size());
     for (int index = 0; index < fields.size(); index++) {
-      Field field = fields.get(index);
+      ResultColumn field = fields.get(index);
       text(body, field.name());
       body.writeInt(0); // From no table,
       body.writeShort(0); // and so from none of its columns.
@@ -93,7 +93,7 @@ public final class Outgoing {
     send('T', body);
   }
 
-  public void row(List<@Nullable String> values, List<Field> fields, Formats formats)
+  public void row(List<@Nullable String> values, List<ResultColumn> fields, Formats formats)
       throws IOException {
     ByteArrayDataOutput body = ByteStreams.newDataOutput();
     body.writeShort(values.size());

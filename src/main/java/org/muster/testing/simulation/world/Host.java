@@ -61,11 +61,10 @@ public final class Host {
     transport.close(powered);
   }
 
-  /** The machine falls silent, and forgets what its disk had not been made to keep. */
+  /** The machine falls silent, and writes that were under way are lost. */
   public void losePower() {
     powered = false;
     crash();
-    disk.losePower();
   }
 
   /** Crashes the process if there is one, and gives a new loop and transport for the next. */

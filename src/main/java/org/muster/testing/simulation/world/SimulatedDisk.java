@@ -4,7 +4,6 @@ import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -14,7 +13,6 @@ import org.muster.core.runtime.Disk;
 public final class SimulatedDisk implements Disk {
   private final RandomGenerator random;
   private final TreeMap<String, ByteString> files = new TreeMap<>();
-  private final TreeMap<String, ByteString> unsyncedDeletions = new TreeMap<>();
   private final TreeMap<String, SimulatedDisk> folders = new TreeMap<>();
   private boolean full;
 
@@ -45,20 +43,11 @@ public final class SimulatedDisk implements Disk {
       throw new IOException("No space left on device");
     }
     files.put(name, content);
-    unsyncedDeletions.clear();
   }
 
   @Override
   public Optional<ByteString> read(String name) {
     return Optional.ofNullable(files.get(name));
-  }
-
-  @Override
-  public void delete(String name) {
-    ByteString content = files.remove(name);
-    if (content != null) {
-      unsyncedDeletions.put(name, content);
-    }
   }
 
   @Override
@@ -80,7 +69,6 @@ public final class SimulatedDisk implements Disk {
   public void restore(Backup backup) {
     files.clear();
     files.putAll(backup.files());
-    unsyncedDeletions.clear();
     folders.forEach(
         (name, folder) -> folder.restore(backup.folders().getOrDefault(name, Backup.EMPTY)));
   }
@@ -103,15 +91,5 @@ public final class SimulatedDisk implements Disk {
     byte[] bytes = content.toByteArray();
     bytes[place] ^= (byte) (1 << random.nextInt(Byte.SIZE));
     files.put(name, ByteString.copyFrom(bytes));
-  }
-
-  void losePower() {
-    for (Map.Entry<String, ByteString> deleted : unsyncedDeletions.entrySet()) {
-      if (random.nextBoolean()) {
-        files.put(deleted.getKey(), deleted.getValue());
-      }
-    }
-    unsyncedDeletions.clear();
-    folders.values().forEach(SimulatedDisk::losePower);
   }
 }

@@ -18,17 +18,15 @@ class FileDiskTest {
   void keepsWholeFilesAndForgetsAHalfWrittenOne() throws IOException {
     Path folder = temporary.resolve("a/b");
     FileDisk disk = new FileDisk(folder);
-    for (String name : List.of("two", "one", "gone", "one")) {
+    for (String name : List.of("two", "one", "one")) {
       disk.write(name, ByteString.copyFromUtf8(name + disk.names().size()));
     }
-    disk.delete("gone");
-    disk.delete("gone");
     Path leftByCrash = Files.writeString(folder.resolve(".unfinished-1"), "half");
 
     FileDisk reopened = new FileDisk(folder);
     assertThat(reopened.names()).containsExactly("one", "two");
-    assertThat(reopened.read("one")).contains(ByteString.copyFromUtf8("one3"));
-    assertThat(reopened.read("gone")).isEmpty();
+    assertThat(reopened.read("one")).contains(ByteString.copyFromUtf8("one2"));
+    assertThat(reopened.read("three")).isEmpty();
     assertThat(leftByCrash).doesNotExist();
   }
 

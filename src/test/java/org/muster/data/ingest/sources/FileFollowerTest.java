@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
-import org.muster.data.ingest.Reason;
+import org.muster.data.ingest.DropReason;
 import org.muster.data.ingest.ZeekLog;
 import org.muster.data.ingest.lines.ZeekParser;
 import org.muster.data.store.SampleRows;
@@ -92,7 +92,8 @@ class FileFollowerTest {
     drain();
 
     assertThat(SampleRows.count(store, Table.FLOWS)).isEqualTo(6);
-    assertThat(status.tally().malformed()).containsOnlyKeys(Reason.TRUNCATED, Reason.BAD_SYNTAX);
+    assertThat(status.tally().malformed())
+        .containsOnlyKeys(DropReason.TRUNCATED, DropReason.BAD_SYNTAX);
     assertThat(status.tally().latestProblems().getFirst()).startsWith(live + ":6: 1 fields");
   }
 

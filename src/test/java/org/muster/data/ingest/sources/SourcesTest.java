@@ -27,8 +27,8 @@ import org.muster.core.plan.Table;
 import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.files.FileDisk;
 import org.muster.core.schema.IpNetwork;
-import org.muster.data.ingest.Reason;
-import org.muster.data.ingest.Tally;
+import org.muster.data.ingest.DropReason;
+import org.muster.data.ingest.RecordTally;
 import org.muster.data.ingest.files.LogFormat;
 import org.muster.data.store.SiteStore;
 
@@ -58,34 +58,36 @@ class SourcesTest {
 
   @Test
   void theCollectorOutlivesRubbishAndKeepsTemplatesAcrossARestart() throws Exception {
-    sources.collectFlows(new Listener(address, List.of()), templates);
-    assertThatThrownBy(() -> sources.collectFlows(new Listener(address, List.of()), templates))
+    sources.collectFlows(new ListeningAddress(address, List.of()), templates);
+    assertThatThrownBy(
+            () -> sources.collectFlows(new ListeningAddress(address, List.of()), templates))
         .hasMessageContaining("stop what is using that port");
     send("rubbish".getBytes(UTF_8));
     send(sample("netflow-v5/netflow5_test_juniper_mx80.dat"));
     send(sample("ipfix/ipfix_test_openbsd_pflow_tpl.dat"));
     await(() -> tally().stored() == 29 && !templates.names().isEmpty());
-    assertThat(tally().malformed()).containsOnlyKeys(Reason.UNKNOWN_VERSION);
+    assertThat(tally().malformed()).containsOnlyKeys(DropReason.UNKNOWN_VERSION);
 
     sources.close();
     sources = new Sources(store);
-    sources.collectFlows(new Listener(address, List.of()), templates);
+    sources.collectFlows(new ListeningAddress(address, List.of()), templates);
     send(sample("ipfix/ipfix_test_openbsd_pflow_data.dat"));
     await(() -> count(store, Table.FLOWS) == 29 + 26);
   }
 
   @Test
   void aSenderThatIsNotAllowedIsCountedAndNotStored() throws Exception {
-    sources.collectFlows(new Listener(address, List.of(IpNetwork.parse("10.0.0.0/8"))), templates);
+    sources.collectFlows(
+        new ListeningAddress(address, List.of(IpNetwork.parse("10.0.0.0/8"))), templates);
     send(sample("netflow-v5/netflow5_test_juniper_mx80.dat"));
-    await(() -> tally().malformed().containsKey(Reason.SENDER_NOT_ALLOWED));
+    await(() -> tally().malformed().containsKey(DropReason.SENDER_NOT_ALLOWED));
     sources.close();
     assertThat(count(store, Table.FLOWS)).isZero();
   }
 
   @Test
   void syslogComesByDatagramByLineAndByCountedFrame() throws Exception {
-    sources.serveSyslog(new Listener(address, List.of()), LogFormat.PF, OPTIONS);
+    sources.serveSyslog(new ListeningAddress(address, List.of()), LogFormat.PF, OPTIONS);
     List<String> lines = Files.readAllLines(SAMPLES.resolve("pf-filterlog/pf-logs.log"));
     String message = lines.getLast();
     send(message.getBytes(UTF_8));
@@ -93,7 +95,7 @@ class SourcesTest {
     stream((message.length() + " " + message).repeat(3) + "9999999999 <1>");
     await(() -> tally().stored() == 1 + 9 + 3 && tally().malformedInAll() == 2);
     assertThat(count(store, Table.FIREWALL)).isEqualTo(13);
-    assertThat(tally().malformed()).containsOnlyKeys(Reason.TOO_LONG, Reason.BAD_SYNTAX);
+    assertThat(tally().malformed()).containsOnlyKeys(DropReason.TOO_LONG, DropReason.BAD_SYNTAX);
   }
 
   @Test
@@ -122,7 +124,7 @@ class SourcesTest {
     assertThat(store.head().sequence()).isEqualTo(2);
   }
 
-  private Tally tally() {
+  private RecordTally tally() {
     return sources.statuses().getFirst().tally();
   }
 

@@ -12,7 +12,7 @@ import org.muster.data.sql.tree.Variable;
  * A bound query. A value is a term over the root's columns, or a literal whose type is still open,
  * since a set operation may yet decide it.
  */
-record Bound(Node root, List<Term> values, List<String> names) {
+record BoundQuery(Node root, List<Term> values, List<String> names) {
   /** The query with open literals made text, and a column of its own for each value. */
   Query close() {
     Map<Variable, Term> assignments = new LinkedHashMap<>();

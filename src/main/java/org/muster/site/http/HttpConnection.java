@@ -16,7 +16,7 @@ import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.muster.site.http.Router.Action;
+import org.muster.site.http.RequestRouter.Action;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
  * One client's requests, one at a time. Whenever it is the client's turn, a clock runs, which
  * trickling bytes does not reset.
  */
-final class Connection extends SimpleChannelInboundHandler<HttpObject> {
-  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
   private static final long SLOWEST_BYTES_PER_SECOND = 64 << 10;
 
   /**
@@ -39,7 +39,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  private final Router router;
+  private final RequestRouter router;
   private final Path spoolFolder;
   private final Duration patience;
 
@@ -47,7 +47,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable Exchange unanswered;
   private @Nullable Future<?> timeout;
 
-  Connection(Router router, Path spoolFolder, Duration patience) {
+  HttpConnection(RequestRouter router, Path spoolFolder, Duration patience) {
     this.router = router;
     this.spoolFolder = spoolFolder;
     this.patience = patience;

@@ -13,19 +13,19 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The store's folder, locked against every other store for as long as this is open. */
-final class Folder implements Closeable {
+final class StoreFolder implements Closeable {
   /** Closing any channel to a file drops the process's lock on it, so never open a second. */
   private static final Set<Path> OPEN_IN_THIS_PROCESS = ConcurrentHashMap.newKeySet();
 
   private final Path path;
   private final FileChannel lock;
 
-  private Folder(Path path, FileChannel lock) {
+  private StoreFolder(Path path, FileChannel lock) {
     this.path = path;
     this.lock = lock;
   }
 
-  static Folder lock(Path wanted) throws StoreException {
+  static StoreFolder lock(Path wanted) throws StoreException {
     try {
       Path path = Files.createDirectories(wanted).toRealPath();
       if (OPEN_IN_THIS_PROCESS.add(path)) {
@@ -33,7 +33,7 @@ final class Folder implements Closeable {
         try {
           channel = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
           if (channel.tryLock() != null) {
-            return new Folder(path, channel);
+            return new StoreFolder(path, channel);
           }
           channel.close();
         } finally {

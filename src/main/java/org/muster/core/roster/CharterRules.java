@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 import org.muster.core.identity.Signatures;
 
 /** What a charter and a site's details must look like. Breaches are InvalidRecordExceptions. */
-public final class Rules {
+public final class CharterRules {
   private static final ImmutableList<String> KINDS =
       ImmutableList.of("university", "hospital", "isp");
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
@@ -20,7 +20,7 @@ public final class Rules {
   /** Of the charter, and so of every record that names it. */
   public static final int VERSION = 1;
 
-  private Rules() {}
+  private CharterRules() {}
 
   static void check(Charter charter) {
     require(

@@ -4,7 +4,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
 
 /** Decides what becomes of a request, from its headers alone. Runs on the server's thread. */
-public interface Router {
+public interface RequestRouter {
   Action route(HttpRequest head) throws HttpException;
 
   /** What to do once the body, if it is no longer than allowed, has arrived. */

@@ -6,14 +6,14 @@ import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.SqlType;
 
 /** What the whole of one statement shares. */
-final class Statement {
+final class StatementContext {
   /** WITH queries that each use the last one twice would otherwise grow without bound. */
   private static final int MAX_QUERY_BLOCKS = 300;
 
   private final Constant now;
   private int queryBlocks;
 
-  Statement(Instant asOf) {
+  StatementContext(Instant asOf) {
     now = new Constant(SqlType.TIMESTAMP, Math.multiplyExact(asOf.toEpochMilli(), 1000));
   }
 

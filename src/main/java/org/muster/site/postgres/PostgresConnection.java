@@ -29,8 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One client, from its first byte to its last: TLS, the token, then a {@link Conversation}. */
-final class Connection {
-  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+final class PostgresConnection {
+  private static final Logger LOG = LoggerFactory.getLogger(PostgresConnection.class);
   private static final int VERSION_3 = 3 << 16;
   private static final int CANCEL_REQUEST = 80_877_102;
   private static final int TLS_REQUEST = 80_877_103;
@@ -47,7 +47,7 @@ final class Connection {
   private Socket channel;
   private volatile @Nullable Interpreter interpreter;
 
-  Connection(Socket socket, Services services, long cancelKey, LongConsumer cancelOther) {
+  PostgresConnection(Socket socket, Services services, long cancelKey, LongConsumer cancelOther) {
     this.socket = socket;
     this.channel = socket;
     this.services = services;

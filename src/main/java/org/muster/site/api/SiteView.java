@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import org.muster.core.roster.Roster;
 
 /** The running peer, as its operator sees it. Thread-safe; no method blocks. */
-public interface Site {
+public interface SiteView {
   /**
    * @param ready joined, and caught up on the roster and on answers
    * @param recovering its own logs went back in time, and the loss is not yet accepted

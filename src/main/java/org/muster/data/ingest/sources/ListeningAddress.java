@@ -5,8 +5,8 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
+import org.muster.data.ingest.DropReason;
 import org.muster.data.ingest.MalformedException;
-import org.muster.data.ingest.Reason;
 import org.muster.data.ingest.RecordSink;
 
 /**
@@ -14,7 +14,7 @@ import org.muster.data.ingest.RecordSink;
  *
  * @param allowed the networks that may send; none means anyone
  */
-public record Listener(InetSocketAddress address, List<IpNetwork> allowed) {
+public record ListeningAddress(InetSocketAddress address, List<IpNetwork> allowed) {
   /** Tells the sink of a sender that is turned away. */
   boolean admits(InetAddress sender, RecordSink sink) {
     IpAddress from = IpAddress.of(sender.getAddress());
@@ -22,7 +22,8 @@ public record Listener(InetSocketAddress address, List<IpNetwork> allowed) {
       return true;
     }
     sink.malformed(
-        from.toString(), new MalformedException(Reason.SENDER_NOT_ALLOWED, "not in " + allowed));
+        from.toString(),
+        new MalformedException(DropReason.SENDER_NOT_ALLOWED, "not in " + allowed));
     return false;
   }
 

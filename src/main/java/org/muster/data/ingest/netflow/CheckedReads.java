@@ -1,12 +1,12 @@
 package org.muster.data.ingest.netflow;
 
 import java.nio.ByteBuffer;
+import org.muster.data.ingest.DropReason;
 import org.muster.data.ingest.MalformedException;
-import org.muster.data.ingest.Reason;
 
 /** Reads that fail as a malformed datagram when they run past the end. */
-final class Wire {
-  private Wire() {}
+final class CheckedReads {
+  private CheckedReads() {}
 
   /** The next bytes as a buffer of their own. */
   static ByteBuffer take(ByteBuffer from, int length) {
@@ -47,7 +47,8 @@ final class Wire {
   private static void need(ByteBuffer from, int length) {
     if (length < 0 || length > from.remaining()) {
       throw new MalformedException(
-          Reason.TRUNCATED, length + " bytes are called for, and " + from.remaining() + " remain");
+          DropReason.TRUNCATED,
+          length + " bytes are called for, and " + from.remaining() + " remain");
     }
   }
 }

@@ -3,7 +3,7 @@ package org.muster.data.ingest;
 import com.google.common.base.Ascii;
 
 /** Why a record was not stored. */
-public enum Reason {
+public enum DropReason {
   BAD_SYNTAX,
   MISSING_FIELD,
   BAD_VALUE,

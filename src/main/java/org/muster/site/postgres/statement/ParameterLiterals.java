@@ -13,8 +13,8 @@ import org.muster.site.postgres.wire.ValueType;
  * Writes a parameter as SQL. Its value is always inside quotes, so it can never become syntax, and
  * the answer's stored text shows what was really asked.
  */
-public final class Literals {
-  private Literals() {}
+public final class ParameterLiterals {
+  private ParameterLiterals() {}
 
   public static String of(int oid, byte @Nullable [] value, boolean binary) throws SqlError {
     if (value == null) {
@@ -34,7 +34,7 @@ public final class Literals {
   /** Text stays untyped, so that a driver's string can be compared with an address or a time. */
   private static String typed(String literal, int oid) {
     return ValueType.withOid(oid)
-        .flatMap(Literals::castTarget)
+        .flatMap(ParameterLiterals::castTarget)
         .map(type -> "CAST(" + literal + " AS " + type + ")")
         .orElse(literal);
   }

@@ -9,11 +9,11 @@ import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 
 /** What became of a source's records. Thread-safe. */
-public final class Tally {
+public final class RecordTally {
   private final LongAdder stored = new LongAdder();
   private final LongAdder skipped = new LongAdder();
-  private final Map<Reason, Long> malformed = new EnumMap<>(Reason.class);
-  private final Map<Reason, String> latest = new EnumMap<>(Reason.class);
+  private final Map<DropReason, Long> malformed = new EnumMap<>(DropReason.class);
+  private final Map<DropReason, String> latest = new EnumMap<>(DropReason.class);
 
   public void addStored(long rows) {
     stored.add(rows);
@@ -37,7 +37,7 @@ public final class Tally {
     return skipped.sum();
   }
 
-  public synchronized ImmutableSortedMap<Reason, Long> malformed() {
+  public synchronized ImmutableSortedMap<DropReason, Long> malformed() {
     return ImmutableSortedMap.copyOf(malformed);
   }
 

@@ -1,4 +1,4 @@
 package org.muster.site.postgres.wire;
 
 /** One column of a result. */
-public record Field(String name, ValueType type) {}
+public record ResultColumn(String name, ValueType type) {}
