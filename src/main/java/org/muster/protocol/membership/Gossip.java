@@ -116,11 +116,11 @@ final class Gossip {
   }
 
   private void hintToNeighbour() {
-    List<String> linked = overlay.neighbours().stream().filter(overlay.links()::isLinked).toList();
-    if (!linked.isEmpty()) {
-      String site = linked.get(overlay.loop().random().nextInt(linked.size()));
-      overlay.calls().notice(site, HINT, RosterDigest.newBuilder().setDigest(digest()).build());
-    }
+    RosterDigest hint = RosterDigest.newBuilder().setDigest(digest()).build();
+    overlay
+        .links()
+        .anyLinkedNeighbour()
+        .ifPresent(site -> overlay.calls().notice(site, HINT, hint));
   }
 
   private void fetch(long digest, Queue<Source> queue) {

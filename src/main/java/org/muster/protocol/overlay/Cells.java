@@ -1,10 +1,14 @@
 package org.muster.protocol.overlay;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.muster.core.roster.Bucket;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 
@@ -22,6 +26,13 @@ public record Cells(Roster roster, int bits) {
 
   /** A cell's contributions to one question are megabytes: too much for a slower link. */
   private static final int FAST_MEGABITS = 100;
+
+  /** Buckets are immutable, and compared by identity. */
+  private record Place(List<Bucket> buckets, int bits, int cell) {}
+
+  /** Each cell's owners, by track. A new roster differs from the last in a cell or two. */
+  private static final Cache<Place, List<Member>> DEALS =
+      CacheBuilder.newBuilder().maximumSize(4 << MOST_BITS).build();
 
   public static Cells of(Roster roster) {
     double halfLogarithm = StrictMath.log(roster.members().size()) / StrictMath.log(4);
@@ -55,7 +66,7 @@ public record Cells(Roster roster, int bits) {
 
   /** The first of {@link #ranked} that is usable. */
   public Optional<Member> owner(int track, int cell, Predicate<String> usable) {
-    return firstOwner(track, members(cell))
+    return firstOwner(track, cell)
         .filter(first -> usable.test(first.site()))
         .or(
             () ->
@@ -68,7 +79,7 @@ public record Cells(Roster roster, int bits) {
   public List<Member> ranked(int track, int cell) {
     List<Member> members = new ArrayList<>(members(cell));
     members.sort(Comparator.comparingLong((Member member) -> rank(track, member)).reversed());
-    firstOwner(track, members(cell))
+    firstOwner(track, cell)
         .ifPresent(
             first -> {
               members.remove(first);
@@ -77,33 +88,35 @@ public record Cells(Roster roster, int bits) {
     return members;
   }
 
+  private Optional<Member> firstOwner(int track, int cell) {
+    int first = (cell * Bucket.COUNT) >> bits;
+    int spanned = Math.max(1, Bucket.COUNT >> bits);
+    Place place =
+        new Place(List.copyOf(roster.buckets().subList(first, first + spanned)), bits, cell);
+    List<Member> owners = DEALS.getIfPresent(place);
+    if (owners == null) {
+      owners = deal(members(cell));
+      DEALS.put(place, owners);
+    }
+    return owners.isEmpty() ? Optional.empty() : Optional.of(owners.get(track));
+  }
+
   /**
    * Each track in turn takes its favourite among the members with the fewest tracks so far. By rank
    * alone some would own five and most none, and the queue at the busiest would set every wait.
    */
-  private static Optional<Member> firstOwner(int track, List<Member> members) {
-    long[] ids = fastest(members).stream().mapToLong(Member::id).toArray();
-    if (ids.length == 0) {
-      return Optional.empty();
-    }
-    // Each pass deals one track to every member, so earlier passes do not matter.
-    int left = ids.length;
-    long taken = 0;
-    for (int turn = track - track % ids.length; turn <= track; turn++) {
-      int best = 0;
-      long bestLiking = -1;
-      for (int index = 0; index < left; index++) {
-        long liking = liking(turn, ids[index]);
-        if (liking > bestLiking) {
-          best = index;
-          bestLiking = liking;
-        }
+  private static List<Member> deal(List<Member> members) {
+    List<Member> owners = new ArrayList<>();
+    List<Member> left = new ArrayList<>();
+    while (owners.size() < MOST_TRACKS && !members.isEmpty()) {
+      if (left.isEmpty()) {
+        left.addAll(fastest(members));
       }
-      taken = ids[best];
-      ids[best] = ids[--left];
+      int track = owners.size();
+      owners.add(Collections.max(left, Comparator.comparingLong(member -> rank(track, member))));
+      left.remove(owners.getLast());
     }
-    long owner = taken;
-    return members.stream().filter(member -> member.id() == owner).findFirst();
+    return owners;
   }
 
   private static List<Member> fastest(List<Member> members) {

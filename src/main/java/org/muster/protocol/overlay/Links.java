@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
@@ -89,6 +90,12 @@ public final class Links {
   public boolean isLinked(String site) {
     Contact contact = contacts.get(site);
     return contact != null && contact.linked && !contact.suspected;
+  }
+
+  /** Drawn at random. Nearly always the first draw is linked, so the rest are not looked at. */
+  public Optional<String> anyLinkedNeighbour() {
+    List<String> all = neighbours.get();
+    return anyOf(all).filter(this::isLinked).or(() -> anyOf(linkedNeighbours()));
   }
 
   /** About how long rows that are sent now would wait for this site's line. */
@@ -240,11 +247,7 @@ public final class Links {
   }
 
   private void probeThroughNeighbour(String site) {
-    List<String> relays = linkedNeighbours();
-    if (!relays.isEmpty()) {
-      String relay = relays.get(loop.random().nextInt(relays.size()));
-      sendProbe(new Route(site, relay), UNTIMED, List.of());
-    }
+    anyLinkedNeighbour().ifPresent(relay -> sendProbe(new Route(site, relay), UNTIMED, List.of()));
   }
 
   /** A stall closes no socket, so without this every neighbour would lose a query's time to it. */
@@ -258,6 +261,12 @@ public final class Links {
         router.send(Route.direct(neighbour), doubt, Transport.URGENT, Router.IGNORE);
       }
     }
+  }
+
+  private Optional<String> anyOf(List<String> sites) {
+    return sites.isEmpty()
+        ? Optional.empty()
+        : Optional.of(sites.get(loop.random().nextInt(sites.size())));
   }
 
   private List<String> linkedNeighbours() {

@@ -1,6 +1,8 @@
 package org.muster.testing.simulation.world;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
@@ -11,6 +13,9 @@ import org.muster.core.runtime.Disk;
 
 /** Files in memory, which keep what {@link Disk} promises and nothing more. */
 public final class SimulatedDisk implements Disk {
+  /** Every answer is on 16 disks, and at 10,000 sites it is a third of a megabyte. */
+  private static final Interner<ByteString> CONTENTS = Interners.newWeakInterner();
+
   private final RandomGenerator random;
   private final TreeMap<String, ByteString> files = new TreeMap<>();
   private final TreeMap<String, SimulatedDisk> folders = new TreeMap<>();
@@ -42,7 +47,7 @@ public final class SimulatedDisk implements Disk {
     if (full) {
       throw new IOException("No space left on device");
     }
-    files.put(name, content);
+    files.put(name, CONTENTS.intern(content));
   }
 
   @Override
