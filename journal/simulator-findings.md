@@ -86,9 +86,41 @@ root's reply was lost 18 s into the query. The asking peer put the query again, 
 forgotten it, started from nothing. A root now keeps an answer for 8 s. With only that change on that
 commit, the seed passes.
 
-## Still open: seed 4686
+## Seed 4686: losing frames was far dearer than it looked
 
-All 10,000 seeds passed at 3bd9c07. The next change to the protocol, of one constant, shifts every run,
-and at 9611f7b one seed fails: `./muster simulate mixed --seed 4686`. Some sites in it are each cut from
-many others. A query is refused, with no root replying, while 124 of 127 sites are healthy. No answer is
-wrong. **The cause has not been found.** The earlier pass shows only that such cases are rare.
+All 10,000 seeds passed at 3bd9c07. The next change to the protocol, of one constant, shifted every run,
+and at 9611f7b seed 4686 refused a question while 124 of 127 sites were healthy. Its many cut pairs got
+the blame at first, wrongly. For 18 s its links lost a quarter of all frames, and this followed:
+
+1. Over 7 s the root found six of its custodians silent, each for a moment. It took itself to be cut
+   off, and resigned. Now a custodian that is back on a direct link no longer counts.
+2. The resignation was lost. The asking peer put the query again, and the same root began from nothing.
+   Now a root keeps every outcome for 8 s, not only an answer.
+3. The request still said that 20 s remained, so the root set its ceilings 7.5 s too late. Now every copy
+   of a request says how old it is.
+4. Under all of it, only a renewal repairs a loss, and renewals thin out to 4 s as a call ages. Now a peer
+   that has had to put two calls again within 10 s renews every 200 ms (`overlay.Losses`).
+
+Any change shifts the seeds, so a pass proves nothing. Each fix was therefore switched on in the middle of
+the failing run, whose narration up to that moment stayed the same, line for line.
+
+| switched on | at | the question, asked at 16.5 s |
+| --- | --- | --- |
+| Nothing | | refused at 36.5 s |
+| 1 | 24.0 s, just before the resignation | answered at 34.6 s |
+| 2 | 24.0 s | answered at 35.6 s |
+| 3 | 24.0 s | refused at 35.4 s, but by the root, with names |
+| All four | 24.0 s | answered at 27.5 s |
+| All four | 16.5 s | answered at 22.8 s |
+
+The losses ended at 34 s, so the first two only scraped through. Asking under losses that never end showed
+how large the fourth was. Eight pacts of 127 sites, 20 flagship questions each, with 9% of frames doubled
+and 13% delayed as in that seed:
+
+| frames lost | answered before | after | median wait after |
+| --- | --- | --- | --- |
+| 10% | 50 of 160 | 160 | 5.8 s |
+| 25% | 0 of 160 | 160 | 11.2 s |
+
+Storms had hidden this, since heavy loss seldom lasts for a whole deadline in them. `BadLinksTest` now asks
+under such losses.

@@ -77,8 +77,12 @@ final class CellSeat implements Cancellable {
     return custodians.stream().anyMatch(custodian -> custodian.live);
   }
 
+  /** Whether a custodian has fallen silent, and not come back since on a direct link. */
   boolean hasMetSilence() {
-    return custodians.stream().anyMatch(custodian -> custodian.wasSilent);
+    var links = context.overlay().links();
+    List<Custodian> silenced = custodians.stream().filter(each -> each.wasSilent).toList();
+    return !silenced.isEmpty()
+        && silenced.stream().noneMatch(each -> links.isLinkedDirectly(each.site));
   }
 
   /** The widest seal of a live custodian. */

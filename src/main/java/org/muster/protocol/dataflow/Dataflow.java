@@ -111,7 +111,17 @@ public final class Dataflow {
     context
         .signatures()
         .open(request.getQuery(), responder, UNSOUND_QUERY)
-        .ifPresent(query -> run(query, request, responder));
+        .ifPresent(query -> run(query, aged(request, responder.ageMillis()), responder));
+  }
+
+  private static RunRequest aged(RunRequest request, long ageMillis) {
+    return request.toBuilder().setRemainingMillis(request.getRemainingMillis() - ageMillis).build();
+  }
+
+  private static CollectRequest aged(CollectRequest request, long ageMillis) {
+    return request.toBuilder()
+        .setSealWithinMillis(request.getSealWithinMillis() - ageMillis)
+        .build();
   }
 
   private void run(Query query, RunRequest request, Responder<Outcome> responder) {
@@ -120,7 +130,7 @@ public final class Dataflow {
     Outcome known = outcomes.get(signature);
     if (!responder.caller().equals(query.getAskingSite())) {
       responder.reply(UNSOUND_QUERY);
-    } else if (known != null) {
+    } else if (known != null && (request.getMayResign() || !known.getRefusal().getResigned())) {
       responder.reply(known);
     } else if (rootsByKey.containsKey(key)) {
       responder.putOff();
@@ -137,7 +147,7 @@ public final class Dataflow {
               request,
               outcome -> {
                 rootsByKey.remove(key);
-                if (outcome.hasAnswer() && outcomes.size() < MOST_ROOTS) {
+                if (outcomes.size() < MOST_ROOTS) {
                   outcomes.put(signature, outcome, OUTCOME_KEPT_MILLIS);
                 }
                 responder.reply(outcome);
@@ -172,7 +182,7 @@ public final class Dataflow {
                 context.admission().turnover().opened(attempt);
                 custodiesByAttempt.put(attempt, custody);
                 custody.collect(request, responder);
-                custody.start(request);
+                custody.start(aged(request, responder.ageMillis()));
               });
     }
   }

@@ -81,7 +81,7 @@ final class IncomingCalls {
           .warn("{} sent a malformed {}", route.site(), request.getProcedure());
       return;
     }
-    Call<R> call = new Call<>(key, route, request.getOrder());
+    Call<R> call = new Call<>(key, route, request);
     if (key.number() == Calls.NOTICE) {
       call.ended = true;
     } else {
@@ -93,20 +93,27 @@ final class IncomingCalls {
   private final class Call<R extends MessageLite> implements Responder<R> {
     private final Key key;
     private final long order;
+    private final long ageMillis;
     private Route route;
     private Runnable onAbandoned = Router.IGNORE;
     private Cancellable queuedReply = Cancellable.NOTHING;
     private boolean ended;
 
-    Call(Key key, Route route, long order) {
+    Call(Key key, Route route, Frame.Request request) {
       this.key = key;
       this.route = route;
-      this.order = order;
+      this.order = request.getOrder();
+      this.ageMillis = Math.max(0, request.getAgeMillis());
     }
 
     @Override
     public String caller() {
       return key.caller();
+    }
+
+    @Override
+    public long ageMillis() {
+      return ageMillis;
     }
 
     @Override

@@ -54,6 +54,7 @@ public final class Links {
   private final Inbound inbound = new Inbound();
   private final Router router;
   private final Patience patience = new Patience();
+  private final Losses losses;
   private final Map<String, Contact> contacts = new LinkedHashMap<>();
   private long doubtSecond;
   private int doubtsThisSecond;
@@ -70,6 +71,7 @@ public final class Links {
     this.listener = listener;
     this.neighbours = neighbours;
     this.router = new Router(self, loop, transport, inbound);
+    this.losses = new Losses(loop);
   }
 
   void start() {
@@ -96,6 +98,12 @@ public final class Links {
   public Optional<String> anyLinkedNeighbour() {
     List<String> all = neighbours.get();
     return anyOf(all).filter(this::isLinked).or(() -> anyOf(linkedNeighbours()));
+  }
+
+  /** Whether the site is linked, and needs no relay. */
+  public boolean isLinkedDirectly(String site) {
+    Contact contact = contacts.get(site);
+    return contact != null && isLinked(site) && contact.route.relay() == null;
   }
 
   /** About how long rows that are sent now would wait for this site's line. */
@@ -165,6 +173,10 @@ public final class Links {
   long usualMillis(String site) {
     Contact contact = contacts.get(site);
     return contact == null ? 0 : patience.usualMillis(contact, loop.now());
+  }
+
+  Losses losses() {
+    return losses;
   }
 
   void forgetIdle() {
@@ -237,7 +249,8 @@ public final class Links {
     }
     contact.retries++;
     long gap = Math.min(LONGEST_RETRY_GAP_MILLIS, 500L * contact.retries);
-    contact.timer = loop.schedule(gap, () -> retry(contact));
+    boolean recent = loop.now() - contact.suspectedAt < ABSENCE_MILLIS;
+    contact.timer = loop.schedule(recent ? losses.shorten(gap) : gap, () -> retry(contact));
   }
 
   private void redial(Contact contact) {

@@ -53,11 +53,17 @@ final class OutgoingCalls {
 
   /** The request or its reply was lost, or the callee has restarted. */
   void unknown(List<Long> numbers) {
+    boolean lost = false;
     for (long number : numbers) {
       Call<?> call = calls.get(number);
       if (call != null && call.probed) {
         call.send();
+        lost = true;
       }
+    }
+    if (lost) {
+      links.losses().note();
+      renewWithin(renewalDue - loop.now());
     }
   }
 
@@ -76,7 +82,8 @@ final class OutgoingCalls {
     }
   }
 
-  private void renewWithin(long millis) {
+  private void renewWithin(long usualGapMillis) {
+    long millis = links.losses().shorten(usualGapMillis);
     if (loop.now() + millis < renewalDue) {
       renewal.cancel();
       renewalDue = loop.now() + millis;
@@ -152,7 +159,11 @@ final class OutgoingCalls {
     private void send() {
       stage = Stage.QUEUED;
       probed = false;
-      Frame frame = Frame.newBuilder().setRequest(request).build();
+      long age = loop.now() - openedAt;
+      Frame frame =
+          Frame.newBuilder()
+              .setRequest(age == 0 ? request : request.toBuilder().setAgeMillis(age).build())
+              .build();
       links.send(site, frame, orderOfRequest(), () -> stage = Stage.SENT);
     }
 

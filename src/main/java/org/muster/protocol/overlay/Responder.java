@@ -4,6 +4,9 @@ package org.muster.protocol.overlay;
 public interface Responder<R> {
   String caller();
 
+  /** How long ago the caller wrote the request. It may have been held back, or put again. */
+  long ageMillis();
+
   /** Only the first reply counts, and none once the call is abandoned. */
   void reply(R reply);
 

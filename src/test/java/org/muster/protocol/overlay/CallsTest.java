@@ -29,6 +29,7 @@ class CallsTest {
   private final List<String> events = new ArrayList<>();
   private long workMillis;
   private int handled;
+  private long ageMillis;
   private String caller = "";
   private String callee = "";
   private String bystander = "";
@@ -79,6 +80,17 @@ class CallsTest {
     start(callee);
     world.runFor(5_000);
     assertThat(events).containsExactly("silent", "back", "replied");
+  }
+
+  @Test
+  void aCallThatIsPutAgainSaysHowOldItIs() {
+    host(callee).crash();
+    call(10);
+    world.runFor(3_000);
+    host(callee).restart();
+    start(callee);
+    world.runFor(5_000);
+    assertThat(ageMillis).isBetween(3_000L, 8_000L);
   }
 
   @Test
@@ -138,6 +150,7 @@ class CallsTest {
             ECHO,
             (request, responder) -> {
               handled++;
+              ageMillis = responder.ageMillis();
               responder.onAbandoned(() -> events.add("abandoned"));
               overlay.loop().schedule(workMillis, () -> responder.reply(request));
             });
