@@ -105,7 +105,7 @@ public final class Feeder implements AutoCloseable {
     return rows;
   }
 
-  private static Flow flow(Event row) {
+  static Flow flow(Event row) {
     return new Flow(
         row.millis(),
         nullable(row.durationMillis()),
@@ -119,7 +119,7 @@ public final class Feeder implements AutoCloseable {
         nullable(row.tcpFlags()));
   }
 
-  private static FirewallEvent firewallEvent(Event row) {
+  static FirewallEvent firewallEvent(Event row) {
     return new FirewallEvent(
         row.millis(),
         Addresses.real(row.source()),
@@ -131,7 +131,7 @@ public final class Feeder implements AutoCloseable {
         row.rule());
   }
 
-  private static BlockedNetwork blocked(Listing listing) {
+  static BlockedNetwork blocked(Listing listing) {
     Network network = listing.network();
     return new BlockedNetwork(
         new IpNetwork(Addresses.real(network.first()), network.bits()),
