@@ -71,6 +71,16 @@ final class PlanShapeTest {
   }
 
   @Test
+  void pairsOfDifferentSitesAreCountedWithoutBeingFormed() {
+    Plan plan =
+        plan(
+            "SELECT w.action, count(*), count(DISTINCT w.site), sum(f.bytes) FROM flows f JOIN firewall w ON w.src_ip = f.src_ip AND w.site <> f.site GROUP BY 1");
+
+    assertThat(sentBySites(plan)).hasSize(2);
+    assertThat(plan.toString()).doesNotContain("NOT_EQUAL");
+  }
+
+  @Test
   void rowsThatCannotMergeSpreadTheirHotKeys() {
     Plan plan = plan("SELECT f.ts, w.ts FROM flows f JOIN firewall w ON w.src_ip = f.src_ip");
 
