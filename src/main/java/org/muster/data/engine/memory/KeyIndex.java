@@ -138,6 +138,7 @@ public final class KeyIndex {
     for (int group = 0; group < numberOfGroup.length; group++) {
       numberOfGroup[group] = numberOfGroup[group] < 0 ? next++ : numberOfGroup[group];
     }
+    groups.keys().vectors().forEach(Vector::spellOut);
     Vector ofSegment = new Vector(Field.INTEGER);
     for (Segment segment : segments) {
       ofSegment.clear();

@@ -41,45 +41,47 @@ final class BatchReader extends AbstractIterator<Rows> {
   }
 
   private void read(Vector vector, int count) throws IOException {
-    vector.grow(count);
-    long[] values = vector.values();
     int flags = in.readUInt32();
+    long[] marks = (flags & BatchWriter.HAS_NULLS) == 0 ? null : readNumbers(count);
     int present = count;
-    if ((flags & BatchWriter.HAS_NULLS) != 0) {
-      packing.read(in, values, count);
-      for (int row = 0; row < count; row++) {
-        if (values[row] != 0) {
-          vector.setNull(row);
-          present--;
-        }
-      }
+    for (int row = 0; marks != null && row < count; row++) {
+      present -= marks[row] == 0 ? 0 : 1;
     }
     if (vector.field() == Field.VARCHAR) {
       for (int texts = in.readUInt32(); texts > 0; texts--) {
         vector.intern(in.readStringRequireUtf8());
       }
     }
-    packing.read(in, values, present);
-    checkRange(vector, present);
-    if (present < count) {
+    packing.read(in, vector, present);
+    checkRange(vector);
+    if (marks != null && present < count) {
+      vector.grow(count - present);
+      long[] values = vector.values();
+      boolean[] nulls = vector.allNulls();
       for (int row = count - 1; row >= 0; row--) {
-        values[row] = vector.isNull(row) ? 0 : values[--present];
+        nulls[row] = marks[row] != 0;
+        values[row] = nulls[row] ? 0 : values[--present];
       }
     }
     if ((flags & BatchWriter.HAS_CARRIES) != 0) {
-      long[] carries = new long[count];
-      packing.read(in, carries, count);
+      long[] carries = readNumbers(count);
       for (int row = 0; row < count; row++) {
         vector.setCarry(row, carries[row]);
       }
     }
   }
 
-  private static void checkRange(Vector vector, int present) {
+  private long[] readNumbers(int count) throws IOException {
+    Vector numbers = new Vector(Field.BIGINT);
+    packing.read(in, numbers, count);
+    return numbers.values();
+  }
+
+  private static void checkRange(Vector vector) {
     if (vector.field() == Field.VARCHAR || vector.field() == Field.BOOLEAN) {
       int bound = vector.field() == Field.BOOLEAN ? 2 : vector.dictionary().size();
-      for (int row = 0; row < present; row++) {
-        check(vector.values()[row] >= 0 && vector.values()[row] < bound);
+      for (int row = 0; row < vector.size(); row++) {
+        check(vector.value(row) >= 0 && vector.value(row) < bound);
       }
     }
   }

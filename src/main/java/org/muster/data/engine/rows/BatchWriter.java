@@ -46,9 +46,14 @@ final class BatchWriter {
    * They must be in the exchange's order among themselves.
    */
   void write(Rows rows, int @Nullable [] picks, int count) {
+    write(rows, picks, 0, count);
+  }
+
+  /** The same for a part of the picks. */
+  void write(Rows rows, int @Nullable [] picks, int from, int to) {
     try {
-      for (int start = 0; start < count; start += PAGE_ROWS) {
-        int end = Math.min(count, start + PAGE_ROWS);
+      for (int start = from; start < to; start += PAGE_ROWS) {
+        int end = Math.min(to, start + PAGE_ROWS);
         page.clear();
         if (picks == null) {
           page.append(rows, start, end);
@@ -68,7 +73,7 @@ final class BatchWriter {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    rowCount += count;
+    rowCount += to - from;
   }
 
   int size() {
@@ -98,6 +103,11 @@ final class BatchWriter {
 
   /** Spoils the vector, which is the page's own copy. */
   private void write(Vector vector) throws IOException {
+    if (vector.repeats()) {
+      out.writeUInt32NoTag(0);
+      NumberPacking.writeRepeated(vector.value(0), out);
+      return;
+    }
     boolean[] nulls = vector.nulls();
     long[] carries = vector.carries();
     long[] values = vector.values();

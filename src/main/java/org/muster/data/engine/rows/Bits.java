@@ -5,30 +5,37 @@ import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.stream.IntStream;
+import java.nio.LongBuffer;
 
 /**
  * A run of bits, low ones first, that is written or read from the start. Its room is used again.
  */
 final class Bits {
-  // The JDK's counts of zeros are slow until the optimising compiler has replaced them.
-  private static final int[] TRAILING_ZEROS =
-      IntStream.range(0, 256).map(low -> Integer.numberOfTrailingZeros(low | 256)).toArray();
-
   private long[] words = {};
-  private ByteBuffer bytes = ByteBuffer.allocate(0);
+  private byte[] bytes = {};
+  private LongBuffer bytesAsWords = LongBuffer.allocate(0);
   private int position;
   private int end;
 
-  /** The caller may then write or read this many bits unchecked. */
+  /** The caller may then write this many bits unchecked. */
   void start(int mostBits) {
-    int length = mostBits / Long.SIZE + 2;
+    int length = mostBits / Long.SIZE + 3;
     if (words.length < length) {
       words = new long[length];
-      bytes = ByteBuffer.allocate(length * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+      bytes = new byte[length * Long.BYTES];
+      bytesAsWords = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
     }
     words[0] = 0;
     position = 0;
+  }
+
+  /** How many bits have been written. */
+  int length() {
+    return position;
+  }
+
+  static int length(long unsigned) {
+    return Long.SIZE - Long.numberOfLeadingZeros(unsigned);
   }
 
   /** The value must fit in the width. */
@@ -39,96 +46,126 @@ final class Bits {
     position += width;
   }
 
-  /** Each number as its length beyond the usual one, in unary, and then without its leading one. */
-  void writeCoded(long[] numbers, int[] lengths, int count, int usual) {
+  /** The same for many, with the open word kept in a register and no branch to mispredict. */
+  void write(long[] values, int[] widths, int count) {
+    long[] target = words;
+    int at = position;
+    long open = target[at >>> 6];
     for (int i = 0; i < count; i++) {
-      int beyond = lengths[i] - usual;
-      int extra = beyond & ~(beyond >> 31);
-      int rest = usual + extra - (-extra >>> 31);
-      long payload = numbers[i] & ((1L << rest) - 1);
-      if (extra + rest < Long.SIZE) {
-        long code = (payload << 1 | 1) << extra;
-        int at = position;
-        words[at >>> 6] |= code << at;
-        words[(at >>> 6) + 1] = (code >>> 1) >>> ~at;
-        position = at + extra + 1 + rest;
-      } else {
-        write(1L << extra, extra + 1);
-        write(payload, rest);
-      }
+      long value = values[i];
+      int next = at + widths[i];
+      open |= value << at;
+      target[at >>> 6] = open;
+      long staysOpen = (next >>> 6) - (at >>> 6) - 1;
+      open = (open & staysOpen) | ((value >>> 1) >>> ~at);
+      at = next;
     }
+    target[at >>> 6] = open;
+    position = at;
   }
 
-  void readCoded(long[] numbers, int from, int to, int usual) {
+  /** Each number, which must be below 64, as that many zeros and a one. */
+  void writeUnary(int[] numbers, int count) {
+    long[] target = words;
+    int word = position >>> 6;
+    int at = position & 63;
+    long open = target[word];
+    for (int i = 0; i < count; i++) {
+      at += numbers[i];
+      if (at >= Long.SIZE) {
+        target[word++] = open;
+        open = 0;
+        at -= Long.SIZE;
+      }
+      open |= 1L << at++;
+    }
+    target[word] = open;
+    target[word + 1] = 0;
+    position = word * Long.SIZE + at;
+  }
+
+  void send(CodedOutputStream out) throws IOException {
+    bytesAsWords.put(0, words, 0, Math.ceilDiv(position, Long.SIZE));
+    out.writeRawBytes(bytes, 0, Math.ceilDiv(position, Byte.SIZE));
+  }
+
+  /** The caller may read up to {@code slack} bits between checks that it is within the end. */
+  void receive(CodedInputStream in, int length, int slack) throws IOException {
+    start(length + slack);
+    end = length;
+    byte[] received = in.readRawBytes(Math.ceilDiv(end, Byte.SIZE));
+    System.arraycopy(received, 0, bytes, 0, received.length);
+    bytesAsWords.get(0, words, 0, Math.ceilDiv(end, Long.SIZE));
+  }
+
+  long read(int width) {
+    long value = width == 0 ? 0 : peek(words, position) & (-1L >>> -width);
+    position += width;
+    return value;
+  }
+
+  /** The width must not be zero. */
+  void read(long[] values, int from, int to, int width) {
+    long[] source = words;
+    long mask = -1L >>> -width;
+    int at = position;
+    for (int i = from; i < to; i++) {
+      values[i] = peek(source, at) & mask;
+      at += width;
+    }
+    position = at;
+  }
+
+  void readUnary(int[] numbers, int count, int most) {
+    long[] source = words;
+    int at = position;
+    int word = at >>> 6;
+    long ones = source[word] & (-1L << at);
+    int room = 0;
+    for (int i = 0; i < count; i++) {
+      while (ones == 0) {
+        check(++word * Long.SIZE < end);
+        ones = source[word];
+      }
+      int one = word * Long.SIZE + Long.numberOfTrailingZeros(ones);
+      ones &= ones - 1;
+      numbers[i] = one - at;
+      room |= most - (one - at);
+      at = one + 1;
+    }
+    check(room >= 0);
+    position = at;
+  }
+
+  /** Numbers of the usual width, or so many bits longer and then without their leading one. */
+  void readCoded(long[] values, int from, int to, int usual, int[] extras) {
     long[] source = words;
     int at = position;
     for (int i = from; i < to; i++) {
-      long next = (source[at >>> 6] >>> at) | ((source[(at >>> 6) + 1] << 1) << ~at);
-      int extra = TRAILING_ZEROS[(int) next & 0xff];
-      if (extra == Byte.SIZE) {
-        extra = Long.numberOfTrailingZeros(next);
-      }
-      long leadingOne = -extra >>> 31;
-      int rest = usual + extra - (int) leadingOne;
-      if (extra == Long.SIZE || rest >= Long.SIZE) {
-        throw QueryException.damagedBatch();
-      }
-      at += extra + 1;
-      next = extra + rest < Long.SIZE ? next >>> (extra + 1) : peek(at);
-      numbers[i] = (next & ((1L << rest) - 1)) | (leadingOne << rest);
+      int extra = extras[i - from];
+      int leadingOne = -extra >>> 31;
+      int rest = usual + extra - leadingOne;
+      values[i] = (peek(source, at) & ~(-1L << rest)) | ((long) leadingOne << rest);
       at += rest;
     }
     position = at;
   }
 
-  /** Gives the length of each of the first numbers, and returns the sum of the lengths. */
-  static int measure(long[] numbers, int count, int[] lengths) {
-    int total = 0;
-    for (int i = 0; i < count; i++) {
-      long number = numbers[i];
-      // A double holds 53 bits exactly, and its exponent is the place of the highest.
-      lengths[i] =
-          number >>> 52 == 0
-              ? (int) (Double.doubleToRawLongBits((double) (2 * number + 1)) >>> 52) - 1023
-              : length(number);
-      total += lengths[i];
-    }
-    return total;
+  /** What lies beyond the end is left from an earlier use, and must not have been read. */
+  void checkWithinEnd() {
+    check(position <= end);
   }
 
-  static int length(long unsigned) {
-    return Long.SIZE - Long.numberOfLeadingZeros(unsigned);
+  void checkAllRead() {
+    check(position == end);
   }
 
-  private long peek(int at) {
+  private static long peek(long[] words, int at) {
     return (words[at >>> 6] >>> at) | ((words[(at >>> 6) + 1] << 1) << ~at);
   }
 
-  long read(int width) {
-    long value = width == Long.SIZE ? peek(position) : peek(position) & ((1L << width) - 1);
-    position += width;
-    return value;
-  }
-
-  void send(CodedOutputStream out) throws IOException {
-    bytes.asLongBuffer().put(words, 0, Math.ceilDiv(position, Long.SIZE));
-    out.writeUInt32NoTag(position);
-    out.writeRawBytes(bytes.array(), 0, Math.ceilDiv(position, Byte.SIZE));
-  }
-
-  void receive(CodedInputStream in, int mostBits) throws IOException {
-    start(mostBits);
-    end = in.readUInt32();
-    if (end < 0 || end > mostBits) {
-      throw QueryException.damagedBatch();
-    }
-    bytes.put(0, in.readRawBytes(Math.ceilDiv(end, Byte.SIZE)));
-    bytes.asLongBuffer().get(words, 0, Math.ceilDiv(end, Long.SIZE));
-  }
-
-  /** What lies beyond the end is left from an earlier use, and must not have been read. */
-  void checkAllRead() {
-    if (position != end) {
+  private static void check(boolean holds) {
+    if (!holds) {
       throw QueryException.damagedBatch();
     }
   }

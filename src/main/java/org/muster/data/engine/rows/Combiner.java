@@ -81,21 +81,24 @@ public final class Combiner {
 
   /** Gives one row for each key, in runs that follow one another in the order of a batch. */
   public void combine(Batches batches, RowSink sink) {
+    RadixSort radix = new RadixSort();
     if (streams(batches)) {
-      batches.ranges(firstColumn).forEachRemaining(range -> combine(range, sink));
+      batches.ranges(firstColumn).forEachRemaining(range -> combine(range, radix, sink));
       return;
     }
     Rows rows = Rows.empty(fields);
     rows.vectors().forEach(vector -> vector.reserve((int) batches.count()));
     batches.read().forEachRemaining(rows::append);
-    combine(rows, sink);
+    combine(rows, radix, sink);
   }
 
-  private void combine(Rows rows, RowSink sink) {
-    Groups groups = Groups.of(rows, keys);
+  private void combine(Rows rows, RadixSort radix, RowSink sink) {
+    Groups groups = Groups.of(rows, keys, radix);
     Totals totals = totals(groups.keys().size());
     totals.add(groups.groupOfRow(), rows.size(), rows);
-    totals.result(groups.keys()).read().forEachRemaining(sink::accept);
+    if (rows.size() > 0) {
+      sink.accept(totals.result(groups.keys()));
+    }
   }
 
   private boolean add(Measure measure, List<Type> inputTypes) {

@@ -3,6 +3,7 @@ package org.muster.data.engine.rows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Batch;
@@ -18,6 +19,8 @@ public final class Dealer implements RowSink {
   private final long[] spreadKeys;
   private final long[] copiedKeys;
   private final List<BatchWriter> writers = new ArrayList<>();
+  private int[] destinations = {};
+  private int[] picks = {};
   private int nextInTurn;
 
   public Dealer(Plan plan, int number, Layout layout) {
@@ -52,37 +55,12 @@ public final class Dealer implements RowSink {
 
   @Override
   public void accept(Rows run) {
-    int[] order = keys.order(run).rows();
-    long[] hashes = keys.of(run);
-    int[] destinations = new int[order.length];
-    int[] sizes = new int[writers.size()];
-    int copies = 0;
-    boolean hasHotKeys = spreadKeys.length + copiedKeys.length > 0;
-    for (int i = 0; i < order.length; i++) {
-      long hash = hashes[order[i]];
-      destinations[i] = hasHotKeys ? destination(hash) : KeyHashes.partition(hash, sizes.length);
-      if (destinations[i] == EVERY_PARTITION) {
-        copies++;
-      } else {
-        sizes[destinations[i]]++;
-      }
-    }
-    int[][] picks = new int[sizes.length][];
-    for (int partition = 0; partition < picks.length; partition++) {
-      picks[partition] = new int[sizes[partition] + copies];
-      sizes[partition] = 0;
-    }
-    for (int i = 0; i < order.length; i++) {
-      if (destinations[i] == EVERY_PARTITION) {
-        for (int partition = 0; partition < picks.length; partition++) {
-          picks[partition][sizes[partition]++] = order[i];
-        }
-      } else {
-        picks[destinations[i]][sizes[destinations[i]]++] = order[i];
-      }
-    }
-    for (int partition = 0; partition < picks.length; partition++) {
-      writers.get(partition).write(run, picks[partition], sizes[partition]);
+    RowOrder sorted = keys.order(run);
+    int[] order = sorted.wasSorted() ? null : sorted.rows();
+    int[] starts = findDestinations(keys.of(run), order, run.size());
+    pick(order, run.size(), starts.clone());
+    for (int partition = 0; partition < writers.size(); partition++) {
+      writers.get(partition).write(run, picks, starts[partition], starts[partition + 1]);
     }
     // Slices pack less well than their whole, and all of them are on the heap at once.
     BatchWriter.checkSize(writers.stream().mapToLong(BatchWriter::size).sum() / 3);
@@ -91,6 +69,48 @@ public final class Dealer implements RowSink {
   /** One batch for each partition. */
   public List<Batch> finish() {
     return writers.stream().map(writer -> writer.finish(number).build()).toList();
+  }
+
+  /** Gives where each partition's rows will start among the picks, and where the last end. */
+  private int[] findDestinations(long[] hashes, int @Nullable [] order, int count) {
+    destinations = atLeast(destinations, count);
+    int[] found = destinations;
+    int partitions = writers.size();
+    boolean hasHotKeys = spreadKeys.length + copiedKeys.length > 0;
+    // The first counts the rows for every partition.
+    int[] starts = new int[partitions + 1];
+    for (int i = 0; i < count; i++) {
+      long hash = hashes[order == null ? i : order[i]];
+      int destination = hasHotKeys ? destination(hash) : KeyHashes.partition(hash, partitions);
+      found[i] = destination;
+      starts[destination - EVERY_PARTITION]++;
+    }
+    int copies = starts[0];
+    starts[0] = 0;
+    for (int partition = 0; partition < partitions; partition++) {
+      starts[partition + 1] = Math.addExact(starts[partition], starts[partition + 1] + copies);
+    }
+    return starts;
+  }
+
+  private void pick(int @Nullable [] order, int count, int[] next) {
+    picks = atLeast(picks, next[writers.size()]);
+    int[] picked = picks;
+    int[] found = destinations;
+    for (int i = 0; i < count; i++) {
+      int row = order == null ? i : order[i];
+      if (found[i] == EVERY_PARTITION) {
+        for (int partition = 0; partition < writers.size(); partition++) {
+          picked[next[partition]++] = row;
+        }
+      } else {
+        picked[next[found[i]]++] = row;
+      }
+    }
+  }
+
+  private static int[] atLeast(int[] room, int length) {
+    return room.length < length ? new int[length + length / 4] : room;
   }
 
   private int destination(long hash) {

@@ -12,8 +12,7 @@ record FirstColumn(int width) {
   /** Whether the column's numbers alone say how its values are ordered. */
   boolean isComparable(Rows rows) {
     for (int field = 0; field < width; field++) {
-      Vector vector = rows.vector(field);
-      if (vector.field() == Field.VARCHAR || vector.nulls() != null || vector.carries() != null) {
+      if (!rows.vector(field).isPlain()) {
         return false;
       }
     }
@@ -23,14 +22,14 @@ record FirstColumn(int width) {
   long[] valueAt(Rows rows, int row) {
     long[] value = new long[width];
     for (int field = 0; field < width; field++) {
-      value[field] = rows.vector(field).values()[row];
+      value[field] = rows.vector(field).value(row);
     }
     return value;
   }
 
   int compare(Rows rows, int row, long[] value) {
     for (int field = 0; field < width; field++) {
-      int order = Long.compare(rows.vector(field).values()[row], value[field]);
+      int order = Long.compare(rows.vector(field).value(row), value[field]);
       if (order != 0) {
         return order;
       }

@@ -12,7 +12,11 @@ import java.util.Arrays;
 @SuppressWarnings("ArrayRecordComponent")
 public record Groups(Rows keys, int[] groupOfRow) {
   public static Groups of(Rows rows, int[] keyFields) {
-    RowOrder sorted = RowOrder.by(rows, keyFields);
+    return of(rows, keyFields, new RadixSort());
+  }
+
+  static Groups of(Rows rows, int[] keyFields, RadixSort radix) {
+    RowOrder sorted = RowOrder.by(rows, keyFields, radix);
     int[] order = sorted.rows();
     boolean[] continues = sorted.ties();
     int[] groupOfRow = new int[order.length];

@@ -2,6 +2,7 @@ package org.muster.data.engine.rows;
 
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import org.muster.core.plan.Exchange;
 
 /**
@@ -16,6 +17,7 @@ final class KeyHashes {
 
   private final int[] keys;
   private final boolean byPrefix;
+  private long[] room = {};
 
   KeyHashes(Exchange exchange) {
     keys = Field.positions(exchange.getTypesList(), exchange.getKeysList());
@@ -30,44 +32,64 @@ final class KeyHashes {
     return RowOrder.startingWith(rows, keys);
   }
 
+  /** The array may be longer than the rows, and is overwritten by the next call. */
   long[] of(Rows rows) {
-    return byPrefix ? ofPrefixes(rows) : ofValues(rows);
+    if (room.length < rows.size()) {
+      room = new long[Math.max(rows.size(), room.length * 5 / 4)];
+    }
+    if (byPrefix) {
+      hashPrefixes(rows, room);
+    } else {
+      hashValues(rows, room);
+    }
+    return room;
   }
 
-  private long[] ofPrefixes(Rows rows) {
-    long[] families = rows.vector(keys[0]).values();
-    long[] highs = rows.vector(keys[1]).values();
-    long[] lows = rows.vector(keys[2]).values();
-    long[] hashes = new long[rows.size()];
-    for (int row = 0; row < hashes.length; row++) {
+  private void hashPrefixes(Rows rows, long[] hashes) {
+    Vector families = rows.vector(keys[0]);
+    Vector highs = rows.vector(keys[1]);
+    Vector lows = rows.vector(keys[2]);
+    for (int row = 0, count = rows.size(); row < count; row++) {
       hashes[row] =
           mix(
-              families[row] == 4
-                  ? ~(lows[row] >>> (Integer.SIZE - V4_PREFIX_BITS))
-                  : highs[row] >>> (Long.SIZE - V6_PREFIX_BITS));
+              families.value(row) == 4
+                  ? ~(lows.value(row) >>> (Integer.SIZE - V4_PREFIX_BITS))
+                  : highs.value(row) >>> (Long.SIZE - V6_PREFIX_BITS));
     }
-    return hashes;
   }
 
-  private long[] ofValues(Rows rows) {
-    long[] hashes = new long[rows.size()];
-    for (int key : keys) {
-      Vector vector = rows.vector(key);
+  private void hashValues(Rows rows, long[] hashes) {
+    int count = rows.size();
+    int key = 0;
+    long start = 0;
+    for (; key < keys.length && isOneNumber(rows.vector(keys[key])); key++) {
+      start = include(start, rows.vector(keys[key]).value(0));
+    }
+    Arrays.fill(hashes, 0, count, start);
+    for (; key < keys.length; key++) {
+      Vector vector = rows.vector(keys[key]);
       long[] values = comparable(vector);
       boolean plain = vector.nulls() == null && vector.carries() == null;
-      for (int row = 0; row < hashes.length; row++) {
+      for (int row = 0; row < count; row++) {
         long value =
             plain
                 ? values[row]
                 : vector.isNull(row) ? OF_NULL : values[row] + 31 * vector.carry(row);
-        long product = (hashes[row] + value) * GOLDEN_RATIO;
-        hashes[row] = product ^ (product >>> Integer.SIZE);
+        hashes[row] = include(hashes[row], value);
       }
     }
-    for (int row = 0; row < hashes.length; row++) {
+    for (int row = 0; row < count; row++) {
       hashes[row] = mix(hashes[row]);
     }
-    return hashes;
+  }
+
+  private static boolean isOneNumber(Vector vector) {
+    return vector.repeats() && vector.field() != Field.DOUBLE;
+  }
+
+  private static long include(long hash, long value) {
+    long product = (hash + value) * GOLDEN_RATIO;
+    return product ^ (product >>> Integer.SIZE);
   }
 
   static int partition(long hash, int partitions) {

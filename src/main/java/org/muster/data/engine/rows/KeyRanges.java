@@ -1,10 +1,10 @@
 package org.muster.data.engine.rows;
 
 import com.google.common.collect.AbstractIterator;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +16,8 @@ final class KeyRanges extends AbstractIterator<Rows> {
   private static final int LEAST_ROWS = 24_000;
 
   private final FirstColumn column;
-  private final List<Cursor> cursors = new ArrayList<>();
+  private final PriorityQueue<Cursor> cursors =
+      new PriorityQueue<>((one, other) -> Arrays.compare(one.last, other.last));
   private final Rows range;
 
   KeyRanges(List<Iterator<Rows>> batches, List<Field> fields, FirstColumn column) {
@@ -29,15 +30,26 @@ final class KeyRanges extends AbstractIterator<Rows> {
     }
   }
 
+  /** Takes whole pages in the order of their ends, and then cuts each open page once. */
   @Override
   protected @Nullable Rows computeNext() {
-    range.clear();
-    while (range.size() < LEAST_ROWS && !cursors.isEmpty()) {
-      // Every batch has been unpacked at least as far as this.
-      long[] end = cursors.stream().map(cursor -> cursor.last).min(Arrays::compare).orElseThrow();
-      cursors.removeIf(cursor -> !cursor.takeThrough(end));
+    if (cursors.isEmpty()) {
+      return endOfData();
     }
-    return range.size() > 0 ? range : endOfData();
+    range.clear();
+    long[] end;
+    do {
+      Cursor earliest = cursors.remove();
+      end = earliest.last;
+      if (earliest.takePage()) {
+        cursors.add(earliest);
+      }
+    } while (!cursors.isEmpty()
+        && (range.size() < LEAST_ROWS || Arrays.equals(cursors.element().last, end)));
+    for (Cursor cursor : cursors) {
+      cursor.takeThrough(end);
+    }
+    return range;
   }
 
   private final class Cursor {
@@ -52,20 +64,23 @@ final class KeyRanges extends AbstractIterator<Rows> {
       last = column.valueAt(page, page.size() - 1);
     }
 
-    /** Says whether any rows are left. */
-    boolean takeThrough(long[] end) {
-      while (Arrays.compare(last, end) <= 0) {
-        range.append(page, next, page.size());
-        if (!pages.hasNext()) {
-          return false;
-        }
-        page = pages.next();
-        next = 0;
-        if (column.compare(page, 0, last) < 0) {
-          throw QueryException.damagedBatch();
-        }
-        last = column.valueAt(page, page.size() - 1);
+    /** Takes the rest of the page, and says whether there is another. */
+    boolean takePage() {
+      range.append(page, next, page.size());
+      if (!pages.hasNext()) {
+        return false;
       }
+      page = pages.next();
+      next = 0;
+      if (column.compare(page, 0, last) < 0) {
+        throw QueryException.damagedBatch();
+      }
+      last = column.valueAt(page, page.size() - 1);
+      return true;
+    }
+
+    /** The page must go on beyond this end. */
+    void takeThrough(long[] end) {
       int from = next;
       int beyond = page.size() - 1;
       while (next < beyond) {
@@ -77,7 +92,6 @@ final class KeyRanges extends AbstractIterator<Rows> {
         }
       }
       range.append(page, from, next);
-      return true;
     }
   }
 }

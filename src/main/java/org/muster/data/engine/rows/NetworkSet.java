@@ -51,7 +51,7 @@ public final class NetworkSet implements RowSink {
       lengths[row] += families[row] == 4 ? 96 : 0;
     }
 
-    int[] order = RowOrder.by(all, new int[] {0, 1, 2, 3}).rows();
+    int[] order = RowOrder.by(all, new int[] {0, 1, 2, 3}, new RadixSort()).rows();
     int kept = 0;
     for (int row : order) {
       if (kept == 0 || !holds(order[kept - 1], families[row], highs[row], lows[row])) {

@@ -26,31 +26,51 @@ final class NumberPacking {
   private final Bits bits = new Bits();
   private final long[] block = new long[BLOCK];
   private final int[] lengths = new int[BLOCK];
+  private final int[] extras = new int[BLOCK];
 
   void write(long[] values, int count, CodedOutputStream out) throws IOException {
-    bits.start(mostBits(count));
-    // A family, or the high half of IPv4 addresses, is the same throughout most pages.
-    int step =
-        count > 1 && Arrays.mismatch(values, 0, count - 1, values, 1, count) < 0 ? count : BLOCK;
-    bits.write(step == BLOCK ? 0 : 1, 1);
-    for (int from = 0; from < count; from += step) {
-      writeBlock(values, from, Math.min(count, from + step));
+    if (count < 2 || Arrays.mismatch(values, 0, count - 1, values, 1, count) < 0) {
+      writeRepeated(count == 0 ? 0 : values[0], out);
+      return;
     }
+    bits.start(mostBits(count));
+    for (int from = 0; from < count; from += BLOCK) {
+      writeBlock(values, from, Math.min(count, from + BLOCK));
+    }
+    out.writeUInt32NoTag(bits.length());
     bits.send(out);
   }
 
-  void read(CodedInputStream in, long[] values, int count) throws IOException {
-    bits.receive(in, mostBits(count));
-    int step = bits.read(1) == 0 ? BLOCK : count;
-    for (int from = 0; from < count; from += step) {
-      readBlock(values, from, Math.min(count, from + step));
+  /** Stands for any number of this value. */
+  static void writeRepeated(long value, CodedOutputStream out) throws IOException {
+    out.writeUInt32NoTag(0);
+    out.writeSInt64NoTag(value);
+  }
+
+  /** The vector must be empty. */
+  void read(CodedInputStream in, Vector target, int count) throws IOException {
+    int length = in.readUInt32();
+    if (length == 0) {
+      target.repeat(in.readSInt64(), count);
+      return;
+    }
+    if (length < 0 || length > mostBits(count)) {
+      throw QueryException.damagedBatch();
+    }
+    bits.receive(in, length, mostBits(BLOCK));
+    target.grow(count);
+    long[] values = target.values();
+    for (int from = 0; from < count; from += BLOCK) {
+      readBlock(values, from, Math.min(count, from + BLOCK));
+      bits.checkWithinEnd();
     }
     bits.checkAllRead();
   }
 
   private void writeBlock(long[] values, int from, int to) {
     long before = from == 0 ? 0 : values[from - 1];
-    if (Arrays.mismatch(values, from, to - 1, values, from + 1, to) < 0) {
+    if (values[from] == values[to - 1]
+        && Arrays.mismatch(values, from, to - 1, values, from + 1, to) < 0) {
       writeHeader(0, 0, values[from] - before);
       return;
     }
@@ -59,9 +79,10 @@ final class NumberPacking {
     long descents = 0;
     long previous = before;
     for (int i = 0; i < count; i++) {
-      numbers[i] = values[from + i] - previous;
-      descents += numbers[i] >>> 63;
-      previous = values[from + i];
+      long value = values[from + i];
+      numbers[i] = value - previous;
+      descents += (value - previous) >>> 63;
+      previous = value;
     }
     // A descent costs 128 bits. One may be the seam between two sorted runs of far-apart numbers.
     if (descents == 0 || (descents == 1 && Math.abs(previous - values[from]) > 1 << 16)) {
@@ -70,7 +91,7 @@ final class NumberPacking {
     }
     long least = previous;
     for (int i = from; i < to; i++) {
-      least = values[i] < least ? values[i] : least;
+      least = Math.min(least, values[i]);
     }
     for (int i = 0; i < count; i++) {
       numbers[i] = values[from + i] - least;
@@ -81,21 +102,39 @@ final class NumberPacking {
   private void writeNumbers(int form, long base, int count) {
     long[] numbers = block;
     long all = 0;
-    int total = count / 2 + Bits.measure(numbers, count, lengths);
+    int total = count / 2;
     for (int i = 0; i < count; i++) {
+      int length = Bits.length(numbers[i]);
+      lengths[i] = length;
+      total += length;
       all |= numbers[i];
     }
     int width = Bits.length(all);
     int usual = Math.max(1, total / count);
     if (width <= usual + 2) {
       writeHeader(form, width, base);
-      for (int i = 0; i < count; i++) {
-        bits.write(numbers[i], width);
-      }
+      Arrays.fill(lengths, 0, count, width);
+      bits.write(numbers, lengths, count);
     } else {
       writeHeader(form | CODED, usual, base);
-      bits.writeCoded(numbers, lengths, count, usual);
+      writeCoded(count, usual);
     }
+  }
+
+  /**
+   * All the lengths come first, so that a reader finds each number without waiting for the last.
+   */
+  private void writeCoded(int count, int usual) {
+    long[] numbers = block;
+    for (int i = 0; i < count; i++) {
+      int extra = Math.max(0, lengths[i] - usual);
+      int rest = usual + extra - (-extra >>> 31);
+      extras[i] = extra;
+      lengths[i] = rest;
+      numbers[i] &= ~(-1L << rest);
+    }
+    bits.writeUnary(extras, count);
+    bits.write(numbers, lengths, count);
   }
 
   private void writeHeader(int form, int width, long base) {
@@ -117,11 +156,10 @@ final class NumberPacking {
       return;
     }
     if ((form & CODED) == 0) {
-      for (int i = from; i < to; i++) {
-        values[i] = bits.read(width);
-      }
+      bits.read(values, from, to, width);
     } else {
-      bits.readCoded(values, from, to, width);
+      bits.readUnary(extras, to - from, Long.SIZE - width);
+      bits.readCoded(values, from, to, width, extras);
     }
     // All ones if each number is the base of the next.
     long accumulates = -(form & GAPS);
@@ -141,6 +179,6 @@ final class NumberPacking {
   }
 
   private static int mostBits(int count) {
-    return 1 + count * MOST_BITS_PER_NUMBER + Math.ceilDiv(count, BLOCK) * MOST_BITS_PER_BLOCK;
+    return count * MOST_BITS_PER_NUMBER + Math.ceilDiv(count, BLOCK) * MOST_BITS_PER_BLOCK;
   }
 }

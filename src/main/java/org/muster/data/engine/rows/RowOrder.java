@@ -5,34 +5,33 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Orders rows by some of their fields. Neighbours are then alike, which makes a batch small, and
  * equal keys are together. It is not SQL's order, and no reader relies on it.
  */
 final class RowOrder {
-  private static final int DIGIT_BITS = 11;
-  private static final int LEAST_ROWS_FOR_RADIX = 2048;
+  private static final int ROW_MASK = (int) ((1L << RadixSort.ROW_BITS) - 1);
 
   private final List<long[]> lanes = new ArrayList<>();
-  private final int[] order;
+  private final int size;
   private final boolean[] ties;
-  private final boolean wasSorted;
-  private long[] packed = {};
-  private long[] spare = {};
+  private final RadixSort radix;
+  private final int @Nullable [] order;
 
-  private RowOrder(Rows rows, IntStream fields) {
-    fields.forEach(field -> addLanes(rows.vector(field)));
-    order = Rows.numbers(0, rows.size());
-    ties = new boolean[order.length];
-    wasSorted = isSorted();
-    if (!wasSorted) {
-      sort(0, order.length, 0);
+  private RowOrder(Rows rows, int[] fields, RadixSort radix) {
+    for (int field : fields) {
+      addLanes(rows.vector(field));
     }
+    this.radix = radix;
+    size = rows.size();
+    ties = new boolean[size];
+    order = isSorted() ? null : sorted();
   }
 
-  static RowOrder by(Rows rows, int[] fields) {
-    return new RowOrder(rows, Arrays.stream(fields));
+  static RowOrder by(Rows rows, int[] fields, RadixSort radix) {
+    return new RowOrder(rows, fields, radix);
   }
 
   /**
@@ -41,17 +40,18 @@ final class RowOrder {
    */
   static RowOrder startingWith(Rows rows, int[] keys) {
     IntStream all = IntStream.range(0, rows.vectors().size());
-    return new RowOrder(rows, IntStream.concat(Arrays.stream(keys), all).distinct());
+    return by(
+        rows, IntStream.concat(Arrays.stream(keys), all).distinct().toArray(), new RadixSort());
   }
 
   /** The number of the row at each place. */
   int[] rows() {
-    return order;
+    return order == null ? Rows.numbers(0, size) : order;
   }
 
   /** Whether each row is at its own place. */
   boolean wasSorted() {
-    return wasSorted;
+    return order == null;
   }
 
   /** Whether the row at each place equals the one before it, in the fields that were sorted by. */
@@ -87,7 +87,7 @@ final class RowOrder {
   /** Rows often come sorted. Finds the ties if so. */
   private boolean isSorted() {
     long[][] all = lanes.toArray(long[][]::new);
-    for (int row = 1; row < order.length; row++) {
+    for (int row = 1; row < size; row++) {
       if (all.length > 0 && all[0][row] > all[0][row - 1]) {
         continue;
       }
@@ -104,88 +104,91 @@ final class RowOrder {
     return true;
   }
 
-  /** Sorts by the leading 32 bits in which the values differ, then sorts each tie in turn. */
-  private void sort(int from, int to, int lane) {
+  private int[] sorted() {
+    int[] rows = Rows.numbers(0, size);
+    sort(rows, 0, size, 0);
+    return rows;
+  }
+
+  /** Sorts by the leading bits in which the values differ, then sorts each tie in turn. */
+  private void sort(int[] rows, int from, int to, int lane) {
     if (lane == lanes.size()) {
       Arrays.fill(ties, from + 1, to, true);
       return;
     }
     long[] values = lanes.get(lane);
-    long least = values[order[from]];
+    long least = values[rows[from]];
     long greatest = least;
-    boolean inOrder = true;
     for (int i = from + 1; i < to; i++) {
-      long value = values[order[i]];
-      inOrder &= value >= greatest;
+      long value = values[rows[i]];
       least = value < least ? value : least;
       greatest = value > greatest ? value : greatest;
     }
     if (least == greatest) {
-      sort(from, to, lane + 1);
+      sort(rows, from, to, lane + 1);
       return;
     }
-    int bits = Long.SIZE - Long.numberOfLeadingZeros(greatest - least);
-    int dropped = Math.max(0, bits - Integer.SIZE);
-    if (packed.length == 0) {
-      packed = new long[order.length];
+    int bits = Bits.length(greatest - least);
+    int dropped = Math.max(0, bits - RadixSort.KEY_BITS);
+    enter(values, rows, from, to, least, dropped);
+    radix.sort(from, to, bits - dropped);
+    takeSorted(rows, from, to);
+    int nextLane = dropped == 0 ? lane + 1 : lane;
+    if (nextLane < lanes.size()) {
+      sortTies(rows, from, to, nextLane);
     }
-    // The key goes above the row's number, and is centred so that the signed order is right.
+  }
+
+  private void enter(long[] values, int[] rows, int from, int to, long least, int dropped) {
+    long[] entries = radix.entries(size);
     for (int i = from; i < to; i++) {
-      packed[i] =
-          ((((values[order[i]] - least) >>> dropped) << Integer.SIZE) | order[i]) ^ Long.MIN_VALUE;
+      entries[i] = ((values[rows[i]] - least) >>> dropped) << RadixSort.ROW_BITS | rows[i];
     }
-    if (!inOrder) {
-      sortPacked(from, to, bits - dropped);
-      for (int i = from; i < to; i++) {
-        order[i] = (int) packed[i];
+  }
+
+  private void takeSorted(int[] rows, int from, int to) {
+    long[] entries = radix.entries(size);
+    boolean[] same = ties;
+    long before = -1;
+    for (int i = from; i < to; i++) {
+      long key = entries[i] >>> RadixSort.ROW_BITS;
+      rows[i] = (int) entries[i] & ROW_MASK;
+      same[i] = key == before;
+      before = key;
+    }
+  }
+
+  /** Ties are often whole, as when sites send the same network, and those are passed over. */
+  private void sortTies(int[] rows, int from, int to, int lane) {
+    int unequal = firstUnequal(rows, from + 1, to, lane);
+    while (unequal < to) {
+      int start = unequal;
+      while (ties[start]) {
+        start--;
+      }
+      int end = unequal;
+      while (end < to && ties[end]) {
+        end++;
+      }
+      sort(rows, start, end, lane);
+      unequal = firstUnequal(rows, end + 1, to, lane);
+    }
+  }
+
+  /** The first place that is tied with the one before, and may differ in this lane or later. */
+  private int firstUnequal(int[] rows, int from, int to, int lane) {
+    long[] values = lanes.get(lane);
+    long[] more = lanes.get(Math.min(lane + 1, lanes.size() - 1));
+    long others = lane + 2 < lanes.size() ? 1 : 0;
+    boolean[] same = ties;
+    for (int i = from; i < to; i++) {
+      int row = rows[i];
+      int before = rows[i - 1];
+      long difference = (values[row] ^ values[before]) | (more[row] ^ more[before]) | others;
+      if ((difference & (same[i] ? -1 : 0)) != 0) {
+        return i;
       }
     }
-    int start = from;
-    for (int i = from + 1; i <= to; i++) {
-      if (i == to || (packed[i] ^ packed[start]) >>> Integer.SIZE != 0) {
-        if (i - start > 1) {
-          sort(start, i, dropped == 0 ? lane + 1 : lane);
-        }
-        start = i;
-      }
-    }
-  }
-
-  /** The JDK would merge the sorted runs that batches are, and mispredict a branch for each row. */
-  private void sortPacked(int from, int to, int keyBits) {
-    if (to - from < LEAST_ROWS_FOR_RADIX) {
-      Arrays.sort(packed, from, to);
-      return;
-    }
-    if (spare.length == 0) {
-      spare = new long[order.length];
-    }
-    long[] source = packed;
-    long[] target = spare;
-    for (int shift = Integer.SIZE; shift < Integer.SIZE + keyBits; shift += DIGIT_BITS) {
-      distribute(source, target, from, to, shift);
-      long[] filled = target;
-      target = source;
-      source = filled;
-    }
-    System.arraycopy(source, from, packed, from, source == packed ? 0 : to - from);
-  }
-
-  private static void distribute(long[] source, long[] target, int from, int to, int shift) {
-    int[] next = new int[(1 << DIGIT_BITS) + 1];
-    next[0] = from;
-    for (int i = from; i < to; i++) {
-      next[digit(source[i], shift) + 1]++;
-    }
-    for (int digit = 1; digit < next.length; digit++) {
-      next[digit] += next[digit - 1];
-    }
-    for (int i = from; i < to; i++) {
-      target[next[digit(source[i], shift)]++] = source[i];
-    }
-  }
-
-  private static int digit(long packedRow, int shift) {
-    return (int) ((packedRow ^ Long.MIN_VALUE) >>> shift) & ((1 << DIGIT_BITS) - 1);
+    return to;
   }
 }

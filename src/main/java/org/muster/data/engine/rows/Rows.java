@@ -49,11 +49,8 @@ public record Rows(List<Vector> vectors) {
     Rows picked = empty(fields());
     for (int i = 0; i < vectors.size(); i++) {
       Vector source = vectors.get(i);
-      if (count <= size()
-          && source.isConstant()
-          && source.nulls() == null
-          && source.carries() == null) {
-        picked.vector(i).append(source, 0, count);
+      if (count > 0 && source.isPlain() && source.isConstant()) {
+        picked.vector(i).repeat(source.value(0), count);
       } else {
         picked.vector(i).append(source, picks, 0, count);
       }

@@ -41,8 +41,10 @@ public final class Totals {
   }
 
   /** One row for each group, all of which must have some. Row i of {@code keys} is group i. */
-  HeldRows result(Rows keys) {
-    return result(keys.vectors(), Rows.numbers(0, keys.size()), keys.size());
+  Rows result(Rows keys) {
+    List<Vector> vectors = new ArrayList<>(keys.vectors());
+    totals.forEach(total -> vectors.add(total.finish()));
+    return new Rows(vectors);
   }
 
   /**
@@ -59,12 +61,12 @@ public final class Totals {
     for (int i = 0; i < count; i++) {
       places[i] = groups[places[i]];
     }
-    return result(present.vectors(), places, count);
-  }
-
-  private HeldRows result(List<Vector> keys, int[] groups, int count) {
-    List<Vector> vectors = new ArrayList<>(keys);
-    totals.forEach(total -> vectors.add(total.result(groups, count)));
+    List<Vector> vectors = new ArrayList<>(present.vectors());
+    for (Total total : totals) {
+      Vector result = new Vector(total.step.result);
+      result.append(total.finish(), places, 0, count);
+      vectors.add(result);
+    }
     HeldRows held = new HeldRows();
     held.accept(new Rows(vectors));
     return held;
@@ -78,7 +80,7 @@ public final class Totals {
     Total(Step step) {
       this.step = step;
       results = new Vector(step.result);
-      results.grow(step.kind == Kind.COUNT ? 0 : rowCounts.length);
+      results.grow(rowCounts.length);
       if (step.kind == Kind.LEAST || step.kind == Kind.GREATEST) {
         Arrays.fill(results.values(), step.kind == Kind.LEAST ? Long.MAX_VALUE : Long.MIN_VALUE);
       }
@@ -140,26 +142,26 @@ public final class Totals {
       }
     }
 
-    Vector result(int[] groups, int count) {
-      Vector result = new Vector(step.result);
+    /** The result of every group. That of a group without rows means nothing. */
+    Vector finish() {
+      int[] nulls = nullCounts;
       if (step.kind == Kind.COUNT) {
-        result.grow(count);
-        for (int i = 0; i < count; i++) {
-          result.values()[i] =
-              rowCounts[groups[i]] - (nullCounts == null ? 0 : nullCounts[groups[i]]);
+        long[] counts = results.values();
+        for (int group = 0; group < rowCounts.length; group++) {
+          counts[group] = rowCounts[group] - (nulls == null ? 0 : nulls[group]);
         }
-        return result;
+        return results;
       }
-      result.append(results, groups, 0, count);
-      if (step.result == Field.BIGINT && result.carries() != null) {
+      long[] carries = step.result == Field.BIGINT ? results.carries() : null;
+      if (carries != null && Arrays.stream(carries).anyMatch(carry -> carry != 0)) {
         throw new QueryException("bigint out of range");
       }
-      for (int i = 0; nullCounts != null && i < count; i++) {
-        if (nullCounts[groups[i]] == rowCounts[groups[i]]) {
-          result.setNull(i);
+      for (int group = 0; nulls != null && group < rowCounts.length; group++) {
+        if (nulls[group] == rowCounts[group] && nulls[group] > 0) {
+          results.setNull(group);
         }
       }
-      return result;
+      return results;
     }
   }
 }

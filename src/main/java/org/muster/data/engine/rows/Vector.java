@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One field of many rows. Every value is a number, so that sorting, hashing and packing are written
  * once: a double is its bits, and a text is its place in the vector's dictionary.
+ *
+ * <p>Many fields hold one number throughout: an address's family, the high half of IPv4 addresses,
+ * a site's count of 1. Such a vector only notes the number, until its {@link #values} are asked
+ * for. So even reading may change a vector, and one that threads share must be spelled out first.
  */
 public final class Vector {
   private static final long[] NONE = {};
@@ -24,6 +28,10 @@ public final class Vector {
   private boolean @Nullable [] nulls;
   private int size;
   private long textBytes;
+
+  // Only while it is plain.
+  private boolean repeats;
+  private long repeated;
 
   public Vector(Field field) {
     this.field = field;
@@ -39,7 +47,43 @@ public final class Vector {
 
   /** May be longer than the vector. A NULL holds zero. */
   public long[] values() {
+    spellOut();
     return values;
+  }
+
+  long value(int row) {
+    return repeats ? repeated : values[row];
+  }
+
+  /** Whether the vector is known to hold one number, without looking at its rows. */
+  boolean repeats() {
+    return repeats;
+  }
+
+  /** Whether its numbers alone say what its values are. */
+  boolean isPlain() {
+    return nulls == null && carries == null && field != Field.VARCHAR;
+  }
+
+  /** Gives each row its own value. */
+  public void spellOut() {
+    if (repeats) {
+      repeats = false;
+      values = values.length < size ? new long[size] : values;
+      Arrays.fill(values, 0, size, repeated);
+    }
+  }
+
+  /** Adds rows that all hold this value. */
+  public void repeat(long value, int rows) {
+    if (rows > 0 && isPlain() && (size == 0 || (repeats && repeated == value))) {
+      repeats = true;
+      repeated = value;
+      size += rows;
+    } else if (rows > 0) {
+      int first = grow(rows);
+      Arrays.fill(values, first, size, value);
+    }
   }
 
   /** A HUGEINT is its signed value plus its carry times 2^64. Absent while all carries are zero. */
@@ -69,16 +113,17 @@ public final class Vector {
   }
 
   BigInteger wholeNumber(int row) {
-    return BigInteger.valueOf(carry(row)).shiftLeft(Long.SIZE).add(BigInteger.valueOf(values[row]));
+    return BigInteger.valueOf(carry(row)).shiftLeft(Long.SIZE).add(BigInteger.valueOf(value(row)));
   }
 
   /** About how much of the heap the values take. */
   public long bytes() {
-    return (long) values.length * Long.BYTES + textBytes;
+    return (long) Math.max(size, values.length) * Long.BYTES + textBytes;
   }
 
   /** Adds rows that hold zero, and gives the first of them. */
   public int grow(int rows) {
+    spellOut();
     int first = size;
     size += rows;
     if (size > values.length) {
@@ -119,11 +164,14 @@ public final class Vector {
   /** Empties the vector and keeps its room. The next rows must all be given values. */
   public void clear() {
     size = 0;
+    repeats = false;
     carries = null;
     nulls = null;
-    dictionary.clear();
-    places.clear();
-    textBytes = 0;
+    if (field == Field.VARCHAR) {
+      dictionary.clear();
+      places.clear();
+      textBytes = 0;
+    }
   }
 
   /** One for each NULL, and zero for each value. */
@@ -138,10 +186,14 @@ public final class Vector {
 
   /** Whether all the numbers in {@link #values} are one. The JDK compares arrays very fast. */
   boolean isConstant() {
-    return size < 2 || Arrays.mismatch(values, 0, size - 1, values, 1, size) < 0;
+    return repeats || size < 2 || Arrays.mismatch(values, 0, size - 1, values, 1, size) < 0;
   }
 
   void append(Vector source, int from, int to) {
+    if (source.repeats) {
+      repeat(source.repeated, to - from);
+      return;
+    }
     int first = grow(to - from);
     System.arraycopy(source.values, from, values, first, to - from);
     if (source.carries != null) {
@@ -158,6 +210,10 @@ public final class Vector {
 
   /** Appends the rows of {@code source} that {@code picks[from..to)} name. */
   void append(Vector source, int[] picks, int from, int to) {
+    if (source.repeats) {
+      repeat(source.repeated, to - from);
+      return;
+    }
     int offset = grow(to - from) - from;
     long[] theirs = source.values;
     long[] ours = values;
@@ -182,14 +238,14 @@ public final class Vector {
 
   private long[] allCarries() {
     if (carries == null) {
-      carries = new long[values.length];
+      carries = new long[values().length];
     }
     return carries;
   }
 
   boolean[] allNulls() {
     if (nulls == null) {
-      nulls = new boolean[values.length];
+      nulls = new boolean[values().length];
     }
     return nulls;
   }

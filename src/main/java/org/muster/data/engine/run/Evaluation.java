@@ -73,10 +73,18 @@ final class Evaluation {
     for (Relation input : Trees.inputsOf(relation)) {
       below.add(rewrite(input));
     }
-    Optional<Reshaping> held =
-        relation.hasProject() ? inputs.held(below.getFirst()) : Optional.empty();
-    return held.flatMap(rows -> rows.project(relation.getProject().getExpressionsList()))
+    Optional<Reshaping> held = below.size() == 1 ? inputs.held(below.getFirst()) : Optional.empty();
+    return held.flatMap(rows -> onHeap(relation, rows))
         .orElseGet(() -> Trees.withInputs(relation, below));
+  }
+
+  private static Optional<Relation> onHeap(Relation relation, Reshaping input) {
+    return switch (relation.getKindCase()) {
+      case PROJECT -> input.project(relation.getProject().getExpressionsList());
+      case FILTER, SORT ->
+          Optional.of(Trees.withInputs(relation, List.of(Sifting.inputFor(relation, input))));
+      default -> Optional.empty();
+    };
   }
 
   private Relation rewriteJoin(Relation relation) throws SQLException {

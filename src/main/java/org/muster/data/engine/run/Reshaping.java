@@ -1,9 +1,11 @@
 package org.muster.data.engine.run;
 
+import com.google.common.collect.Iterators;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Type;
@@ -19,7 +21,8 @@ import org.muster.data.engine.rows.Vector;
  */
 record Reshaping(Inputs inputs, List<Type> types, HeldRows rows) {
   /** Empty unless every expression is a column or a BIGINT constant. */
-  Optional<Relation> project(List<Expression> expressions) {
+  Optional<Relation> project(List<Expression> written) {
+    List<Expression> expressions = written.stream().map(this::withoutNeedlessDefault).toList();
     if (expressions.isEmpty() || !expressions.stream().allMatch(this::isPlain)) {
       return Optional.empty();
     }
@@ -57,6 +60,23 @@ record Reshaping(Inputs inputs, List<Type> types, HeldRows rows) {
     return inputs.add(types, kept);
   }
 
+  /** A count that is a sum of counts comes as COALESCE(sum, 0), though the sum is seldom NULL. */
+  private Expression withoutNeedlessDefault(Expression expression) {
+    Call call = expression.getCall();
+    if (call.getOperator() != Call.Operator.COALESCE || call.getArgumentsCount() != 2) {
+      return expression;
+    }
+    Expression first = call.getArguments(0);
+    boolean needless =
+        first.hasColumn()
+            && isPlain(first)
+            && call.getArguments(1).hasLiteral()
+            && types.get(first.getColumn()).getKind() == Type.Kind.BIGINT
+            && expression.getType().getKind() == Type.Kind.BIGINT
+            && Iterators.all(rows.read(), run -> vectorsOf(first, run).getFirst().nulls() == null);
+    return needless ? first : expression;
+  }
+
   private boolean isPlain(Expression expression) {
     return expression.hasColumn()
         ? expression.getColumn() >= 0 && expression.getColumn() < types.size()
@@ -71,8 +91,7 @@ record Reshaping(Inputs inputs, List<Type> types, HeldRows rows) {
           .toList();
     }
     Vector constant = new Vector(Field.BIGINT);
-    constant.grow(run.size());
-    Arrays.fill(constant.values(), expression.getLiteral().getInteger());
+    constant.repeat(expression.getLiteral().getInteger(), run.size());
     return List.of(constant);
   }
 }

@@ -104,7 +104,8 @@ final class UnequalPairs {
       // A sum of nothing but NULLs is NULL, which a difference would not show.
       Term any = anyRemain(all, equal, Aggregation.of(Kind.COUNT, SqlType.BIGINT, sum));
       outputs.put(
-          sum, Terms.onlyIf(any, difference(all, equal, Aggregation.of(Kind.SUM, sum.type(), sum))));
+          sum,
+          Terms.onlyIf(any, difference(all, equal, Aggregation.of(Kind.SUM, sum.type(), sum))));
     }
     Term matched = anyRemain(all, equal, Aggregation.COUNT_ROWS);
     Node withAll =

@@ -38,9 +38,9 @@ class PackingTest {
       CodedOutputStream out = CodedOutputStream.newInstance(bytes);
       packing.write(values, values.length, out);
       out.flush();
-      long[] read = new long[values.length];
-      packing.read(bytes.toByteString().newCodedInput(), read, read.length);
-      assertThat(read).isEqualTo(values);
+      Vector read = new Vector(Field.BIGINT);
+      packing.read(bytes.toByteString().newCodedInput(), read, values.length);
+      assertThat(read.values()).isEqualTo(values);
     }
   }
 
