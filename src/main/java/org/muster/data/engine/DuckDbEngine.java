@@ -12,7 +12,9 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
+import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
+import org.muster.core.query.Cargo;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Layout;
@@ -23,7 +25,9 @@ import org.muster.core.runtime.Loop;
 import org.muster.data.engine.duckdb.Functions;
 import org.muster.data.engine.duckdb.Interruption;
 import org.muster.data.engine.duckdb.Workspace;
+import org.muster.data.engine.rows.Differences;
 import org.muster.data.engine.rows.QueryException;
+import org.muster.data.engine.rows.Restoration;
 import org.muster.data.engine.run.Computation;
 import org.muster.data.engine.run.Site;
 import org.muster.data.store.SiteStore;
@@ -42,6 +46,10 @@ public final class DuckDbEngine implements Engine {
 
   private interface Step<T> {
     T compute(Computation computation) throws SQLException, IOException;
+  }
+
+  private interface Calculation<T> {
+    T compute(Workspace workspace, Interruption interruption) throws SQLException, IOException;
   }
 
   private final Loop loop;
@@ -126,6 +134,18 @@ public final class DuckDbEngine implements Engine {
   }
 
   @Override
+  public Cancellable shrink(
+      long issuedAtMillis, List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done) {
+    return queue(issuedAt(issuedAtMillis), (_, _) -> Differences.shrink(cargoes), done);
+  }
+
+  @Override
+  public Cancellable restore(
+      long issuedAtMillis, List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
+    return queue(issuedAt(issuedAtMillis), (_, _) -> Restoration.restore(cargoes), done);
+  }
+
+  @Override
   public long backlogMillis() {
     return workers.backlogMillis();
   }
@@ -172,12 +192,26 @@ public final class DuckDbEngine implements Engine {
                 > query.getTerms().getMaxLagMillis());
   }
 
+  /** A place in the queue, for work that belongs to several queries. */
+  private static Query issuedAt(long millis) {
+    return Query.newBuilder().setIssuedAtMillis(millis).build();
+  }
+
   private static Contribution absent(MissingSite.Reason reason) {
     return Contribution.newBuilder().setAbsent(reason).build();
   }
 
   private <T> Cancellable submit(Query query, Step<T> step, Consumer<Computed<T>> done) {
-    Task<T> task = new Task<>(query, step, done);
+    return queue(
+        query,
+        (workspace, interruption) ->
+            step.compute(new Computation(query.getPlan(), workspace, interruption)),
+        done);
+  }
+
+  private <T> Cancellable queue(
+      Query query, Calculation<T> calculation, Consumer<Computed<T>> done) {
+    Task<T> task = new Task<>(calculation, done);
     Cancellable queued = workers.submit(query, task);
     return () -> {
       task.cancelled = true;
@@ -186,24 +220,21 @@ public final class DuckDbEngine implements Engine {
   }
 
   private final class Task<T> implements Workers.Work {
-    private final Query query;
-    private final Step<T> step;
+    private final Calculation<T> calculation;
     private final Consumer<Computed<T>> done;
 
     /** Only the loop touches it. */
     private boolean cancelled;
 
-    Task(Query query, Step<T> step, Consumer<Computed<T>> done) {
-      this.query = query;
-      this.step = step;
+    Task(Calculation<T> calculation, Consumer<Computed<T>> done) {
+      this.calculation = calculation;
       this.done = done;
     }
 
     @Override
     public void run(Workspace workspace, Interruption interruption) {
       try {
-        Computation computation = new Computation(query.getPlan(), workspace, interruption);
-        deliver(new Computed.Value<>(step.compute(computation)));
+        deliver(new Computed.Value<>(calculation.compute(workspace, interruption)));
       } catch (QueryException e) {
         deliver(new Computed.QueryFault<>(String.valueOf(e.getMessage())));
       } catch (CancellationException e) {

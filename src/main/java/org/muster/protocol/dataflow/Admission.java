@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.muster.core.query.Terms;
 import org.muster.core.roster.Member;
 import org.muster.protocol.dataflow.wire.Backlog;
@@ -65,6 +66,7 @@ final class Admission {
   private final Engine engine;
   private final Map<String, Report> reports = new LinkedHashMap<>();
   private final Turnover turnover;
+  private LongSupplier waitForLine = () -> 0;
   private long heavyRoleAt = Long.MIN_VALUE / 2;
   private double excessRefusals;
   private long decidedAt = Long.MIN_VALUE / 2;
@@ -114,6 +116,11 @@ final class Admission {
     forgetOldReports();
     Report report = reports.get(site);
     return report != null && report.fromRoles() && 6 * reports.size() <= sample().size();
+  }
+
+  /** For rows that wait for the line outside its queue. */
+  void countAlso(LongSupplier millis) {
+    waitForLine = millis;
   }
 
   void tookHeavyRole() {
@@ -174,6 +181,7 @@ final class Admission {
   }
 
   private long ownBacklogMillis() {
-    return Math.max(engine.backlogMillis(), overlay.links().backlogMillis());
+    return Math.max(
+        engine.backlogMillis(), overlay.links().backlogMillis() + waitForLine.getAsLong());
   }
 }

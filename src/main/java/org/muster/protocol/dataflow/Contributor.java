@@ -39,10 +39,13 @@ final class Contributor {
   /** By signature, which has been checked, and so stands for the whole query. */
   private final SoftTable<ByteString, Entry> entries;
 
+  private final Convoys convoys;
   private long keptBytes;
 
   Contributor(Context context) {
     this.context = context;
+    this.convoys = new Convoys(context);
+    context.admission().countAlso(convoys::waitMillis);
     this.entries = new SoftTable<>(context.loop(), this::drop);
   }
 
@@ -65,7 +68,8 @@ final class Contributor {
   private void contribute(Query query, ByteString key, Waiter waiter) {
     Entry known = entries.get(key);
     if (known != null && known.contribution != null) {
-      reply(waiter, known.contribution);
+      // Its custodian is late already, or a convoy has failed.
+      waiter.responder().reply(replyTo(waiter, known.contribution));
     } else if (known != null) {
       await(key, known, waiter);
     } else if (entries.size() >= MOST_QUERIES) {
@@ -81,7 +85,8 @@ final class Contributor {
               .contribute(
                   query,
                   contribution ->
-                      computed(key, entry, context.attestations().signed(query, contribution)));
+                      computed(
+                          query, key, entry, context.attestations().signed(query, contribution)));
     }
   }
 
@@ -98,11 +103,12 @@ final class Contributor {
             });
   }
 
-  private void computed(ByteString key, Entry entry, Contribution contribution) {
+  private void computed(Query query, ByteString key, Entry entry, Contribution contribution) {
     int bytes = contribution.getSerializedSize();
     context.counters().add(Counter.CONTRIBUTIONS, 1);
     context.counters().add(Counter.CONTRIBUTION_BYTES, bytes);
-    entry.waiters.forEach(waiter -> reply(waiter, contribution));
+    entry.waiters.forEach(
+        waiter -> convoys.send(query, waiter.responder(), replyTo(waiter, contribution)));
     entry.waiters.clear();
     entries.remove(key, entry);
     if (contribution.hasRows()
@@ -115,14 +121,11 @@ final class Contributor {
     }
   }
 
-  private void reply(Waiter waiter, Contribution contribution) {
-    waiter
-        .responder()
-        .reply(
-            ContributeReply.newBuilder()
-                .setContribution(contribution)
-                .addAllOtherMembers(context.overlay().roster().namesBeyond(waiter.rosterSummary()))
-                .build());
+  private ContributeReply replyTo(Waiter waiter, Contribution contribution) {
+    return ContributeReply.newBuilder()
+        .setContribution(contribution)
+        .addAllOtherMembers(context.overlay().roster().namesBeyond(waiter.rosterSummary()))
+        .build();
   }
 
   private void drop(Entry entry) {

@@ -19,6 +19,8 @@ final class Counters {
     ROUND_PARTITIONS,
     CONTRIBUTIONS,
     CONTRIBUTION_BYTES,
+    CONVOYS,
+    CONVOYED_CONTRIBUTIONS,
     CELLS_COLLECTED,
     PARTITIONS_REDUCED,
     /** Rows that came to this peer, as a reducer, in slices of seals. */

@@ -78,6 +78,7 @@ public final class Dataflow {
     calls.serve(Procedures.RUN, this::run);
     calls.serve(Procedures.COLLECT, this::collect);
     calls.serve(Procedures.CONTRIBUTE, contributor::contribute);
+    calls.serve(Procedures.CARRY, new Carrier(context)::carry);
     calls.serve(Procedures.REDUCE, this::reduce);
     calls.serve(Procedures.SLICE, this::slice);
     calls.serve(Procedures.PROGRESS, this::progress);

@@ -3,7 +3,9 @@ package org.muster.protocol.dataflow;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
+import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
+import org.muster.core.query.Cargo;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Query;
@@ -43,6 +45,18 @@ public interface Engine {
 
   /** Runs the last stage, and gives the answer's rows as a JSON array of arrays. */
   Cancellable finish(Query query, List<Bundle> slices, Consumer<Computed<ByteString>> done);
+
+  /**
+   * Tells batches of this site's as differences from one another, where that is shorter.
+   *
+   * @param issuedAtMillis of the oldest query that they belong to
+   */
+  Cancellable shrink(
+      long issuedAtMillis, List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done);
+
+  /** Gives back exactly the batches that another site shrank, or fails. */
+  Cancellable restore(
+      long issuedAtMillis, List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done);
 
   /** About how long a contribution asked for now would wait for its turn. */
   long backlogMillis();

@@ -8,6 +8,7 @@ import org.muster.protocol.dataflow.wire.CollectReply;
 import org.muster.protocol.dataflow.wire.CollectRequest;
 import org.muster.protocol.dataflow.wire.ContributeReply;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
+import org.muster.protocol.dataflow.wire.Convoy;
 import org.muster.protocol.dataflow.wire.ProgressRequest;
 import org.muster.protocol.dataflow.wire.ReduceReply;
 import org.muster.protocol.dataflow.wire.ReduceRequest;
@@ -28,6 +29,9 @@ final class Procedures {
   static final Procedure<ContributeRequest, ContributeReply> CONTRIBUTE =
       new Procedure<>(
           "contribute", ContributeRequest.parser(), ContributeReply.parser(), Vigilance.NORMAL);
+
+  static final Procedure<Convoy, Backlog> CARRY =
+      new Procedure<>("carry", Convoy.parser(), Backlog.parser(), Vigilance.NORMAL);
 
   static final Procedure<ReduceRequest, ReduceReply> REDUCE =
       new Procedure<>("reduce", ReduceRequest.parser(), ReduceReply.parser(), Vigilance.PATIENT);

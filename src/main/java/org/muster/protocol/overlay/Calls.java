@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.transport.Frame;
+import org.muster.core.transport.Ticket;
 import org.muster.core.transport.Transport;
 
 /**
@@ -75,6 +76,13 @@ public final class Calls {
           Frame.newBuilder().setRequest(request(NOTICE, procedure, request, URGENT)).build();
       links.send(site, frame, URGENT, Router.IGNORE);
     }
+  }
+
+  /** Replies in a callee's name, as a relay would. It may be lost. */
+  public void replyFor(String callee, Ticket ticket, MessageLite reply) {
+    var body = Frame.Reply.newBuilder().setCall(ticket.getCall()).setBody(reply.toByteString());
+    links.sendFor(
+        callee, ticket.getCaller(), Frame.newBuilder().setReply(body).build(), ticket.getOrder());
   }
 
   /** How many calls of other peers are held here. */

@@ -10,6 +10,7 @@ import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.transport.Frame;
 import org.muster.core.transport.Messages;
+import org.muster.core.transport.Ticket;
 import org.muster.core.transport.Transport;
 import org.slf4j.LoggerFactory;
 
@@ -131,6 +132,15 @@ final class IncomingCalls {
               Frame.newBuilder().setReply(frame).build(),
               body.size() > Calls.CONTROL_BYTES ? order : Transport.URGENT,
               () -> calls.remove(key, this));
+    }
+
+    @Override
+    public Ticket ticket() {
+      return Ticket.newBuilder()
+          .setCaller(key.caller())
+          .setCall(key.number())
+          .setOrder(order)
+          .build();
     }
 
     @Override

@@ -140,6 +140,16 @@ public final class Links {
     return router.send(route, frame, order, left);
   }
 
+  void sendFor(String origin, String site, Frame frame, long order) {
+    if (site.equals(self)) {
+      loop.execute(() -> listener.received(Route.direct(origin), frame));
+    } else if (!suspects(site)) {
+      var relayed =
+          Frame.Relayed.newBuilder().setSite(site).setFrame(frame.toByteString()).setOrder(order);
+      router.forward(origin, relayed.build());
+    }
+  }
+
   void probe(String site, List<Long> calls) {
     if (site.equals(self)) {
       sendProbe(Route.direct(self), UNTIMED, calls);

@@ -1,5 +1,7 @@
 package org.muster.protocol.overlay;
 
+import org.muster.core.transport.Ticket;
+
 /** The callee's end of one call. */
 public interface Responder<R> {
   String caller();
@@ -9,6 +11,9 @@ public interface Responder<R> {
 
   /** Only the first reply counts, and none once the call is abandoned. */
   void reply(R reply);
+
+  /** Lets another peer hand in the reply: see {@link Calls#replyFor}. The call stays held here. */
+  Ticket ticket();
 
   /** Forgets the call, so that its caller's next renewal puts it again. For "not yet". */
   void putOff();

@@ -1,22 +1,18 @@
 package org.muster.site.policy;
 
-import com.google.protobuf.ByteString;
-import java.util.List;
 import java.util.function.Consumer;
-import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
-import org.muster.core.query.Layout;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
-import org.muster.protocol.dataflow.Computed;
+import org.muster.protocol.dataflow.ContributionFilter;
 import org.muster.protocol.dataflow.Engine;
 
 /**
  * An engine whose contributions obey the site's policy. Its other steps work on rows that other
  * sites have already released, and pass straight through.
  */
-public final class GuardedEngine implements Engine {
+public final class GuardedEngine extends ContributionFilter {
   /** Runs a plan on the site's logs. */
   public interface Scanner {
     /**
@@ -26,14 +22,14 @@ public final class GuardedEngine implements Engine {
   }
 
   private final Loop loop;
-  private final Engine engine;
+
   private final Scanner scanner;
   private final Policy policy;
   private final Bookkeeper books;
 
   public GuardedEngine(Loop loop, Engine engine, Scanner scanner, Policy policy, Bookkeeper books) {
+    super(engine);
     this.loop = loop;
-    this.engine = engine;
     this.scanner = scanner;
     this.policy = policy;
     this.books = books;
@@ -44,36 +40,5 @@ public final class GuardedEngine implements Engine {
     Examination examination = new Examination(loop, policy, books, query, done);
     examination.begin(scanner);
     return examination;
-  }
-
-  @Override
-  public Cancellable merge(Query query, List<Bundle> bundles, Consumer<Computed<Bundle>> done) {
-    return engine.merge(query, bundles, done);
-  }
-
-  @Override
-  public Cancellable split(
-      Query query, Bundle merged, Layout layout, Consumer<Computed<List<Bundle>>> done) {
-    return engine.split(query, merged, layout, done);
-  }
-
-  @Override
-  public Cancellable reduce(
-      Query query,
-      int stage,
-      List<Bundle> slices,
-      Layout layout,
-      Consumer<Computed<List<Bundle>>> done) {
-    return engine.reduce(query, stage, slices, layout, done);
-  }
-
-  @Override
-  public Cancellable finish(Query query, List<Bundle> slices, Consumer<Computed<ByteString>> done) {
-    return engine.finish(query, slices, done);
-  }
-
-  @Override
-  public long backlogMillis() {
-    return engine.backlogMillis();
   }
 }

@@ -10,7 +10,9 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.muster.core.identity.Notary;
 import org.muster.core.plan.Plan;
+import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
+import org.muster.core.query.Cargo;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Outcome;
@@ -170,6 +172,18 @@ public final class TamperedPact {
     public Cancellable finish(
         Query query, List<Bundle> slices, Consumer<Computed<ByteString>> done) {
       return give(ByteString.copyFromUtf8("[]"), done);
+    }
+
+    @Override
+    public Cancellable shrink(
+        long issuedAtMillis, List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done) {
+      return give(cargoes, done);
+    }
+
+    @Override
+    public Cancellable restore(
+        long issuedAtMillis, List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
+      return give(cargoes.stream().map(Cargo::getBatch).toList(), done);
     }
 
     @Override

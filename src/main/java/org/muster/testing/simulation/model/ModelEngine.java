@@ -10,6 +10,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
+import org.muster.core.query.Cargo;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Layout;
@@ -108,8 +109,27 @@ public final class ModelEngine implements Engine {
   }
 
   @Override
+  public Cancellable shrink(
+      long issuedAtMillis, List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done) {
+    return convoy(issuedAtMillis, cargoes, () -> ModelConvoy.shrink(cargoes), done);
+  }
+
+  @Override
+  public Cancellable restore(
+      long issuedAtMillis, List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
+    return convoy(issuedAtMillis, cargoes, () -> ModelConvoy.restore(cargoes), done);
+  }
+
+  @Override
   public long backlogMillis() {
     return work.backlogMillis();
+  }
+
+  private <T> Cancellable convoy(
+      long issuedAtMillis, List<Cargo> cargoes, Supplier<T> result, Consumer<Computed<T>> done) {
+    long rows = cargoes.stream().mapToLong(cargo -> cargo.getBatch().getRows()).sum();
+    Query oldest = Query.newBuilder().setIssuedAtMillis(issuedAtMillis).build();
+    return compute(oldest, rows * ModelConvoy.MILLIS_PER_ROW, result, done);
   }
 
   private <T> Cancellable compute(
