@@ -44,6 +44,9 @@ public final class DuckDbEngine implements Engine {
 
   private static final String SNAPSHOT_GONE = "This site no longer holds that snapshot.";
 
+  /** As a place in the queue: issued before any real query. */
+  private static final Query AHEAD_OF_ALL = Query.getDefaultInstance();
+
   private interface Step<T> {
     T compute(Computation computation) throws SQLException, IOException;
   }
@@ -134,15 +137,13 @@ public final class DuckDbEngine implements Engine {
   }
 
   @Override
-  public Cancellable shrink(
-      long issuedAtMillis, List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done) {
-    return queue(issuedAt(issuedAtMillis), (_, _) -> Differences.shrink(cargoes), done);
+  public Cancellable shrink(List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done) {
+    return queue(AHEAD_OF_ALL, (_, _) -> Differences.shrink(cargoes), done);
   }
 
   @Override
-  public Cancellable restore(
-      long issuedAtMillis, List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
-    return queue(issuedAt(issuedAtMillis), (_, _) -> Restoration.restore(cargoes), done);
+  public Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
+    return queue(AHEAD_OF_ALL, (_, _) -> Restoration.restore(cargoes), done);
   }
 
   @Override
@@ -190,11 +191,6 @@ public final class DuckDbEngine implements Engine {
         && (!snapshot.hasNewestRecordMillis()
             || query.getAsOfMillis() - snapshot.getNewestRecordMillis()
                 > query.getTerms().getMaxLagMillis());
-  }
-
-  /** A place in the queue, for work that belongs to several queries. */
-  private static Query issuedAt(long millis) {
-    return Query.newBuilder().setIssuedAtMillis(millis).build();
   }
 
   private static Contribution absent(MissingSite.Reason reason) {

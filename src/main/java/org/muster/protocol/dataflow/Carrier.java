@@ -14,7 +14,7 @@ import org.muster.protocol.overlay.Responder;
  * trust the carrier, nor know of it.
  */
 final class Carrier {
-  /** Of convoys that wait for the engine. A site's timer sends the rest another way. */
+  /** Of convoys that wait for the engine. The rest are put off. */
   private static final long MOST_BYTES = 64 << 20;
 
   private final Context context;
@@ -39,7 +39,6 @@ final class Carrier {
         context
             .engine()
             .restore(
-                convoy.getLoads(0).getTicket().getOrder(),
                 convoy.getCargoesList(),
                 computed -> {
                   heldBytes -= bytes;

@@ -45,15 +45,13 @@ public abstract class ContributionFilter implements Engine {
   }
 
   @Override
-  public Cancellable shrink(
-      long issuedAtMillis, List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done) {
-    return engine.shrink(issuedAtMillis, cargoes, done);
+  public Cancellable shrink(List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done) {
+    return engine.shrink(cargoes, done);
   }
 
   @Override
-  public Cancellable restore(
-      long issuedAtMillis, List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
-    return engine.restore(issuedAtMillis, cargoes, done);
+  public Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
+    return engine.restore(cargoes, done);
   }
 
   @Override

@@ -68,8 +68,7 @@ final class Contributor {
   private void contribute(Query query, ByteString key, Waiter waiter) {
     Entry known = entries.get(key);
     if (known != null && known.contribution != null) {
-      // Its custodian is late already, or a convoy has failed.
-      waiter.responder().reply(replyTo(waiter, known.contribution));
+      reply(query, waiter, known.contribution);
     } else if (known != null) {
       await(key, known, waiter);
     } else if (entries.size() >= MOST_QUERIES) {
@@ -107,8 +106,7 @@ final class Contributor {
     int bytes = contribution.getSerializedSize();
     context.counters().add(Counter.CONTRIBUTIONS, 1);
     context.counters().add(Counter.CONTRIBUTION_BYTES, bytes);
-    entry.waiters.forEach(
-        waiter -> convoys.send(query, waiter.responder(), replyTo(waiter, contribution)));
+    entry.waiters.forEach(waiter -> reply(query, waiter, contribution));
     entry.waiters.clear();
     entries.remove(key, entry);
     if (contribution.hasRows()
@@ -121,11 +119,14 @@ final class Contributor {
     }
   }
 
-  private ContributeReply replyTo(Waiter waiter, Contribution contribution) {
-    return ContributeReply.newBuilder()
-        .setContribution(contribution)
-        .addAllOtherMembers(context.overlay().roster().namesBeyond(waiter.rosterSummary()))
-        .build();
+  private void reply(Query query, Waiter waiter, Contribution contribution) {
+    convoys.send(
+        query,
+        waiter.responder(),
+        ContributeReply.newBuilder()
+            .setContribution(contribution)
+            .addAllOtherMembers(context.overlay().roster().namesBeyond(waiter.rosterSummary()))
+            .build());
   }
 
   private void drop(Entry entry) {

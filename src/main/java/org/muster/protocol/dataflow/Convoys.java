@@ -22,7 +22,7 @@ import org.muster.protocol.overlay.Responder;
  *
  * <p>The further a line falls behind, the longer its convoys and the more they save. A line that
  * keeps up sends none. A custodian's call stays open here throughout, so whatever becomes of a
- * convoy, the contribution can still be sent the ordinary way.
+ * convoy, the contribution can be sent again.
  */
 final class Convoys {
   static final int MOST_LOADS = 32;
@@ -85,12 +85,16 @@ final class Convoys {
       load.sendAlone();
       return;
     }
-    waiting.add(load);
     custodian.onAbandoned(
         () -> {
           load.abandoned = true;
           waiting.remove(load);
         });
+    enqueue(List.of(load));
+  }
+
+  private void enqueue(List<Load> loads) {
+    loads.stream().filter(load -> !load.abandoned).forEach(waiting::add);
     if (!departureIsDue) {
       departWhenLineIsFree();
     }
@@ -102,35 +106,32 @@ final class Convoys {
     return now - waiting.stream().mapToLong(load -> load.readyAt).min().orElse(now);
   }
 
+  /**
+   * The line is not looked at again: rows for a stalled site stay queued, but are in nobody's way.
+   */
   private void departWhenLineIsFree() {
     departureIsDue = !waiting.isEmpty();
-    long wait = lineMillis() - NEARLY_FREE_MILLIS;
-    if (departureIsDue && (wait <= 0 || isLineBlocked())) {
-      depart(takeOldest());
-    } else if (departureIsDue) {
-      context.loop().schedule(Math.min(wait, BUSY_LINE_MILLIS), this::departWhenLineIsFree);
+    if (departureIsDue) {
+      context.loop().schedule(Math.max(0, lineMillis() - NEARLY_FREE_MILLIS), this::depart);
     }
-  }
-
-  /** Rows for a site that has stalled stay in the queue, but are in nobody's way. */
-  private boolean isLineBlocked() {
-    return waitMillis() > CARRIER_MILLIS / 2;
   }
 
   private List<Load> takeOldest() {
     waiting.sort(Comparator.comparingLong(load -> load.query.getIssuedAtMillis()));
     List<Load> loads = new ArrayList<>();
-    do {
-      loads.add(waiting.removeFirst());
-    } while (!waiting.isEmpty()
+    while (!waiting.isEmpty()
         && loads.size() < MOST_LOADS
-        && bytesOf(loads) + waiting.getFirst().reply.getSerializedSize() <= MOST_BYTES);
+        && (loads.isEmpty()
+            || bytesOf(loads) + waiting.getFirst().reply.getSerializedSize() <= MOST_BYTES)) {
+      loads.add(waiting.removeFirst());
+    }
     return loads;
   }
 
-  private void depart(List<Load> loads) {
-    if (loads.size() == 1) {
-      loads.getFirst().sendAlone();
+  private void depart() {
+    List<Load> loads = takeOldest();
+    if (loads.size() < 2) {
+      loads.forEach(Load::sendAlone);
       departWhenLineIsFree();
       return;
     }
@@ -145,7 +146,6 @@ final class Convoys {
         context
             .engine()
             .shrink(
-                orderOf(loads),
                 cargoes,
                 computed -> {
                   Optional<String> carrier = carrierFor(loads);
@@ -159,18 +159,19 @@ final class Convoys {
                 });
   }
 
-  /** Custodians are on fast links, and have links to one another since they share this cell. */
+  /**
+   * Custodians are on fast links, and have links to one another since they share this cell. The
+   * choice is random so that one that fails is not tried for ever.
+   */
   private Optional<String> carrierFor(List<Load> loads) {
     List<String> custodians =
         loads.stream()
-            .filter(load -> !load.abandoned)
             .map(load -> load.custodian.caller())
             .filter(context.overlay().links()::isLinked)
             .toList();
-    return custodians.stream()
-        .filter(site -> !context.admission().isBehindOthers(site))
-        .findFirst()
-        .or(() -> custodians.stream().findFirst());
+    return custodians.isEmpty()
+        ? Optional.empty()
+        : Optional.of(custodians.get(context.loop().random().nextInt(custodians.size())));
   }
 
   private static Convoy convoyOf(List<Load> loads, List<Cargo> shrunk) {
@@ -223,10 +224,13 @@ final class Convoys {
       context.loop().schedule(millis, () -> loads.forEach(load -> load.custodian.putOff()));
     }
 
+    /**
+     * Sent one by one, they would put the line so far behind that every later convoy failed too.
+     */
     @Override
     public void silent() {
       scope.cancel();
-      loads.forEach(Load::sendAlone);
+      enqueue(loads);
     }
   }
 }

@@ -47,16 +47,13 @@ public interface Engine {
   Cancellable finish(Query query, List<Bundle> slices, Consumer<Computed<ByteString>> done);
 
   /**
-   * Tells batches of this site's as differences from one another, where that is shorter.
-   *
-   * @param issuedAtMillis of the oldest query that they belong to
+   * Tells batches of this site's as differences from one another, where that is shorter. This and
+   * {@link #restore} go ahead of all other work: they are brief, and a line waits for them.
    */
-  Cancellable shrink(
-      long issuedAtMillis, List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done);
+  Cancellable shrink(List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done);
 
   /** Gives back exactly the batches that another site shrank, or fails. */
-  Cancellable restore(
-      long issuedAtMillis, List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done);
+  Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done);
 
   /** About how long a contribution asked for now would wait for its turn. */
   long backlogMillis();

@@ -175,14 +175,12 @@ public final class TamperedPact {
     }
 
     @Override
-    public Cancellable shrink(
-        long issuedAtMillis, List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done) {
+    public Cancellable shrink(List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done) {
       return give(cargoes, done);
     }
 
     @Override
-    public Cancellable restore(
-        long issuedAtMillis, List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
+    public Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
       return give(cargoes.stream().map(Cargo::getBatch).toList(), done);
     }
 

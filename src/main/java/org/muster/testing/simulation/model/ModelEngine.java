@@ -109,15 +109,13 @@ public final class ModelEngine implements Engine {
   }
 
   @Override
-  public Cancellable shrink(
-      long issuedAtMillis, List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done) {
-    return convoy(issuedAtMillis, cargoes, () -> ModelConvoy.shrink(cargoes), done);
+  public Cancellable shrink(List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done) {
+    return convoy(cargoes, () -> ModelConvoy.shrink(cargoes), done);
   }
 
   @Override
-  public Cancellable restore(
-      long issuedAtMillis, List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
-    return convoy(issuedAtMillis, cargoes, () -> ModelConvoy.restore(cargoes), done);
+  public Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
+    return convoy(cargoes, () -> ModelConvoy.restore(cargoes), done);
   }
 
   @Override
@@ -126,10 +124,10 @@ public final class ModelEngine implements Engine {
   }
 
   private <T> Cancellable convoy(
-      long issuedAtMillis, List<Cargo> cargoes, Supplier<T> result, Consumer<Computed<T>> done) {
+      List<Cargo> cargoes, Supplier<T> result, Consumer<Computed<T>> done) {
     long rows = cargoes.stream().mapToLong(cargo -> cargo.getBatch().getRows()).sum();
-    Query oldest = Query.newBuilder().setIssuedAtMillis(issuedAtMillis).build();
-    return compute(oldest, rows * ModelConvoy.MILLIS_PER_ROW, result, done);
+    Query aheadOfAll = Query.newBuilder().setIssuedAtMillis(Long.MIN_VALUE).build();
+    return compute(aheadOfAll, rows * ModelConvoy.MILLIS_PER_ROW, result, done);
   }
 
   private <T> Cancellable compute(
