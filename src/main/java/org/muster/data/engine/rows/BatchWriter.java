@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Exchange;
 import org.muster.core.query.Batch;
@@ -101,6 +102,14 @@ final class BatchWriter {
     }
   }
 
+  /** Null if all are zero, so that the bytes depend on the page's rows alone. */
+  private static long @Nullable [] carriesOf(Vector vector) {
+    long[] carries = vector.carries();
+    return carries != null && Arrays.stream(carries, 0, vector.size()).anyMatch(carry -> carry != 0)
+        ? carries
+        : null;
+  }
+
   /** Spoils the vector, which is the page's own copy. */
   private void write(Vector vector) throws IOException {
     if (vector.repeats()) {
@@ -109,7 +118,7 @@ final class BatchWriter {
       return;
     }
     boolean[] nulls = vector.nulls();
-    long[] carries = vector.carries();
+    long[] carries = carriesOf(vector);
     long[] values = vector.values();
     long[] marks = new long[nulls == null ? 0 : vector.size()];
     int present = nulls == null ? vector.size() : 0;
