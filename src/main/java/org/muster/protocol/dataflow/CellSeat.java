@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
@@ -13,6 +14,7 @@ import org.muster.protocol.dataflow.wire.CollectReply;
 import org.muster.protocol.dataflow.wire.CollectRequest;
 import org.muster.protocol.dataflow.wire.Round;
 import org.muster.protocol.dataflow.wire.Seal;
+import org.muster.protocol.dataflow.wire.SealId;
 import org.muster.protocol.overlay.ReplyListener;
 import org.muster.protocol.overlay.Succession;
 
@@ -93,6 +95,32 @@ final class CellSeat implements Cancellable {
         .max(Comparator.comparingInt(held -> held.seal().getCoveredCount()));
   }
 
+  /** The first seal that a live custodian has promised, if it has not come. */
+  Optional<Round.Source> promised() {
+    return promises().findFirst();
+  }
+
+  void promise(String site, SealId seal) {
+    for (Custodian custodian : custodians) {
+      if (custodian.site.equals(site)) {
+        custodian.promise = Round.Source.newBuilder().setCustodian(site).setSeal(seal).build();
+      }
+    }
+  }
+
+  /** Whether that promised seal is still the best hope for this cell. */
+  boolean awaits(Round.Source promise) {
+    return sealed().isEmpty() && promises().anyMatch(promise::equals);
+  }
+
+  /** That seal, for as long as it is its custodian's newest. */
+  Optional<Sealed> find(Round.Source source) {
+    return custodians.stream()
+        .flatMap(custodian -> custodian.sealed().stream())
+        .filter(held -> held.source().equals(source))
+        .findFirst();
+  }
+
   /** Whether the rows of that seal can still be had, as far as the root can tell. */
   boolean stillHolds(Sealed chosen) {
     long custody = chosen.seal().getId().getCustody();
@@ -119,6 +147,12 @@ final class CellSeat implements Cancellable {
     custodians.forEach(custodian -> custodian.call.cancel());
   }
 
+  private Stream<Round.Source> promises() {
+    return custodians.stream()
+        .filter(custodian -> custodian.live && custodian.seal == null)
+        .flatMap(custodian -> Stream.ofNullable(custodian.promise));
+  }
+
   private void appoint(String site) {
     if (!custodians.isEmpty()) {
       context.counters().add(Counter.CUSTODIAN_FAILOVERS, 1);
@@ -133,6 +167,7 @@ final class CellSeat implements Cancellable {
     private boolean live = true;
     private boolean dismissed;
     private boolean wasSilent;
+    private Round.@Nullable Source promise;
     private @Nullable Seal seal;
     private Cancellable call = Cancellable.NOTHING;
 

@@ -12,6 +12,7 @@ import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.dataflow.Counters.Counter;
 import org.muster.protocol.dataflow.wire.CollectReply;
 import org.muster.protocol.dataflow.wire.CollectRequest;
+import org.muster.protocol.dataflow.wire.Promise;
 import org.muster.protocol.dataflow.wire.ReduceReply;
 import org.muster.protocol.dataflow.wire.ReduceRequest;
 import org.muster.protocol.dataflow.wire.Round;
@@ -39,18 +40,23 @@ final class Custody {
   private record Slicing(int version, Layout layout) {}
 
   private final long id;
+  private final String root;
   private final Job job;
   private final Runnable onEnd;
   private final CellCollection collection;
   private final Reducer reducer;
-  private final List<Bundle> mergedByVersion = new ArrayList<>();
+
+  /** The last is still to come. */
+  private final List<Eventual<Bundle>> mergedByVersion = new ArrayList<>(List.of(new Eventual<>()));
+
   private final Map<Slicing, Eventual<List<Bundle>>> slices = new HashMap<>();
   private final List<Responder<CollectReply>> rootCalls = new ArrayList<>();
   private @Nullable CollectReply newest;
   private Cancellable unclaimed = Cancellable.NOTHING;
 
-  Custody(Context context, Query query, long attempt, Runnable onEnd) {
+  Custody(Context context, Query query, String root, long attempt, Runnable onEnd) {
     this.id = context.loop().random().nextLong();
+    this.root = root;
     this.job = new Job(context, query, this::report);
     this.onEnd = onEnd;
     this.collection = new CellCollection(job, this::turnedHeavy, this::sealed);
@@ -82,11 +88,12 @@ final class Custody {
     Round round = request.getRound();
     int partitions = round.getLayout().getPartitions();
     int partition = request.getPartition();
-    if (partition >= 0
-        && partition < partitions
-        && partitions <= round.getSourcesCount()
-        && holds(round.getSources(partition).getSeal())) {
-      collection.roundHasBegun();
+    SealId own =
+        partition >= 0 && partition < partitions && partitions <= round.getSourcesCount()
+            ? round.getSources(Deputies.reducerOf(round, partition)).getSeal()
+            : SealId.getDefaultInstance();
+    if (holds(own)) {
+      mergedByVersion.get(own.getVersion()).then(_ -> collection.roundHasBegun());
       reducer.run(request).then(responder::reply);
     } else {
       responder.reply(ReduceReply.getDefaultInstance());
@@ -106,7 +113,7 @@ final class Custody {
     Eventual<List<Bundle>> all =
         request.getStage() == 0
             ? slicesOf(new Slicing(request.getSeal().getVersion(), request.getLayout()))
-            : reducer.output(request.getRound(), request.getStage());
+            : reducer.output(request.getRound(), request.getStage(), request.getProducer());
     all.then(
         bundles ->
             responder.reply(
@@ -134,16 +141,18 @@ final class Custody {
     }
     Eventual<List<Bundle>> split = new Eventual<>();
     slices.put(slicing, split);
-    Bundle merged = mergedByVersion.get(slicing.version());
+    Eventual<Bundle> rows = mergedByVersion.get(slicing.version());
+    rows.then(merged ->
     job.<List<Bundle>>compute(
         done -> job.context().engine().split(job.query(), merged, slicing.layout(), done),
-        split::set);
+        split::set));
     return split;
   }
 
   private void sealed(Seal.Builder seal, Bundle merged) {
-    seal.getIdBuilder().setCustody(id).setVersion(mergedByVersion.size());
-    mergedByVersion.add(merged);
+    seal.getIdBuilder().setCustody(id).setVersion(mergedByVersion.size() - 1);
+    mergedByVersion.getLast().set(merged);
+    mergedByVersion.add(new Eventual<>());
     seal.setWhole(merged.getSerializedSize() <= WHOLE_SEAL_BYTES).setBundle(merged);
     if (!seal.getWhole()) {
       seal.getBundleBuilder().getBatchesBuilderList().forEach(batch -> batch.clearData());
@@ -163,6 +172,11 @@ final class Custody {
   private void turnedHeavy() {
     job.context().admission().tookHeavyRole();
     linkToOtherCustodians();
+    if (newest == null) {
+      var promise = Promise.newBuilder().setKey(job.query().getKey());
+      promise.getSealBuilder().setCustody(id).setVersion(0);
+      job.context().calls().notice(root, Procedures.PROMISE, promise.build());
+    }
   }
 
   /**

@@ -1,6 +1,7 @@
 package org.muster.protocol.dataflow;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import org.muster.protocol.dataflow.Counters.Counter;
 import org.muster.protocol.dataflow.wire.CollectReply;
 import org.muster.protocol.dataflow.wire.CollectRequest;
 import org.muster.protocol.dataflow.wire.ProgressRequest;
+import org.muster.protocol.dataflow.wire.Promise;
 import org.muster.protocol.dataflow.wire.ReduceReply;
 import org.muster.protocol.dataflow.wire.ReduceRequest;
 import org.muster.protocol.dataflow.wire.RunRequest;
@@ -79,6 +81,7 @@ public final class Dataflow {
     calls.serve(Procedures.COLLECT, this::collect);
     calls.serve(Procedures.CONTRIBUTE, contributor::contribute);
     calls.serve(Procedures.CARRY, new Carrier(context)::carry);
+    calls.serve(Procedures.PROMISE, this::promised);
     calls.serve(Procedures.REDUCE, this::reduce);
     calls.serve(Procedures.SLICE, this::slice);
     calls.serve(Procedures.PROGRESS, this::progress);
@@ -179,7 +182,7 @@ public final class Dataflow {
           .open(request.getQuery(), responder, RESIGNED)
           .ifPresent(
               query -> {
-                Custody custody = new Custody(context, query, attempt, () -> custodyEnded(attempt));
+                Custody custody = new Custody(context, query, responder.caller(), attempt, () -> custodyEnded(attempt));
                 context.admission().turnover().opened(attempt);
                 custodiesByAttempt.put(attempt, custody);
                 custody.collect(request, responder);
@@ -191,6 +194,14 @@ public final class Dataflow {
   private void custodyEnded(long attempt) {
     custodiesByAttempt.remove(attempt);
     context.admission().turnover().ended(attempt);
+  }
+
+  private void promised(Promise promise, Responder<Empty> sender) {
+    Root root = rootsByKey.get(promise.getKey());
+    if (root != null) {
+      root.promised(sender.caller(), promise.getSeal());
+    }
+    sender.reply(Empty.getDefaultInstance());
   }
 
   private void reduce(ReduceRequest request, Responder<ReduceReply> responder) {

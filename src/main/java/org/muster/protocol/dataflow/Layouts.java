@@ -3,6 +3,7 @@ package org.muster.protocol.dataflow;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
@@ -50,6 +51,22 @@ final class Layouts {
       }
     }
     return layout.build();
+  }
+
+  /**
+   * The layout for this many seals, if the sizes of some already settle it. They do not where keys
+   * may be split, since one cell can make a key hot.
+   */
+  static Optional<Layout> foresee(Plan plan, List<Bundle> sizesSoFar, int seals) {
+    int partitions = new Layouts(plan, sizesSoFar).partitions(seals);
+    return Optional.of(Layout.newBuilder().setPartitions(partitions).build())
+        .filter(layout -> isFull(layout, seals))
+        .filter(_ -> plan.getExchangesList().stream().noneMatch(Exchange::hasSpreadAgainst));
+  }
+
+  /** Whether it has as many reducers as this many seals allow. */
+  static boolean isFull(Layout layout, int seals) {
+    return 2 * layout.getPartitions() > seals;
   }
 
   private int partitions(int most) {

@@ -10,6 +10,7 @@ import org.muster.protocol.dataflow.wire.ContributeReply;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
 import org.muster.protocol.dataflow.wire.Convoy;
 import org.muster.protocol.dataflow.wire.ProgressRequest;
+import org.muster.protocol.dataflow.wire.Promise;
 import org.muster.protocol.dataflow.wire.ReduceReply;
 import org.muster.protocol.dataflow.wire.ReduceRequest;
 import org.muster.protocol.dataflow.wire.RunRequest;
@@ -45,6 +46,10 @@ final class Procedures {
   /** Only ever a notice. */
   static final Procedure<Backlog, Empty> BUSY =
       new Procedure<>("busy", Backlog.parser(), Empty.parser(), Vigilance.PATIENT);
+
+  /** Only ever a notice. */
+  static final Procedure<Promise, Empty> PROMISE =
+      new Procedure<>("promise", Promise.parser(), Empty.parser(), Vigilance.PATIENT);
 
   private Procedures() {}
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
+import org.muster.core.query.Layout;
 import org.muster.protocol.dataflow.Counters.Counter;
 import org.muster.protocol.dataflow.wire.Effort;
 import org.muster.protocol.dataflow.wire.ReduceReply;
@@ -27,13 +28,21 @@ final class Reducer {
   /** Long enough for a relay to be found, where one link alone is cut. */
   private static final long WATCH_GAP_MILLIS = 800;
 
-  private record Output(int round, int stage) {}
+  private record Task(int round, int partition) {}
+
+  private record Output(int round, int stage, int partition) {}
+
+  /** Slices are fetched once, so the same ones are the same objects. */
+  private record Execution(int stage, int partition, Layout layout, List<Eventual<Bundle>> inputs) {}
 
   private final Job job;
   private final long attempt;
   private final Plan plan;
-  private final Map<Integer, Eventual<ReduceReply>> repliesByRound = new HashMap<>();
+  private final Map<Task, Eventual<ReduceReply>> replies = new HashMap<>();
   private final Map<Output, Eventual<List<Bundle>>> outputs = new HashMap<>();
+
+  /** A deputy's round has the seals of the one before, so other partitions need not run again. */
+  private final Map<Execution, Eventual<List<Bundle>>> executions = new HashMap<>();
 
   /** A request for a slice of a seal names no round, so later rounds find it here. */
   private final Map<SliceRequest, Eventual<Bundle>> inputs = new HashMap<>();
@@ -51,7 +60,7 @@ final class Reducer {
   Eventual<ReduceReply> run(ReduceRequest request) {
     Round round = request.getRound();
     Eventual<ReduceReply> reply = new Eventual<>();
-    Eventual<ReduceReply> known = repliesByRound.putIfAbsent(round.getNumber(), reply);
+    Eventual<ReduceReply> known = replies.putIfAbsent(new Task(round.getNumber(), request.getPartition()), reply);
     if (known != null) {
       return known;
     }
@@ -66,8 +75,17 @@ final class Reducer {
     }
     for (int stage = 1; stage < plan.getStagesCount(); stage++) {
       if (request.getPartition() < width(round, stage)) {
-        runStage(request, stage, reply);
+        if (stage == plan.getStagesCount() - 1) {
+          runLastStage(request, stage, reply);
+        } else {
+          runStage(request, stage).then(output(round.getNumber(), stage, request.getPartition())::set);
+        }
       }
+    }
+    int next = request.getPartition() + 1;
+    if (round.getLostPartition() == 0
+        && Deputies.cover(round.getLayout(), round.getSourcesCount(), next)) {
+      input(request.toBuilder().setPartition(next).build(), 0, next);
     }
     if (request.getPartition() > 0) {
       watchSources(round, List.of(), reply);
@@ -76,8 +94,8 @@ final class Reducer {
   }
 
   /** One slice for each partition. It may be asked for before this peer has heard of the round. */
-  Eventual<List<Bundle>> output(int round, int stage) {
-    return outputs.computeIfAbsent(new Output(round, stage), _ -> new Eventual<>());
+  Eventual<List<Bundle>> output(int round, int stage, int partition) {
+    return outputs.computeIfAbsent(new Output(round, stage, partition), _ -> new Eventual<>());
   }
 
   /** For EXPLAIN ANALYZE. Partition 0 runs every stage, so in the end it has heard from all. */
@@ -99,32 +117,42 @@ final class Reducer {
     }
   }
 
-  private void runStage(ReduceRequest request, int stage, Eventual<ReduceReply> reply) {
+  private Eventual<List<Bundle>> runStage(ReduceRequest request, int stage) {
     Round round = request.getRound();
-    Engine engine = job.context().engine();
+    Layout layout = round.getLayout();
+    var execution = new Execution(stage, request.getPartition(), layout, inputsOf(request, stage));
+    Eventual<List<Bundle>> output = new Eventual<>();
+    Eventual<List<Bundle>> known = executions.putIfAbsent(execution, output);
+    if (known != null) {
+      return known;
+    }
+    Eventual.all(execution.inputs())
+        .then(
+            slices -> {
+              long startedAt = job.context().loop().now();
+              job.<List<Bundle>>compute(
+                  done -> job.context().engine().reduce(job.query(), stage, slices, layout, done),
+                  result -> {
+                    note(round, stage, startedAt, slices, result);
+                    output.set(result);
+                  });
+            });
+    return output;
+  }
+
+  private void runLastStage(ReduceRequest request, int stage, Eventual<ReduceReply> reply) {
+    Round round = request.getRound();
     Eventual.all(inputsOf(request, stage))
         .then(
             slices -> {
               long startedAt = job.context().loop().now();
-              if (stage == plan.getStagesCount() - 1) {
-                job.<ByteString>compute(
-                    done -> engine.finish(job.query(), slices, done),
-                    rows -> {
-                      note(round, stage, startedAt, slices, List.of());
-                      reply.set(
-                          ReduceReply.newBuilder()
-                              .setRows(rows)
-                              .addAllEfforts(efforts(round.getNumber()))
-                              .build());
-                    });
-              } else {
-                job.<List<Bundle>>compute(
-                    done -> engine.reduce(job.query(), stage, slices, round.getLayout(), done),
-                    result -> {
-                      note(round, stage, startedAt, slices, result);
-                      output(round.getNumber(), stage).set(result);
-                    });
-              }
+              job.<ByteString>compute(
+                  done -> job.context().engine().finish(job.query(), slices, done),
+                  rows -> {
+                    note(round, stage, startedAt, slices, List.of());
+                    var efforts = efforts(round.getNumber());
+                    reply.set(ReduceReply.newBuilder().setRows(rows).addAllEfforts(efforts).build());
+                  });
             });
   }
 
@@ -146,13 +174,20 @@ final class Reducer {
             .toArray();
     for (int producer : producers) {
       for (int source = 0; source < width(request.getRound(), producer); source++) {
-        String custodian = request.getRound().getSources(source).getCustodian();
-        slices.add(
-            inputs.computeIfAbsent(
-                sliceRequest(request, producer, source), slice -> fetch(custodian, slice)));
+        slices.add(input(request, producer, source));
       }
     }
     return slices;
+  }
+
+  private Eventual<Bundle> input(ReduceRequest request, int stage, int source) {
+    String custodian = holder(request.getRound(), stage, source).getCustodian();
+    return inputs.computeIfAbsent(
+        sliceRequest(request, stage, source), slice -> fetch(custodian, slice));
+  }
+
+  private static Round.Source holder(Round round, int stage, int source) {
+    return round.getSources(stage == 0 ? source : Deputies.reducerOf(round, source));
   }
 
   /** How many of the round's sources, from the first on, run the stage. */
@@ -167,11 +202,12 @@ final class Reducer {
     Round round = request.getRound();
     return SliceRequest.newBuilder()
         .setAttempt(attempt)
-        .setSeal(round.getSources(source).getSeal())
+        .setSeal(holder(round, producer, source).getSeal())
         .setPartition(request.getPartition())
         .setStage(producer)
         .setLayout(round.getLayout())
         .setRound(producer == 0 ? 0 : round.getNumber())
+        .setProducer(producer == 0 ? 0 : source)
         .build();
   }
 

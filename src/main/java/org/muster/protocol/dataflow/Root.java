@@ -21,6 +21,7 @@ import org.muster.protocol.dataflow.wire.CollectRequest;
 import org.muster.protocol.dataflow.wire.ReduceRequest;
 import org.muster.protocol.dataflow.wire.Round;
 import org.muster.protocol.dataflow.wire.RunRequest;
+import org.muster.protocol.dataflow.wire.SealId;
 import org.muster.protocol.dataflow.wire.SignedQuery;
 import org.muster.protocol.overlay.Cells;
 
@@ -28,10 +29,8 @@ import org.muster.protocol.overlay.Cells;
  * One attempt at a query: has every cell sealed, chooses the manifest, and runs a round over it.
  *
  * <p>When a round loses a custodian, that one cell is collected again and another round begins.
- * Earlier rounds are left running. Each is exact over its own manifest, so the first to finish
- * wins, and a false suspicion costs no time.
  */
-final class Root implements CellSeat.Listener, Cancellable {
+final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
   /** How often the ceilings are looked at, and cells without a custodian tried again. */
   private static final long REVIEW_GAP_MILLIS = 250;
 
@@ -46,9 +45,6 @@ final class Root implements CellSeat.Listener, Cancellable {
 
   private static final long SLOW_STORING_MILLIS = 1_000;
 
-  /** A round, and the seals whose custodians it cannot finish without. */
-  private record Started(Layout layout, List<Sealed> needed) {}
-
   private final Context context;
   private final Archive archive;
   private final Query query;
@@ -60,8 +56,7 @@ final class Root implements CellSeat.Listener, Cancellable {
   private final int home;
   private final boolean mayResign;
   private final List<CellSeat> seats = new ArrayList<>();
-  private final List<Started> rounds = new ArrayList<>();
-  private final Set<String> complainers = new HashSet<>();
+  private final Rounds rounds;
   private final Scope computing = new Scope();
   private final Scope scope = new Scope();
   private @Nullable Choice answered;
@@ -79,11 +74,13 @@ final class Root implements CellSeat.Listener, Cancellable {
     Cells cells = new Cells(context.overlay().roster(), query.getCellBits());
     this.rosterSummary = cells.roster().summary();
     this.home = cells.cellOf(context.overlay().self());
+    this.rounds = new Rounds(context, query, attempt, seats, this);
   }
 
   void start() {
     context.counters().add(Counter.QUERIES_ROOTED, 1);
     scope.add(computing);
+    computing.add(rounds);
     scope.add(
         context.loop().schedule(timetable.replyBy() - context.loop().now(), this::runOutOfTime));
     for (int cell = 0; cell < cells().count(); cell++) {
@@ -98,6 +95,11 @@ final class Root implements CellSeat.Listener, Cancellable {
     return (answered == null ? choice() : answered).progress();
   }
 
+  void promised(String custodian, SealId seal) {
+    seats.get(cells().cellOf(custodian)).promise(custodian, seal);
+    changed();
+  }
+
   @Override
   public void cancel() {
     scope.cancel();
@@ -105,16 +107,19 @@ final class Root implements CellSeat.Listener, Cancellable {
 
   @Override
   public void changed() {
-    if (computing.isCancelled() || rounds.stream().anyMatch(this::canFinish)) {
+    long now = context.loop().now();
+    if (computing.isCancelled() || rounds.review(now < timetable.chooseBy())) {
       return;
     }
     if (mayResign && isCutOff(seats.stream().filter(CellSeat::hasMetSilence).count())) {
       resign();
       return;
     }
-    long now = context.loop().now();
     boolean awaited = seats.stream().anyMatch(seat -> seat.isFilled() && seat.sealed().isEmpty());
     if (awaited && now < timetable.chooseBy()) {
+      if (now >= healingUntil && isNearlyCollected()) {
+        rounds.startAhead(filledSeats());
+      }
       return;
     }
     Choice choice = choice();
@@ -124,7 +129,7 @@ final class Root implements CellSeat.Listener, Cancellable {
     }
     if (objection.isEmpty() && !choice.seals().isEmpty()) {
       if (now >= healingUntil || choice.manifest().getMissingCount() == 0) {
-        startRound(choice);
+        rounds.start(choice);
       }
     } else if (objection.isPresent()
         && (now >= timetable.coverBy() || choice.isHopeless(query.getTerms()))) {
@@ -135,6 +140,30 @@ final class Root implements CellSeat.Listener, Cancellable {
   @Override
   public void failed(String message) {
     finish(Outcome.newBuilder().setFailure(message).build());
+  }
+
+  @Override
+  public Choice choose(List<Sealed> offered) {
+    return Choice.of(
+        cells(), offered, cell -> seats.get(cell).isFilled() && seats.get(cell).sealed().isEmpty());
+  }
+
+  @Override
+  public void answered(Choice choice, ByteString rows) {
+    answered = choice;
+    computing.cancel();
+    if (mayResign) {
+      scope.add(
+          context
+              .loop()
+              .schedule(SLOW_STORING_MILLIS, () -> watchWhileStoring(choice, new HashSet<>())));
+    }
+    scope.add(
+        archive.store(
+            query,
+            context.attestations().attested(query, choice, rows),
+            rows,
+            answer -> finish(Outcome.newBuilder().setAnswer(answer).build())));
   }
 
   private void review() {
@@ -156,13 +185,27 @@ final class Root implements CellSeat.Listener, Cancellable {
   }
 
   /** The root's own cell comes first, so that partition 0, and with it the answer, ends up here. */
-  private Choice choice() {
-    List<Sealed> offered = new ArrayList<>();
+  private List<CellSeat> filledSeats() {
+    List<CellSeat> all = new ArrayList<>();
     for (int step = 0; step < seats.size(); step++) {
-      seats.get((home + step) % seats.size()).sealed().ifPresent(offered::add);
+      all.add(seats.get((home + step) % seats.size()));
     }
-    return Choice.of(
-        cells(), offered, cell -> seats.get(cell).isFilled() && seats.get(cell).sealed().isEmpty());
+    return all.stream().filter(CellSeat::isFilled).toList();
+  }
+
+  private List<Sealed> offered() {
+    return filledSeats().stream().flatMap(seat -> seat.sealed().stream()).toList();
+  }
+
+  private Choice choice() {
+    return choose(offered());
+  }
+
+  /** Making a manifest takes as long as the roster is, so it is not tried for every seal. */
+  private boolean isNearlyCollected() {
+    List<Sealed> offered = offered();
+    int covered = offered.stream().mapToInt(held -> held.seal().getCoveredCount()).sum();
+    return covered >= query.getTerms().getMinCoverage() * cells().roster().members().size();
   }
 
   private boolean isCutOff(long silentCells) {
@@ -190,87 +233,6 @@ final class Root implements CellSeat.Listener, Cancellable {
       scope.add(
           context.loop().schedule(REVIEW_GAP_MILLIS, () -> watchWhileStoring(choice, silent)));
     }
-  }
-
-  private boolean canFinish(Started round) {
-    return round.needed().stream().allMatch(held -> seats.get(held.cell()).stillHolds(held));
-  }
-
-  private void startRound(Choice choice) {
-    List<Sealed> seals = choice.seals();
-    List<Bundle> bundles = seals.stream().map(held -> held.seal().getBundle()).toList();
-    Layout layout = layoutFor(bundles);
-    var round = Round.newBuilder().setNumber(rounds.size()).setLayout(layout);
-    seals.forEach(held -> round.addSources(held.source()));
-    var request = ReduceRequest.newBuilder().setAttempt(attempt).setRound(round);
-    boolean rowsAreHere =
-        layout.getPartitions() == 1 && seals.stream().allMatch(held -> held.seal().getWhole());
-    if (rowsAreHere) {
-      request.addAllSlices(bundles);
-    }
-    Started started = new Started(layout, rowsAreHere ? seals.subList(0, 1) : seals);
-    rounds.add(started);
-    context.counters().add(Counter.ROUNDS, 1);
-    context.counters().add(Counter.ROUND_PARTITIONS, layout.getPartitions());
-    for (int partition = 0; partition < layout.getPartitions(); partition++) {
-      Sealed reducer = seals.get(partition);
-      computing.add(
-          context
-              .calls()
-              .call(
-                  reducer.custodian(),
-                  Procedures.REDUCE,
-                  request.setPartition(partition).build(),
-                  query.getIssuedAtMillis(),
-                  reply -> {
-                    if (reply.hasRows()) {
-                      store(choice, Analysis.rows(query.getPlan(), choice, reply));
-                    } else {
-                      mend(started, reducer, reply.getSilentSourcesList());
-                    }
-                  }));
-    }
-  }
-
-  /** With the layout unchanged, reducers already have the slices of the seals that survived. */
-  private Layout layoutFor(List<Bundle> bundles) {
-    return !rounds.isEmpty() && rounds.getLast().layout().getPartitions() <= bundles.size()
-        ? rounds.getLast().layout()
-        : Layouts.choose(query.getPlan(), bundles);
-  }
-
-  /**
-   * A reducer cannot reach custodians that the root can, so one end has to go. If it misses
-   * several, or complains again, it is the one that is cut off.
-   */
-  private void mend(Started round, Sealed reducer, List<String> silentSources) {
-    List<Sealed> silent =
-        round.needed().stream().filter(held -> silentSources.contains(held.custodian())).toList();
-    if (!silent.isEmpty() && canFinish(round)) {
-      boolean again = !complainers.add(reducer.custodian());
-      Sealed culprit =
-          again || silent.size() > 1 || silent.getFirst().cell() == home
-              ? reducer
-              : silent.getFirst();
-      seats.get(culprit.cell()).dismiss(culprit.custodian());
-    }
-  }
-
-  private void store(Choice choice, ByteString rows) {
-    answered = choice;
-    computing.cancel();
-    if (mayResign) {
-      scope.add(
-          context
-              .loop()
-              .schedule(SLOW_STORING_MILLIS, () -> watchWhileStoring(choice, new HashSet<>())));
-    }
-    scope.add(
-        archive.store(
-            query,
-            context.attestations().attested(query, choice, rows),
-            rows,
-            answer -> finish(Outcome.newBuilder().setAnswer(answer).build())));
   }
 
   private void runOutOfTime() {

@@ -71,8 +71,21 @@ class DeliberateBugsTest {
             "rounds share their stages' outputs",
             "counted once|exact over the manifest|site-\\d+ threw",
             "dataflow/Reducer.java",
-            "new Output(round, stage)",
-            "new Output(0, stage)"),
+            "new Output(round, stage, partition)",
+            "new Output(0, stage, partition)"),
+        Bug.of(
+            "a deputy's two partitions are taken for one",
+            "counted once|exact over the manifest|site-\\d+ threw",
+            "dataflow/Reducer.java",
+            "new Output(round, stage, partition)",
+            "new Output(round, stage, 0)"),
+        Bug.of(
+            "a promised seal is left out of the manifest",
+            "counted once",
+            "dataflow/Rounds.java",
+            "if (!lineup.isSealed())",
+            "if (false)")
+            .and("dataflow/Rounds.java", "choice.seals().size() < lineup.parts.size()", "false"),
         Bug.of(
             "a cell that is cut off is left out of the members",
             "complete manifest|refused below coverage",

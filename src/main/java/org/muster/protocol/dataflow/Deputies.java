@@ -1,0 +1,24 @@
+package org.muster.protocol.dataflow;
+
+import org.muster.core.query.Layout;
+import org.muster.protocol.dataflow.wire.RoundOrBuilder;
+
+/**
+ * Who stands in for a lost reducer: the reducer of the partition before it.
+ *
+ * <p>A partition's slices can all be fetched again from their custodians, but for the one that the
+ * lost reducer made for itself. So each deputy fetches that one beforehand.
+ */
+final class Deputies {
+  private Deputies() {}
+
+  /** A round with fewer reducers is light, and soon run again. Partition 0 is the root's. */
+  static boolean cover(Layout layout, int sources, int partition) {
+    return partition > 0 && partition < layout.getPartitions() && Layouts.isFull(layout, sources);
+  }
+
+  /** The number of the source whose custodian runs the partition. */
+  static int reducerOf(RoundOrBuilder round, int partition) {
+    return partition > 0 && partition == round.getLostPartition() ? partition - 1 : partition;
+  }
+}

@@ -1,0 +1,274 @@
+package org.muster.protocol.dataflow;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Layout;
+import org.muster.core.query.Query;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Scope;
+import org.muster.protocol.dataflow.CellSeat.Sealed;
+import org.muster.protocol.dataflow.Counters.Counter;
+import org.muster.protocol.dataflow.wire.ReduceReply;
+import org.muster.protocol.dataflow.wire.ReduceRequest;
+import org.muster.protocol.dataflow.wire.Round;
+
+/**
+ * The rounds of one root. Each is exact over the seals that it names, so all are left running, the
+ * first to finish wins, and a false suspicion costs no time.
+ *
+ * <p>A round may name a seal that is only promised. The other cells' slices then travel while that
+ * cell is still collected, and a custodian that is lost after that has already given its rows away.
+ * Only its partition is wanting, which a deputy takes over.
+ */
+final class Rounds implements Cancellable {
+  /** The root. */
+  interface Listener {
+    Choice choose(List<Sealed> offered);
+
+    void answered(Choice choice, ByteString rows);
+  }
+
+  /** One cell's part in a round. */
+  private static final class Part {
+    final CellSeat seat;
+    final Round.Source source;
+
+    /** Null while it is only promised. */
+    @Nullable Sealed sealed;
+
+    Part(CellSeat seat, Round.Source source) {
+      this.seat = seat;
+      this.source = source;
+      this.sealed = seat.find(source).orElse(null);
+    }
+
+    boolean isLost() {
+      return sealed == null ? !seat.awaits(source) : !seat.stillHolds(sealed);
+    }
+  }
+
+  /** One choice of seals, with its round and perhaps a deputy's. */
+  private static final class Lineup {
+    final List<Part> parts;
+    final Layout layout;
+    @Nullable Choice choice;
+    @Nullable ReduceReply result;
+    boolean hasDeputy;
+
+    Lineup(List<Part> parts, Layout layout) {
+      this.parts = parts;
+      this.layout = layout;
+    }
+
+    boolean isSealed() {
+      return parts.stream().allMatch(part -> part.sealed != null);
+    }
+
+    List<Sealed> seals() {
+      return parts.stream().flatMap(part -> Optional.ofNullable(part.sealed).stream()).toList();
+    }
+
+    boolean rowsAreHere() {
+      return layout.getPartitions() == 1
+          && isSealed()
+          && seals().stream().allMatch(held -> held.seal().getWhole());
+    }
+
+    /** The parts whose custodians it cannot finish without. */
+    List<Part> needed() {
+      return rowsAreHere() ? parts.subList(0, 1) : parts;
+    }
+
+    boolean canFinish() {
+      return needed().stream().noneMatch(Part::isLost);
+    }
+  }
+
+  private final Context context;
+  private final Query query;
+  private final long attempt;
+  private final List<CellSeat> seats;
+  private final Listener listener;
+  private final List<Lineup> lineups = new ArrayList<>();
+  private final Set<String> complainers = new HashSet<>();
+  private final Scope calls = new Scope();
+  private int started;
+
+  /** The seats are by cell. */
+  Rounds(Context context, Query query, long attempt, List<CellSeat> seats, Listener listener) {
+    this.context = context;
+    this.query = query;
+    this.attempt = attempt;
+    this.seats = seats;
+    this.listener = listener;
+  }
+
+  /** Takes in the seats' news. Says whether a round has finished, or still can with no help. */
+  boolean review(boolean awaitingPromises) {
+    for (Lineup lineup : List.copyOf(lineups)) {
+      settle(lineup);
+    }
+    if (calls.isCancelled()
+        || lineups.stream()
+            .anyMatch(lineup -> lineup.canFinish() && (awaitingPromises || lineup.isSealed()))) {
+      return true;
+    }
+    if (!lineups.isEmpty()) {
+      deputize(lineups.getLast());
+    }
+    return false;
+  }
+
+  void start(Choice choice) {
+    List<Part> parts =
+        choice.seals().stream().map(held -> new Part(seats.get(held.cell()), held.source())).toList();
+    List<Bundle> sizes = sizesOf(choice.seals());
+    Layout layout = lastLayout(parts).orElseGet(() -> Layouts.choose(query.getPlan(), sizes));
+    Lineup lineup = new Lineup(parts, layout);
+    lineup.choice = choice;
+    lineups.add(lineup);
+    run(lineup, 0);
+  }
+
+  /**
+   * Starts a round before some of these seats have sealed, if all of those have promised to, and
+   * the seals so far are enough to settle both the layout and the query's terms.
+   */
+  void startAhead(List<CellSeat> filled) {
+    List<Part> parts = new ArrayList<>();
+    for (CellSeat seat : filled) {
+      Optional<Round.Source> source = seat.sealed().map(Sealed::source).or(seat::promised);
+      if (source.isEmpty()) {
+        return;
+      }
+      parts.add(new Part(seat, source.get()));
+    }
+    List<Sealed> seals = filled.stream().flatMap(seat -> seat.sealed().stream()).toList();
+    lastLayout(parts)
+        .or(() -> Layouts.foresee(query.getPlan(), sizesOf(seals), parts.size()))
+        .filter(_ -> listener.choose(seals).objection(query.getTerms()).isEmpty())
+        .ifPresent(
+            layout -> {
+              lineups.add(new Lineup(parts, layout));
+              run(lineups.getLast(), 0);
+            });
+  }
+
+  @Override
+  public void cancel() {
+    calls.cancel();
+  }
+
+  /** With the layout unchanged, reducers already have the slices of the seals that survived. */
+  private Optional<Layout> lastLayout(List<Part> parts) {
+    return lineups.isEmpty() || lineups.getLast().layout.getPartitions() > parts.size()
+        ? Optional.empty()
+        : Optional.of(lineups.getLast().layout);
+  }
+
+  /** Rows are an answer only once every seal that they were made of is here, and will do. */
+  private void settle(Lineup lineup) {
+    if (lineup.choice == null) {
+      for (Part part : lineup.parts) {
+        if (part.sealed == null) {
+          part.sealed = part.seat.find(part.source).orElse(null);
+        }
+      }
+      if (!lineup.isSealed()) {
+        return;
+      }
+      Choice choice = listener.choose(lineup.seals());
+      if (choice.seals().size() < lineup.parts.size()
+          || choice.objection(query.getTerms()).isPresent()) {
+        lineups.remove(lineup);
+        return;
+      }
+      lineup.choice = choice;
+    }
+    if (lineup.result != null && !calls.isCancelled()) {
+      calls.cancel();
+      listener.answered(
+          lineup.choice, Analysis.rows(query.getPlan(), lineup.choice, lineup.result));
+    }
+  }
+
+  /**
+   * The root cannot tell whether the lost custodian's slices all got out, so the cell is collected
+   * again meanwhile. With two lost, the slices that they sent each other are gone.
+   */
+  private void deputize(Lineup lineup) {
+    List<Part> parts = lineup.parts;
+    int[] lost = IntStream.range(0, parts.size()).filter(at -> parts.get(at).isLost()).toArray();
+    if (lost.length == 1
+        && !lineup.hasDeputy
+        && parts.get(lost[0]).sealed != null
+        && Deputies.cover(lineup.layout, parts.size(), lost[0])) {
+      lineup.hasDeputy = true;
+      run(lineup, lost[0]);
+    }
+  }
+
+  private void run(Lineup lineup, int lostPartition) {
+    var round =
+        Round.newBuilder()
+            .setNumber(started++)
+            .setLayout(lineup.layout)
+            .setLostPartition(lostPartition);
+    lineup.parts.forEach(part -> round.addSources(part.source));
+    var request = ReduceRequest.newBuilder().setAttempt(attempt).setRound(round);
+    if (lineup.rowsAreHere()) {
+      request.addAllSlices(sizesOf(lineup.seals()));
+    }
+    context.counters().add(Counter.ROUNDS, 1);
+    context.counters().add(Counter.ROUND_PARTITIONS, lineup.layout.getPartitions());
+    for (int partition = 0; partition < lineup.layout.getPartitions(); partition++) {
+      Part reducer = lineup.parts.get(Deputies.reducerOf(round, partition));
+      calls.add(
+          context
+              .calls()
+              .call(
+                  reducer.source.getCustodian(),
+                  Procedures.REDUCE,
+                  request.setPartition(partition).build(),
+                  query.getIssuedAtMillis(),
+                  reply -> replied(lineup, reducer, reply)));
+    }
+  }
+
+  private void replied(Lineup lineup, Part reducer, ReduceReply reply) {
+    if (reply.hasRows()) {
+      lineup.result = reply;
+      settle(lineup);
+    } else {
+      mend(lineup, reducer, reply.getSilentSourcesList());
+    }
+  }
+
+  /**
+   * A reducer cannot reach custodians that the root can, so one end has to go. If it misses
+   * several, or complains again, it is the one that is cut off.
+   */
+  private void mend(Lineup lineup, Part reducer, List<String> silentSources) {
+    List<Part> silent =
+        lineup.needed().stream()
+            .filter(part -> silentSources.contains(part.source.getCustodian()))
+            .toList();
+    if (!silent.isEmpty() && lineup.canFinish()) {
+      boolean again = !complainers.add(reducer.source.getCustodian());
+      boolean isRoot = silent.getFirst().source.getCustodian().equals(context.overlay().self());
+      Part culprit = again || silent.size() > 1 || isRoot ? reducer : silent.getFirst();
+      culprit.seat.dismiss(culprit.source.getCustodian());
+    }
+  }
+
+  private static List<Bundle> sizesOf(List<Sealed> seals) {
+    return seals.stream().map(held -> held.seal().getBundle()).toList();
+  }
+}
