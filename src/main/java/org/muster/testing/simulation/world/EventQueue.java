@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tasks in order of time, and of arrival within a millisecond.
  *
- * <p>A wheel with one slot for each millisecond takes the next few seconds, which is nearly every
+ * <p>A wheel with one slot for each millisecond takes the next minute, which is nearly every
  * event, in constant time. Later ones wait in a heap until the wheel reaches them.
  */
 final class EventQueue {
-  private static final int SLOTS = 1 << 12;
+  private static final int SLOTS = 1 << 16;
   private static final int MOST_EVENTS_IN_A_MILLISECOND = 20_000_000;
 
   private record Distant(long time, long number, Runnable task) {}
@@ -72,6 +72,7 @@ final class EventQueue {
   }
 
   private void advance() {
+    wheel[(int) (now & (SLOTS - 1))] = null;
     now++;
     executedBeforeNow = executed;
     while (!distant.isEmpty() && distant.element().time() - now < SLOTS) {
