@@ -28,6 +28,9 @@ public final class Bucket {
   private final long namesDigest;
   private final Supplier<ByteString> encoded =
       Suppliers.memoize(() -> RecordSet.newBuilder().addAllSites(records()).build().toByteString());
+  private final Supplier<List<Member>> membersWithRecords =
+      Suppliers.memoize(
+          () -> withRecords().flatMap(dossier -> Stream.ofNullable(dossier.member)).toList());
 
   private Bucket(Dossier[] dossiers) {
     this.dossiers = dossiers;
@@ -82,6 +85,10 @@ public final class Bucket {
         members.add(dossier.member);
       }
     }
+  }
+
+  List<Member> membersWithRecords() {
+    return membersWithRecords.get();
   }
 
   @Nullable Dossier find(long id, String site) {

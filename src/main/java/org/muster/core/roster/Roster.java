@@ -84,15 +84,15 @@ public final class Roster {
   }
 
   /**
-   * Includes every member that the roster with that summary lacks, and may include others. Empty,
-   * and quick, when the two have the same members.
+   * Includes every member that the roster with that summary lacks, and may include others, but no
+   * founder who is as the charter says. Empty, and quick, when the two have the same members.
    */
   public List<String> namesBeyond(List<Long> summary) {
     ImmutableList.Builder<Member> beyond = ImmutableList.builder();
     for (int index = 0; index < Bucket.COUNT; index++) {
       Bucket bucket = buckets.get(index);
       if (index >= summary.size() || summary.get(index) != bucket.namesDigest()) {
-        bucket.addMembersTo(beyond);
+        beyond.addAll(bucket.membersWithRecords());
       }
     }
     return beyond.build().stream().map(Member::site).toList();

@@ -84,9 +84,8 @@ class RosterTest {
 
     assertThat(ahead.namesBeyond(ahead.summary())).isEmpty();
     assertThat(ahead.namesBeyond(behind.summary()))
-        .contains(siteName(300), siteName(301))
-        .hasSizeLessThan(40);
-    assertThat(ahead.namesBeyond(List.of())).hasSize(302);
+        .containsExactlyInAnyOrder(siteName(300), siteName(301));
+    assertThat(ahead.namesBeyond(List.of())).containsExactlyInAnyOrder(siteName(300), siteName(301));
     assertThat(ahead.members())
         .isSortedAccordingTo((one, other) -> Long.compareUnsigned(one.id(), other.id()));
   }
