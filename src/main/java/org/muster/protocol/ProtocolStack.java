@@ -56,7 +56,13 @@ public final class ProtocolStack {
     Engine gated =
         new GatedEngine(
             loop, engine, () -> membership.isReady() && recovery.standing() == Standing.INTACT);
-    this.dataflow = new Dataflow(overlay, notary, gated, answers::store, membership::isReady);
+    this.dataflow =
+        new Dataflow(
+            overlay,
+            notary,
+            gated,
+            answers::store,
+            () -> membership.isReady() && overlay.isSettled());
   }
 
   /**

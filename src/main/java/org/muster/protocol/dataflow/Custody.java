@@ -142,10 +142,11 @@ final class Custody {
     Eventual<List<Bundle>> split = new Eventual<>();
     slices.put(slicing, split);
     Eventual<Bundle> rows = mergedByVersion.get(slicing.version());
-    rows.then(merged ->
-    job.<List<Bundle>>compute(
-        done -> job.context().engine().split(job.query(), merged, slicing.layout(), done),
-        split::set));
+    rows.then(
+        merged ->
+            job.<List<Bundle>>compute(
+                done -> job.context().engine().split(job.query(), merged, slicing.layout(), done),
+                split::set));
     return split;
   }
 

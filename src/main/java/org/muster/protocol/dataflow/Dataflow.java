@@ -49,7 +49,7 @@ public final class Dataflow {
 
   private final Context context;
   private final Archive archive;
-  private final BooleanSupplier rosterIsCurrent;
+  private final BooleanSupplier knowsItsCell;
   private final Contributor contributor;
 
   /** By signature. If a reply is lost, running the query again would often be too late. */
@@ -63,8 +63,8 @@ public final class Dataflow {
       Notary notary,
       Engine engine,
       Archive archive,
-      BooleanSupplier rosterIsCurrent) {
-    this.rosterIsCurrent = rosterIsCurrent;
+      BooleanSupplier knowsItsCell) {
+    this.knowsItsCell = knowsItsCell;
     this.context =
         new Context(
             overlay,
@@ -171,8 +171,8 @@ public final class Dataflow {
     Custody known = custodiesByAttempt.get(attempt);
     if (known != null) {
       known.collect(request, responder);
-    } else if (!rosterIsCurrent.getAsBoolean()) {
-      // It would leave out the sites that joined its cell while it was away.
+    } else if (!knowsItsCell.getAsBoolean()) {
+      // It would leave out the sites that joined its cell while it was away, and wait for the dead.
       responder.reply(RESIGNED);
     } else if (custodiesByAttempt.size() >= MOST_CUSTODIES) {
       responder.putOff();
@@ -182,7 +182,9 @@ public final class Dataflow {
           .open(request.getQuery(), responder, RESIGNED)
           .ifPresent(
               query -> {
-                Custody custody = new Custody(context, query, responder.caller(), attempt, () -> custodyEnded(attempt));
+                Custody custody =
+                    new Custody(
+                        context, query, responder.caller(), attempt, () -> custodyEnded(attempt));
                 context.admission().turnover().opened(attempt);
                 custodiesByAttempt.put(attempt, custody);
                 custody.collect(request, responder);

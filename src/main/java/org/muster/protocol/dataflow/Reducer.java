@@ -33,7 +33,8 @@ final class Reducer {
   private record Output(int round, int stage, int partition) {}
 
   /** Slices are fetched once, so the same ones are the same objects. */
-  private record Execution(int stage, int partition, Layout layout, List<Eventual<Bundle>> inputs) {}
+  private record Execution(
+      int stage, int partition, Layout layout, List<Eventual<Bundle>> inputs) {}
 
   private final Job job;
   private final long attempt;
@@ -60,7 +61,8 @@ final class Reducer {
   Eventual<ReduceReply> run(ReduceRequest request) {
     Round round = request.getRound();
     Eventual<ReduceReply> reply = new Eventual<>();
-    Eventual<ReduceReply> known = replies.putIfAbsent(new Task(round.getNumber(), request.getPartition()), reply);
+    Eventual<ReduceReply> known =
+        replies.putIfAbsent(new Task(round.getNumber(), request.getPartition()), reply);
     if (known != null) {
       return known;
     }
@@ -78,7 +80,8 @@ final class Reducer {
         if (stage == plan.getStagesCount() - 1) {
           runLastStage(request, stage, reply);
         } else {
-          runStage(request, stage).then(output(round.getNumber(), stage, request.getPartition())::set);
+          runStage(request, stage)
+              .then(output(round.getNumber(), stage, request.getPartition())::set);
         }
       }
     }
@@ -151,7 +154,8 @@ final class Reducer {
                   rows -> {
                     note(round, stage, startedAt, slices, List.of());
                     var efforts = efforts(round.getNumber());
-                    reply.set(ReduceReply.newBuilder().setRows(rows).addAllEfforts(efforts).build());
+                    reply.set(
+                        ReduceReply.newBuilder().setRows(rows).addAllEfforts(efforts).build());
                   });
             });
   }

@@ -128,7 +128,9 @@ final class Rounds implements Cancellable {
 
   void start(Choice choice) {
     List<Part> parts =
-        choice.seals().stream().map(held -> new Part(seats.get(held.cell()), held.source())).toList();
+        choice.seals().stream()
+            .map(held -> new Part(seats.get(held.cell()), held.source()))
+            .toList();
     List<Bundle> sizes = sizesOf(choice.seals());
     Layout layout = lastLayout(parts).orElseGet(() -> Layouts.choose(query.getPlan(), sizes));
     Lineup lineup = new Lineup(parts, layout);

@@ -167,10 +167,10 @@ public final class Links {
   /** Runs the task if the probe that has just been sent takes clearly longer than usual. */
   void unlessHeardSoon(String site, Runnable task) {
     Contact contact = contacts.get(site);
-    if (contact != null && contact.linked) {
+    if (contact != null) {
       long sentAt = loop.now();
       loop.schedule(
-          patience.usualMillis(contact, sentAt),
+          patience.overdueMillis(contact, sentAt),
           () -> {
             if (contact.heardAt < sentAt) {
               task.run();

@@ -39,6 +39,11 @@ final class Patience {
     return contact.longRoundTripMillis() + Math.max(FLOOR_MILLIS / 5, (long) lateness(now));
   }
 
+  /** The same, with the two round trips of a dial if there is no link yet. */
+  long overdueMillis(Contact contact, long now) {
+    return usualMillis(contact, now) + (contact.linked ? 0 : 2 * contact.longRoundTripMillis());
+  }
+
   private double lateness(long now) {
     return latenessMillis * StrictMath.pow(0.5, (now - notedAt) / HALF_LIFE_MILLIS);
   }

@@ -85,7 +85,8 @@ class RosterTest {
     assertThat(ahead.namesBeyond(ahead.summary())).isEmpty();
     assertThat(ahead.namesBeyond(behind.summary()))
         .containsExactlyInAnyOrder(siteName(300), siteName(301));
-    assertThat(ahead.namesBeyond(List.of())).containsExactlyInAnyOrder(siteName(300), siteName(301));
+    assertThat(ahead.namesBeyond(List.of()))
+        .containsExactlyInAnyOrder(siteName(300), siteName(301));
     assertThat(ahead.members())
         .isSortedAccordingTo((one, other) -> Long.compareUnsigned(one.id(), other.id()));
   }

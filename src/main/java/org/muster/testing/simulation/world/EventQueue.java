@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tasks in order of time, and of arrival within a millisecond.
  *
- * <p>A wheel with one slot for each millisecond takes the next minute, which is nearly every
- * event, in constant time. Later ones wait in a heap until the wheel reaches them.
+ * <p>A wheel with one slot for each millisecond takes the next minute, which is nearly every event,
+ * in constant time. Later ones wait in a heap until the wheel reaches them.
  */
 final class EventQueue {
   private static final int SLOTS = 1 << 16;

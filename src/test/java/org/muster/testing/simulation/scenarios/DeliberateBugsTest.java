@@ -80,11 +80,11 @@ class DeliberateBugsTest {
             "new Output(round, stage, partition)",
             "new Output(round, stage, 0)"),
         Bug.of(
-            "a promised seal is left out of the manifest",
-            "counted once",
-            "dataflow/Rounds.java",
-            "if (!lineup.isSealed())",
-            "if (false)")
+                "a promised seal is left out of the manifest",
+                "counted once",
+                "dataflow/Rounds.java",
+                "if (!lineup.isSealed())",
+                "if (false)")
             .and("dataflow/Rounds.java", "choice.seals().size() < lineup.parts.size()", "false"),
         Bug.of(
             "a cell that is cut off is left out of the members",
