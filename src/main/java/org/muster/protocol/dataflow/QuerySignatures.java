@@ -1,5 +1,7 @@
 package org.muster.protocol.dataflow;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Optional;
@@ -16,6 +18,21 @@ import org.muster.protocol.overlay.Responder;
 /** No role acts on a query before it has checked that a member signed it. */
 final class QuerySignatures {
   private static final String PURPOSE = "query";
+
+  private static final long MOST_REMEMBERED_BYTES = 1 << 20;
+
+  private record Sound(SignedQuery signed, ByteString publicKey, Query query) {}
+
+  /**
+   * By signature. Parsing and verifying are pure functions of the bytes and the key, so all roles
+   * and all peers of a process share the result. Each still looks the key up in its own roster.
+   */
+  private static final Cache<ByteString, Sound> SOUND =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MOST_REMEMBERED_BYTES)
+          .<ByteString, Sound>weigher((_, sound) -> sound.signed().getSerializedSize())
+          .build();
 
   private final Overlay overlay;
   private final Notary notary;
@@ -35,6 +52,10 @@ final class QuerySignatures {
 
   /** The query if it is sound. Otherwise the call has been dealt with, mostly by the rejection. */
   <R> Optional<Query> open(SignedQuery signed, Responder<R> responder, R rejection) {
+    Sound known = SOUND.getIfPresent(signed.getSignature());
+    if (known != null && known.signed().equals(signed) && isKeyOfAsker(known)) {
+      return Optional.of(known.query());
+    }
     Query query;
     try {
       query = Messages.parse(Query.parser(), signed.getQuery());
@@ -55,7 +76,13 @@ final class QuerySignatures {
       responder.reply(rejection);
       return Optional.empty();
     }
+    SOUND.put(signed.getSignature(), new Sound(signed, asker.get().publicKey(), query));
     return Optional.of(query);
+  }
+
+  private boolean isKeyOfAsker(Sound sound) {
+    Optional<Member> asker = overlay.roster().find(sound.query().getAskingSite());
+    return asker.isPresent() && asker.get().publicKey().equals(sound.publicKey());
   }
 
   /** Checks what the dataflow itself relies on. The engine checks the relations. */

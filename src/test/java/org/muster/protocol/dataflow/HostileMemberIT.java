@@ -114,6 +114,14 @@ class HostileMemberIT {
   }
 
   @Test
+  void aSignatureThatHasPassedOnceVouchesForNoOtherQuery() {
+    SignedQuery sound = insider.sign(query(harmless()));
+    assertThat(insider.demand(victim, sound).hasRows()).isTrue();
+    SignedQuery other = sound.toBuilder().setQuery(query(harmless()).toByteString()).build();
+    assertThat(insider.demand(victim, other).getAbsent()).isEqualTo(Reason.DECLINED);
+  }
+
+  @Test
   void aReplayedQueryIsDeclinedEvenAfterARestart() throws Exception {
     Query.Builder brief = query(harmless()).toBuilder();
     brief.getTermsBuilder().setDeadlineMillis(1);
