@@ -31,6 +31,11 @@ import org.muster.protocol.overlay.ReplyListener;
  */
 final class Repair {
   private static final long TURN_MILLIS = 20_000;
+
+  /** Among many holders, each may leave most keepers to the others for a turn or two. */
+  private static final int TURNS_TO_OFFER_TO_ALL = 3;
+
+  private static final int OFFERED_TO_ALL_UP_TO = 8;
   private static final int SCRUBBED_EACH_TURN = 32;
   private static final int ASKED_AT_START = 24;
   private static final int FETCHES_AT_ONCE = 8;
@@ -44,6 +49,7 @@ final class Repair {
   private final Shelves shelves;
   private final Map<String, String> sourceByWanted = new LinkedHashMap<>();
   private final Set<String> fetching = new HashSet<>();
+  private long turns;
   private int openCalls;
   private boolean started;
   private boolean caughtUp;
@@ -77,6 +83,7 @@ final class Repair {
           offer -> offer.ifPresent(given -> compare(site, given)));
     }
     started = true;
+    turns = overlay.loop().random().nextInt(TURNS_TO_OFFER_TO_ALL);
     overlay
         .loop()
         .schedule(TURN_MILLIS / 2 + overlay.loop().random().nextLong(TURN_MILLIS), this::turn);
@@ -90,7 +97,14 @@ final class Repair {
   private void turn() {
     overlay.loop().schedule(TURN_MILLIS, this::turn);
     shelves.scrub(SCRUBBED_EACH_TURN);
-    offers().forEach((site, offer) -> call(site, Procedures.OFFER, offer.build(), _ -> {}));
+    Map<String, Offer.Builder> offers = offers();
+    int stride = offers.size() > OFFERED_TO_ALL_UP_TO ? TURNS_TO_OFFER_TO_ALL : 1;
+    long place = ++turns;
+    for (Map.Entry<String, Offer.Builder> offer : offers.entrySet()) {
+      if (place++ % stride == 0) {
+        call(offer.getKey(), Procedures.OFFER, offer.getValue().build(), _ -> {});
+      }
+    }
   }
 
   private Map<String, Offer.Builder> offers() {

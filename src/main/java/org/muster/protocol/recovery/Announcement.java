@@ -25,7 +25,7 @@ final class Announcement {
   private final Set<String> awaited = new HashSet<>();
   private final List<Cancellable> calls = new ArrayList<>();
   private final Runnable noted;
-  private int replies;
+  private final Set<String> repliers = new HashSet<>();
   private boolean over;
 
   /**
@@ -56,11 +56,25 @@ final class Announcement {
     overlay.loop().schedule(LIFETIME_MILLIS, () -> calls.forEach(Cancellable::cancel));
   }
 
+  /**
+   * Sends a later note without asking for replies, which would only give back this one's. False,
+   * with nothing sent, if a present witness has not replied: it may hold a note that shows a loss.
+   */
+  boolean followUp(Overlay overlay, Note note) {
+    List<String> witnesses = Witnesses.toTell(overlay);
+    if (!repliers.containsAll(witnesses)) {
+      return false;
+    }
+    NoteRequest request = NoteRequest.newBuilder().setNote(note).build();
+    witnesses.forEach(witness -> overlay.calls().notice(witness, Witness.NOTE, request));
+    return true;
+  }
+
   private ReplyListener<NoteReply> listener(String witness) {
     return new ReplyListener<>() {
       @Override
       public void replied(NoteReply reply) {
-        replies++;
+        repliers.add(witness);
         if (reply.hasEarlier()) {
           earlierNotes.accept(reply.getEarlier());
         }
@@ -76,7 +90,7 @@ final class Announcement {
 
   private void stopAwaiting(String witness) {
     awaited.remove(witness);
-    if (!over && awaited.isEmpty() && replies > 0) {
+    if (!over && awaited.isEmpty() && !repliers.isEmpty()) {
       over = true;
       noted.run();
     }

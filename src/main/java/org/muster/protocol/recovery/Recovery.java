@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.overlay.Overlay;
@@ -51,6 +52,7 @@ public final class Recovery {
 
   private Note lastNoted = Note.getDefaultInstance();
   private long lastNotedAt;
+  private @Nullable Announcement lastAnnouncement;
 
   /**
    * Reads the disk, so it blocks.
@@ -215,10 +217,24 @@ public final class Recovery {
   }
 
   private void announceRegularly() {
-    if (!present().equals(lastNoted) || loop.now() - lastNotedAt >= REPEAT_EVERY_MILLIS) {
+    Note note = present();
+    boolean repeatIsDue = loop.now() - lastNotedAt >= REPEAT_EVERY_MILLIS;
+    if (repeatIsDue || (!note.equals(lastNoted) && !followUp(note))) {
       announce(false, () -> {});
     }
     loop.schedule(ANNOUNCE_EVERY_MILLIS, this::announceRegularly);
+  }
+
+  /** A note that is lost on the way is made up for by the next, or by the repetition. */
+  private boolean followUp(Note note) {
+    boolean sent =
+        standing == Standing.INTACT
+            && lastAnnouncement != null
+            && lastAnnouncement.followUp(overlay, note);
+    if (sent) {
+      lastNoted = note;
+    }
+    return sent;
   }
 
   private void announce(boolean durable, Runnable noted) {
@@ -234,7 +250,8 @@ public final class Recovery {
           lastNotedAt = loop.now();
           noted.run();
         };
-    new Announcement(this::compare, remember).send(overlay, note, durable);
+    lastAnnouncement = new Announcement(this::compare, remember);
+    lastAnnouncement.send(overlay, note, durable);
   }
 
   private Note present() {

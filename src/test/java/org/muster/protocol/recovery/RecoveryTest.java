@@ -119,6 +119,22 @@ class RecoveryTest {
   }
 
   @Test
+  void batchesThatNoClientWaitsOnAreNotedTooWithFewReplies() {
+    Site site = startPact();
+    int[] replies = {0};
+    world
+        .network()
+        .observe((_, to, frame) -> replies[0] += to.equals(site.name) && frame.hasReply() ? 1 : 0);
+    for (int batch = 0; batch < 9; batch++) {
+      site.batches.add(++contents);
+      world.runFor(Recovery.ANNOUNCE_EVERY_MILLIS + 500);
+    }
+    assertThat(replies[0]).isEqualTo(Witnesses.COUNT);
+    site.batches.removeLast();
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @Test
   void formerWitnessesAreAskedAfterThePactHasGrown() {
     roster = SeededPact.of(2).roster();
     Site site = startPact();
