@@ -26,6 +26,8 @@ public final class Bucket {
   private final Dossier[] dossiers;
   private final long digest;
   private final long namesDigest;
+  private final Supplier<List<Long>> fingerprints =
+      Suppliers.memoize(() -> withRecords().map(dossier -> dossier.fingerprint).toList());
   private final Supplier<ByteString> encoded =
       Suppliers.memoize(() -> RecordSet.newBuilder().addAllSites(records()).build().toByteString());
   private final Supplier<List<Member>> membersWithRecords =
@@ -34,13 +36,13 @@ public final class Bucket {
 
   private Bucket(Dossier[] dossiers) {
     this.dossiers = dossiers;
-    long fingerprints = 0;
+    long sum = 0;
     long ids = 0;
     for (Dossier dossier : dossiers) {
-      fingerprints += dossier.fingerprint;
+      sum += dossier.fingerprint;
       ids += dossier.member == null ? 0 : dossier.id;
     }
-    this.digest = fingerprints;
+    this.digest = sum;
     this.namesDigest = ids;
   }
 
@@ -59,7 +61,7 @@ public final class Bucket {
 
   /** One for each site that has records. */
   public List<Long> fingerprints() {
-    return withRecords().map(dossier -> dossier.fingerprint).toList();
+    return fingerprints.get();
   }
 
   /** The records that a bucket with those fingerprints lacks, or has in another state. */

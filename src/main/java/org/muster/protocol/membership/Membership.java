@@ -60,7 +60,7 @@ public final class Membership {
    * @param seekContacts runs when too few members answer, and may bring more into the directory
    */
   public void start(Runnable seekContacts) {
-    directory.onChange(() -> overlay.loop().execute(() -> files.flush(_ -> {})));
+    directory.onChange(() -> overlay.loop().execute(files::flushSoon));
     startedAt = overlay.loop().now();
     gossip.start();
     catchUp(0, seekContacts);

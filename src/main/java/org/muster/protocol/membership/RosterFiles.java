@@ -4,7 +4,11 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
@@ -19,23 +23,34 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The roster on disk: a file for each bucket that has records, so a change rewrites a sixty-fourth.
+ * The roster on disk: a file for each bucket that has records, and one for all that is newer. So a
+ * save is one small write, however many sites have changed, until that file has grown too large.
  * Each file is a checksum, a version and a message. A damaged one is passed over, as if lost.
  */
 final class RosterFiles {
   private static final Logger LOG = LoggerFactory.getLogger(RosterFiles.class);
   private static final int VERSION = 1;
   private static final String BUCKET = "roster-";
+  private static final String RECENT = "roster-recent";
+  private static final int MOST_RECENT_BYTES = 64 << 10;
+  private static final long LAZY_MILLIS = 5_000;
   private static final String STANDING = "standing";
 
   private final Loop loop;
   private final Disk disk;
   private final Directory directory;
   private final Rounds<Consumer<Boolean>> saves = new Rounds<>(this::save);
-  private final long[] storedDigests = new long[Bucket.COUNT];
+
+  /** The fingerprints in each bucket's file. */
+  private final List<List<Long>> filed =
+      new ArrayList<>(Collections.nCopies(Bucket.COUNT, List.of()));
+
+  private long storedDigest;
+  private ByteString storedRecent = ByteString.EMPTY;
   private Standing storedStanding = Standing.getDefaultInstance();
   private Standing standing = storedStanding;
   private boolean failing;
+  private boolean flushIsDue;
 
   RosterFiles(Loop loop, Disk disk, Directory directory) {
     this.loop = loop;
@@ -51,6 +66,7 @@ final class RosterFiles {
         loadBucket(index);
       }
     }
+    storedRecent = recall(RECENT);
     storedStanding = Standing.parseFrom(read(STANDING).orElse(ByteString.EMPTY));
     standing = storedStanding;
   }
@@ -69,64 +85,103 @@ final class RosterFiles {
     saves.join(done);
   }
 
+  /** For news that nobody has been promised is on disk. It tends to come in bursts. */
+  void flushSoon() {
+    if (!flushIsDue) {
+      flushIsDue = true;
+      loop.schedule(
+          loop.random().nextLong(LAZY_MILLIS / 2, LAZY_MILLIS),
+          () -> {
+            flushIsDue = false;
+            flush(_ -> {});
+          });
+    }
+  }
+
   private void loadBucket(int index) throws IOException {
-    ByteString content = read(BUCKET + index).orElse(ByteString.EMPTY);
+    ByteString content = recall(BUCKET + index);
+    Bucket bucket = directory.get().buckets().get(index);
+    if (bucket.encoded().equals(content)) {
+      filed.set(index, bucket.fingerprints());
+    }
+  }
+
+  private ByteString recall(String name) throws IOException {
+    ByteString content = read(name).orElse(ByteString.EMPTY);
     try {
       directory.recall(RecordSet.parseFrom(content).getSitesList());
+      return content;
     } catch (InvalidRecordException e) {
       throw new IOException(
           "The stored roster does not fit the charter (%s): give each pact a state folder of its own."
               .formatted(e.getMessage()),
           e);
     }
-    Bucket bucket = directory.get().buckets().get(index);
-    storedDigests[index] = bucket.encoded().equals(content) ? bucket.digest() : 0;
   }
 
   private void save(List<Consumer<Boolean>> waiting, Runnable finished) {
     Roster roster = directory.get();
     Standing newStanding = standing;
-    boolean standingChanged = !newStanding.equals(storedStanding);
-    List<Integer> changed = new ArrayList<>();
-    for (int index = 0; index < Bucket.COUNT; index++) {
-      if (roster.buckets().get(index).digest() != storedDigests[index]) {
-        changed.add(index);
-      }
+    Map<Integer, Bucket> refiled = new LinkedHashMap<>();
+    ByteString recent = roster.digest() == storedDigest ? storedRecent : recentOf(roster, refiled);
+    // In this order: the recent records go only once their buckets are on disk.
+    Map<String, ByteString> files = new LinkedHashMap<>();
+    refiled.forEach((index, bucket) -> files.put(BUCKET + index, bucket.encoded()));
+    if (failing || !recent.equals(storedRecent)) {
+      files.put(RECENT, recent);
     }
-    Consumer<Boolean> report =
-        stored -> {
-          if (stored) {
-            changed.forEach(index -> storedDigests[index] = roster.buckets().get(index).digest());
-            storedStanding = newStanding;
-          }
-          waiting.forEach(waiter -> waiter.accept(stored));
-          finished.run();
-        };
-    if (changed.isEmpty() && !standingChanged) {
-      report.accept(true);
-      return;
+    if (!newStanding.equals(storedStanding)) {
+      files.put(STANDING, newStanding.toByteString());
     }
-    loop.offload(
-        () -> {
-          try {
-            for (int index : changed) {
-              write(BUCKET + index, roster.buckets().get(index).encoded());
-            }
-            if (standingChanged) {
-              write(STANDING, newStanding.toByteString());
-            }
-            return Optional.<IOException>empty();
-          } catch (IOException e) {
-            return Optional.of(e);
-          }
-        },
+    Consumer<Optional<IOException>> report =
         failure -> {
-          if (failure.isPresent() && !failing) {
+          if (failure.isEmpty()) {
+            refiled.forEach((index, bucket) -> filed.set(index, bucket.fingerprints()));
+            storedDigest = roster.digest();
+            storedRecent = recent;
+            storedStanding = newStanding;
+          } else if (!failing) {
             LOG.warn("{} cannot store the roster: {}", directory.site(), failure.get().toString());
           }
           failing = failure.isPresent();
-          report.accept(!failing);
-        });
+          waiting.forEach(waiter -> waiter.accept(failure.isEmpty()));
+          finished.run();
+        };
+    if (files.isEmpty()) {
+      report.accept(Optional.empty());
+    } else {
+      loop.offload(() -> writeAll(files), report);
+    }
+  }
+
+  /** The records that no bucket's file has. If they are too many, their buckets are refiled. */
+  private ByteString recentOf(Roster roster, Map<Integer, Bucket> refiled) {
+    RecordSet.Builder recent = RecordSet.newBuilder();
+    Map<Integer, Bucket> changed = new LinkedHashMap<>();
+    for (int index = 0; index < Bucket.COUNT; index++) {
+      Bucket bucket = roster.buckets().get(index);
+      if (!bucket.fingerprints().equals(filed.get(index))) {
+        recent.addAllSites(bucket.recordsBeyond(new HashSet<>(filed.get(index))));
+        changed.put(index, bucket);
+      }
+    }
+    ByteString encoded = recent.build().toByteString();
+    if (encoded.size() <= MOST_RECENT_BYTES) {
+      return encoded;
+    }
+    refiled.putAll(changed);
+    return ByteString.EMPTY;
+  }
+
+  private Optional<IOException> writeAll(Map<String, ByteString> files) {
+    try {
+      for (Map.Entry<String, ByteString> file : files.entrySet()) {
+        write(file.getKey(), file.getValue());
+      }
+      return Optional.empty();
+    } catch (IOException e) {
+      return Optional.of(e);
+    }
   }
 
   private void write(String name, ByteString message) throws IOException {

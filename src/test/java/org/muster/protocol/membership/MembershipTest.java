@@ -6,7 +6,9 @@ import static org.muster.core.roster.SeededPact.siteName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.muster.core.roster.Bucket;
 import org.muster.core.roster.Records;
 import org.muster.core.roster.SeededPact;
 import org.muster.core.roster.SiteRecords;
@@ -174,6 +176,28 @@ class MembershipTest {
     pact.world.runFor(1_000);
     victim.restart();
     assertThat(victim.knows(newcomer)).isTrue();
+  }
+
+  @Test
+  void manyAdmissionsTakeOneFileAtFirstAndOutlastAPowerCutAtEveryStep() {
+    RosterKeepers pact = RosterKeepers.founded(12, 3);
+    Keeper keeper = pact.get(0);
+    int members = 3;
+    for (int step = 0; step < 8; step++) {
+      keeper.directory.learn(
+          IntStream.range(members, members + 60)
+              .mapToObj(index -> pact.pact.admit(SeededPact.plainDetails(index)))
+              .toList());
+      members += 60;
+      pact.world.runFor(6_000);
+      if (step == 0) {
+        assertThat(keeper.host.disk().names()).containsExactly("roster-recent");
+      }
+      keeper.host.losePower();
+      keeper.restart();
+      assertThat(keeper.directory.get().members()).hasSize(members);
+    }
+    assertThat(keeper.host.disk().names()).hasSizeGreaterThan(Bucket.COUNT / 2);
   }
 
   @Test
