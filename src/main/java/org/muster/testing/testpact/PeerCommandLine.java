@@ -28,6 +28,9 @@ final class PeerCommandLine {
    */
   private static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
 
+  /** They save a tenth of the CPU, but round each area of the JVM up to 2 MB. */
+  private static final int SITES_WORTH_HUGE_PAGES = 5;
+
   private static final String OPTIMISE_ONLY_ROW_LOOPS =
       """
       [{match: ["org/muster/data/engine/rows/*.*", "org/muster/data/engine/memory/*.*"], c2: {Exclude: false}},
@@ -40,8 +43,11 @@ final class PeerCommandLine {
   static List<String> of(Path configurations, int sites, PactDesign design) throws IOException {
     boolean fullSize = design.logs() != null && design.logs().scale() >= 0.5;
     List<String> command = java();
-    command.add("-XX:ActiveProcessorCount=" + Math.clamp(sites / 8, 2, 4));
+    command.add("-XX:ActiveProcessorCount=" + Math.clamp(sites / 25, 2, 4));
     command.addAll(fullSize ? forFullSize(configurations, sites) : forLittleData(sites));
+    if (fullSize || sites >= SITES_WORTH_HUGE_PAGES) {
+      command.add("-XX:+UseTransparentHugePages");
+    }
     command.addAll(StartupCache.options());
     command.addAll(design.javaOptions());
     command.addAll(List.of("-jar", jar().toString(), "peer", configurations.toString()));
@@ -69,7 +75,6 @@ final class PeerCommandLine {
         "-XX:CompilerDirectivesFile=" + directives,
         // Whatever the cache's recording compiled would stay with the quick compiler for good.
         "-XX:-AOTReplayTraining",
-        "-XX:+UseTransparentHugePages",
         "-XX:+AlwaysPreTouch",
         "-Xmn300m",
         "-Xms" + (650 + 200 * sites) + "m",
