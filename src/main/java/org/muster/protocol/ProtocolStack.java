@@ -77,8 +77,8 @@ public final class ProtocolStack {
 
   /** A recovering site is ready too: it serves others, and its operator must be able to ask it. */
   public boolean isReady() {
-    return overlay.isSettled()
-        && membership.isReady()
+    return membership.isReady()
+        && overlay.isSettled()
         && recovery.standing() != Standing.CHECKING
         && answers.isCaughtUp();
   }

@@ -42,6 +42,14 @@ public interface Transport {
    */
   void disconnect(String site);
 
+  /**
+   * Whether there is a link whose other machine has acknowledged all that was sent, whatever its
+   * peer is doing. False where that cannot be told.
+   */
+  default boolean isAcknowledged(String site) {
+    return false;
+  }
+
   /** Hears from the links. A site's name has been proved by its key. */
   interface Receiver {
     void received(String site, Frame frame);

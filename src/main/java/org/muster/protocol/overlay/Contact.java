@@ -12,6 +12,13 @@ final class Contact {
   Route route;
   boolean linked;
   boolean suspected;
+
+  /** It had been heard before, and is suspected because a dial failed rather than for silence. */
+  boolean refused;
+
+  /** A neighbour has found it silent since it was last heard, and has told the others. */
+  boolean doubted;
+
   long heardAt = NEVER;
   long wantedAt;
   long dialledAt;

@@ -20,7 +20,8 @@ import org.muster.core.transport.Transport;
  * direct link is cut.
  */
 public final class Links {
-  private static final long LONGEST_RETRY_GAP_MILLIS = 4_000;
+  /** How long a silent link is kept because the machine at its other end still takes frames. */
+  private static final long LONGEST_STALL_MILLIS = 120_000;
 
   /** TCP backs off for ever longer on a dead link, so a fresh dial sees a healed cut sooner. */
   private static final long REDIAL_AFTER_MILLIS = 6_000;
@@ -161,7 +162,7 @@ public final class Links {
       sendProbe(Route.direct(site), UNTIMED, List.of());
     }
     sendProbe(contact.route, contact.linked ? loop.now() : UNTIMED, calls);
-    await(contact, true);
+    await(contact);
   }
 
   /** Runs the task if the probe that has just been sent takes clearly longer than usual. */
@@ -210,7 +211,7 @@ public final class Links {
     router.send(route, Frame.newBuilder().setProbe(probe).build(), Transport.URGENT, Router.IGNORE);
   }
 
-  private void await(Contact contact, boolean firstHand) {
+  private void await(Contact contact) {
     if (contact.awaited || contact.suspected) {
       return;
     }
@@ -223,11 +224,11 @@ public final class Links {
             () -> {
               contact.awaited = false;
               if (loop.now() - due > OWN_STALL_MILLIS) {
-                await(contact, firstHand);
+                await(contact);
                 return;
               }
               suspect(contact);
-              if (firstHand) {
+              if (!contact.doubted) {
                 shareDoubt(contact.site);
               }
             });
@@ -248,19 +249,34 @@ public final class Links {
   }
 
   private void retry(Contact contact) {
-    if (loop.now() - contact.dialledAt > REDIAL_AFTER_MILLIS) {
+    Absence absence = absenceOf(contact);
+    int retry = contact.retries++;
+    if (absence != Absence.STALLED && loop.now() - contact.dialledAt > REDIAL_AFTER_MILLIS) {
       redial(contact);
     }
-    if (contact.retries > 0) {
+    if (absence.triesDirectly(retry)) {
       sendProbe(Route.direct(contact.site), UNTIMED, List.of());
     }
-    if (contact.retries < 2 || contact.retries % 4 == 0) {
+    if (absence.triesRelay(retry)) {
       probeThroughNeighbour(contact.site);
     }
-    contact.retries++;
-    long gap = Math.min(LONGEST_RETRY_GAP_MILLIS, 500L * contact.retries);
+    long gap = absence.gapMillisAfter(retry);
     boolean recent = loop.now() - contact.suspectedAt < ABSENCE_MILLIS;
     contact.timer = loop.schedule(recent ? losses.shorten(gap) : gap, () -> retry(contact));
+  }
+
+  private Absence absenceOf(Contact contact) {
+    if (loop.now() - contact.suspectedAt < LONGEST_STALL_MILLIS
+        && transport.isAcknowledged(contact.site)) {
+      return Absence.STALLED;
+    }
+    // When many refuse at once, it is more likely a firewall that does, and that may end unheard.
+    List<String> all = neighbours.get();
+    return contact.refused
+            && all.contains(contact.site)
+            && 4 * all.stream().filter(this::isLinked).count() >= 3L * all.size()
+        ? Absence.GONE
+        : Absence.UNEXPLAINED;
   }
 
   private void redial(Contact contact) {
@@ -346,6 +362,7 @@ public final class Links {
         return;
       }
       if (!wasLinked) {
+        contact.refused = contact.heardAt != Contact.NEVER;
         suspect(contact);
       } else if (loop.now() - contact.wantedAt < FORGET_AFTER_MILLIS) {
         // Live peers close links too. A dead one will refuse the dial.
@@ -396,6 +413,8 @@ public final class Links {
       }
       contact.heardAt = loop.now();
       contact.suspected = false;
+      contact.refused = false;
+      contact.doubted = false;
       contact.stopTimer();
       if (wasSuspected || newWay) {
         listener.reconnected(contact.site);
@@ -404,9 +423,13 @@ public final class Links {
 
     private void doubted(String site) {
       Contact contact = contacts.get(site);
-      if (contact != null && contact.linked && !contact.suspected && !contact.awaited) {
+      if (contact == null || !contact.linked) {
+        return;
+      }
+      contact.doubted = true;
+      if (!contact.suspected && !contact.awaited) {
         sendProbe(contact.route, loop.now(), List.of());
-        await(contact, false);
+        await(contact);
       }
     }
   }

@@ -16,6 +16,11 @@ import org.muster.core.transport.Transport;
 public final class Overlay {
   private static final long KEEP_ALIVE_MILLIS = 20_000;
 
+  /** Whoever finds a site silent tells the others, so not all need to look in every turn. */
+  private static final int PROBED_EACH_TURN = 10;
+
+  private static final int MOST_TURNS_UNPROBED = 6;
+
   private final String self;
   private final Loop loop;
   private final Supplier<Roster> roster;
@@ -23,6 +28,7 @@ public final class Overlay {
   private @Nullable Roster neighboursRoster;
   private List<String> neighbours = List.of();
   private boolean settled;
+  private long turns;
 
   public Overlay(String self, Loop loop, Transport transport, Supplier<Roster> roster) {
     this.self = self;
@@ -78,6 +84,10 @@ public final class Overlay {
       neighboursRoster = current;
       neighbours =
           current.find(self).map(member -> neighboursOf(member, current)).orElse(List.of());
+      if (turns > 0) {
+        // A new neighbour may have given this peer up for gone, and be waiting for its call.
+        loop.execute(() -> neighbours.forEach(site -> links().check(site, Long.MAX_VALUE)));
+      }
     }
     return neighbours;
   }
@@ -117,7 +127,12 @@ public final class Overlay {
 
   private void keepAlive() {
     loop.schedule(KEEP_ALIVE_MILLIS + loop.random().nextInt(2_000), this::keepAlive);
-    neighbours().forEach(site -> links().check(site, KEEP_ALIVE_MILLIS));
+    List<String> sites = neighbours();
+    int stride = Math.clamp(sites.size() / PROBED_EACH_TURN, 1, MOST_TURNS_UNPROBED);
+    long place = ++turns + self.hashCode();
+    for (String site : sites) {
+      links().check(site, place++ % stride == 0 ? KEEP_ALIVE_MILLIS : Long.MAX_VALUE);
+    }
     links().forgetIdle();
   }
 }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SeededPact;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.transport.Frame;
 import org.muster.testing.simulation.world.Flakiness;
 import org.muster.testing.simulation.world.Host;
 import org.muster.testing.simulation.world.World;
@@ -103,6 +104,43 @@ class CallsTest {
     assertThat(overlay(bystander).links().suspects(callee)).isTrue();
     host(callee).resume();
     world.runFor(1_000);
+    assertThat(events).containsExactly("silent", "back", "replied");
+  }
+
+  @Test
+  void aLongStallCostsNoHandshakeAndEndsWithinARoundTrip() {
+    List<Frame> relayed = new ArrayList<>();
+    host(callee).pause();
+    call(10);
+    world.runFor(5_000);
+    world.network().observe((_, _, frame) -> relayed.add(frame));
+    world.runFor(60_000);
+    assertThat(host(caller).transport().isAcknowledged(callee)).isTrue();
+    assertThat(relayed).noneMatch(Frame::hasToRelay);
+    host(callee).resume();
+    world.runFor(400);
+    assertThat(events).containsExactly("silent", "back", "replied");
+  }
+
+  @Test
+  void aStalledSiteThatIsThenCutOffIsReachedThroughANeighbour() {
+    host(callee).pause();
+    call(10);
+    world.runFor(10_000);
+    world.network().cutPair(caller, callee);
+    host(callee).resume();
+    world.runFor(25_000);
+    assertThat(events).endsWith("replied");
+  }
+
+  @Test
+  void aNeighbourThatHasLongBeenGoneIsUsedAsSoonAsItStarts() {
+    host(callee).crash();
+    call(10);
+    world.runFor(70_000);
+    host(callee).restart();
+    start(callee);
+    world.runFor(1_200);
     assertThat(events).containsExactly("silent", "back", "replied");
   }
 

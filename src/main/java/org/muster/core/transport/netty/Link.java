@@ -2,6 +2,8 @@ package org.muster.core.transport.netty;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -153,6 +155,16 @@ final class Link {
 
   boolean canWrite() {
     return writer != null && !outbox.isEmpty() && writer.channel().isWritable();
+  }
+
+  boolean isAcknowledged() {
+    if (writer != null
+        && writer.channel() instanceof EpollSocketChannel socket
+        && socket.isActive()) {
+      EpollTcpInfo tcp = socket.tcpInfo();
+      return tcp.unacked() == 0 && tcp.backoff() == 0;
+    }
+    return false;
   }
 
   Connection writer() {

@@ -105,6 +105,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   @Override
+  public boolean isAcknowledged(String site) {
+    Link link = links.get(site);
+    return link != null && link.isAcknowledged();
+  }
+
+  @Override
   public void greet(String address) {
     new Dial(loop, greeter, settings, null, result -> result.ifPresent(this::adopt)).start(address);
   }

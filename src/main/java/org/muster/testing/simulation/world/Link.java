@@ -49,6 +49,10 @@ final class Link {
     return wire == null && !closed;
   }
 
+  boolean isAcknowledged() {
+    return wire != null && wire.isAcknowledged();
+  }
+
   boolean uses(Wire candidate) {
     return candidate.equals(wire);
   }

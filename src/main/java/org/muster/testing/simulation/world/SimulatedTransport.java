@@ -73,6 +73,12 @@ public final class SimulatedTransport implements Transport {
     }
   }
 
+  @Override
+  public boolean isAcknowledged(String site) {
+    Link link = links.get(site);
+    return link != null && link.isAcknowledged();
+  }
+
   boolean wouldAccept(String site) {
     return receiver != null && !loop.isStopped() && accepts.test(site);
   }

@@ -48,6 +48,10 @@ final class Wire {
     return unreadBytes < BUFFER_BYTES;
   }
 
+  boolean isAcknowledged() {
+    return stuck.isEmpty() && hasRoom() && reverse.passes();
+  }
+
   void carry(long leavesAt, long size, @Nullable Frame frame) {
     lastArrival = leavesAt + delayMillis;
     Chunk chunk = new Chunk(size, frame);

@@ -2,10 +2,12 @@ package org.muster.core.transport.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.muster.core.transport.netty.Endpoint.frame;
 import static org.muster.core.transport.netty.Endpoint.next;
 import static org.muster.core.transport.netty.Loopback.name;
 
+import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.SslProvider;
 import java.net.BindException;
 import java.net.InetSocketAddress;
@@ -186,6 +188,19 @@ class NettyTransportTest {
       busy.setSoTimeout(1);
       assertThatThrownBy(busy::accept).isInstanceOf(SocketTimeoutException.class);
     }
+  }
+
+  @Test
+  void onlyAnOpenLinkIsAcknowledged() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    Endpoint sender = network.start(0);
+    Endpoint receiver = network.start(1);
+    assertThat(sender.ask(() -> sender.transport.isAcknowledged(name(1)))).isFalse();
+    sender.reach(receiver);
+    sender.await(() -> sender.transport.isAcknowledged(name(1)));
+    receiver.transport.close();
+    assertThat(next(sender.breaks)).isEqualTo(name(1));
+    assertThat(sender.ask(() -> sender.transport.isAcknowledged(name(1)))).isFalse();
   }
 
   @Test
