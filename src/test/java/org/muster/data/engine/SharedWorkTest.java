@@ -102,6 +102,32 @@ class SharedWorkTest {
     }
   }
 
+  /** Windows grow, shrink and jump at both ends, while batches come late and bring new keys. */
+  @Test
+  void totalsThatSlideWithTheWindowEqualThoseFromTheStore(@TempDir Path directory)
+      throws IOException {
+    try (LocalPact sharing = new LocalPact(directory.resolve("sharing"), 1);
+        LocalPact plain = new LocalPact(directory.resolve("plain"), 1, 0)) {
+      List<LocalPact> both = List.of(sharing, plain);
+      append(both, flows(START, 20 * MINUTE, 50_000));
+      for (int round = 0; round < 90; round++) {
+        long now = START + round * 5000L;
+        sharing.advance(Duration.ofSeconds(20));
+        if (round % 3 == 0) {
+          append(both, flows(now, round % 2 == 0 ? 20 * MINUTE : 15_000, random.nextInt(6000)));
+        }
+        long from = now - 1000 * random.nextLong(round % 10 == 0 ? 0 : 400, 1200 - 8 * round);
+        long until = now - 1000 * random.nextLong(round % 7 == 0 ? 1000 : 200);
+        for (int kind = 0; kind < 3; kind++) {
+          Query query = Query.newBuilder().setPlan(sums(kind, from * 1000, until * 1000)).build();
+          Contribution expected = plain.contribute(0, query);
+          assertThat(expected.hasRows()).isTrue();
+          assertThat(sharing.contribute(0, query)).isEqualTo(expected);
+        }
+      }
+    }
+  }
+
   @Test
   void aReplayDoesNotSeeWhatCameLater(@TempDir Path directory) throws IOException {
     try (LocalPact pact = new LocalPact(directory, 1)) {
@@ -183,6 +209,31 @@ class SharedWorkTest {
             measure(TIMESTAMP, Function.MIN, 2),
             measure(INTEGER, Function.MAX, 0));
     List<Type> types = types(TIMESTAMP, INTEGER, BIGINT, BIGINT, TIMESTAMP, INTEGER);
+    return plan(receive(0), types, exchange(0, totals, types));
+  }
+
+  /** By source, by time, or by nothing. The sums of bytes outgrow 64 bits, and ports may be NULL. */
+  private Plan sums(int kind, long from, long until) {
+    Expression bucket =
+        call(TIMESTAMP, Operator.TIME_BUCKET, literal(INTERVAL, 1_000_000), column(0));
+    Expression before = call(BOOLEAN, Operator.LESS, column(0), literal(TIMESTAMP, until));
+    Expression some =
+        call(BOOLEAN, Operator.LESS, column(4), literal(BIGINT, 1L << random.nextInt(49, 51)));
+    Relation rows =
+        filter(
+            scan(Table.FLOWS, 1, 3, 6, 9, 8),
+            call(BOOLEAN, Operator.AND, since(from), some, random.nextBoolean() ? before : some));
+    Relation totals =
+        aggregate(
+            project(rows, column(1), bucket, column(2), column(3)),
+            kind == 2 ? List.of() : List.of(kind),
+            measure(BIGINT, Function.COUNT, 2),
+            measure(BIGINT, Function.SUM, 2),
+            measure(HUGEINT, Function.SUM, 3));
+    List<Type> types =
+        kind == 2
+            ? types(BIGINT, BIGINT, HUGEINT)
+            : types(kind == 0 ? INET : TIMESTAMP, BIGINT, BIGINT, HUGEINT);
     return plan(receive(0), types, exchange(0, totals, types));
   }
 

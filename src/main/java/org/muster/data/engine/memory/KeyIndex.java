@@ -8,10 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import org.muster.data.engine.rows.Combiner;
 import org.muster.data.engine.rows.Field;
 import org.muster.data.engine.rows.Groups;
-import org.muster.data.engine.rows.HeldRows;
 import org.muster.data.engine.rows.NarrowVector;
 import org.muster.data.engine.rows.Rows;
 import org.muster.data.engine.rows.Totals;
@@ -27,6 +25,7 @@ public final class KeyIndex {
   private static final int SEGMENTS_AT_A_TIME = 64;
 
   private final List<Key> keys;
+  private final Object lineage;
   private final RecentRows rows;
   private final Map<Segment, NarrowVector> numbers;
   private final Rows sortedKeys;
@@ -37,12 +36,14 @@ public final class KeyIndex {
 
   private KeyIndex(
       List<Key> keys,
+      Object lineage,
       RecentRows rows,
       Map<Segment, NarrowVector> numbers,
       Rows sortedKeys,
       int[] numberOfSorted,
       int keysAtFirst) {
     this.keys = keys;
+    this.lineage = lineage;
     this.rows = rows;
     this.numbers = numbers;
     this.sortedKeys = sortedKeys;
@@ -53,32 +54,24 @@ public final class KeyIndex {
 
   static KeyIndex empty(List<Key> keys, RecentRows none) {
     Rows noKeys = none.emptyRows(none.fieldsOf(Lists.transform(keys, Key::column)));
-    return new KeyIndex(keys, none, Map.of(), noKeys, new int[0], 0);
+    return new KeyIndex(keys, new Object(), none, Map.of(), noKeys, new int[0], 0);
   }
 
-  /**
-   * The aggregate of the selected rows. The combiner's input is the selection's columns, and its
-   * keys are this index's.
-   */
-  public HeldRows aggregate(Selection selection, Combiner combiner) {
-    List<Segment.Test> tests = rows.testsOf(selection);
-    int[] fields = rows.fieldsOf(selection.columns());
-    int[] measured = combiner.measuredFields();
-    Rows input = rows.emptyRows(fields);
-    Totals totals = combiner.totals(numberOfSorted.length);
-    Segment.Picks picks = new Segment.Picks();
-    int[] groups = new int[Segment.MOST_ROWS];
-    for (Segment segment : rows.segments()) {
-      if (segment.mayPass(tests)) {
-        segment.select(tests, picks);
-        Objects.requireNonNull(numbers.get(segment)).getSmall(picks.rows, picks.count, groups);
-        input.clear();
-        for (int field : measured) {
-          segment.vector(fields[field]).appendTo(input.vector(field), picks.rows, picks.count);
-        }
-        totals.add(groups, picks.count, input);
-      }
-    }
+  RecentRows rows() {
+    return rows;
+  }
+
+  /** The same for indexes whose numbers agree, and whose later segments follow the earlier ones. */
+  Object lineage() {
+    return lineage;
+  }
+
+  NarrowVector numbersOf(Segment segment) {
+    return Objects.requireNonNull(numbers.get(segment));
+  }
+
+  /** The groups that have rows, in order. */
+  Rows result(Totals totals) {
     return totals.result(sortedKeys, numberOfSorted);
   }
 
@@ -109,7 +102,7 @@ public final class KeyIndex {
       }
     }
     index =
-        new KeyIndex(keys, newer, kept, index.sortedKeys, index.numberOfSorted, index.keysAtFirst);
+        new KeyIndex(keys, newer.follow(rows) ? index.lineage : new Object(), newer, kept, index.sortedKeys, index.numberOfSorted, index.keysAtFirst);
     for (List<Segment> some : Lists.partition(unnumbered, SEGMENTS_AT_A_TIME)) {
       index = index.numbering(some, fresh);
       if (index.keyCount() > MOST_KEYS) {
@@ -150,7 +143,7 @@ public final class KeyIndex {
     }
 
     return new KeyIndex(
-        keys, rows, numbers, groups.keys(), numberOfGroup, fresh ? next : keysAtFirst);
+        keys, lineage, rows, numbers, groups.keys(), numberOfGroup, fresh ? next : keysAtFirst);
   }
 
   private void appendKeys(Segment segment, Rows target) {

@@ -55,6 +55,11 @@ public final class Memory {
     return Optional.ofNullable(derived.getIfPresent(key)).map(entry -> type.cast(entry.value));
   }
 
+  /** The same, but the value is then the caller's alone, to change and perhaps keep again. */
+  <T> Optional<T> take(Record key, Class<T> type) {
+    return Optional.ofNullable(derived.asMap().remove(key)).map(entry -> type.cast(entry.value));
+  }
+
   /** The bytes of rows that are copied from the stores. */
   public long copiedBytes() {
     return tables.asMap().values().stream().mapToLong(TableCopy::bytes).sum();

@@ -9,9 +9,11 @@ import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
 import org.muster.core.schema.Schema;
+import org.muster.data.engine.rows.Combiner;
 import org.muster.data.engine.rows.Field;
 import org.muster.data.engine.rows.RowSource;
 import org.muster.data.engine.rows.Rows;
+import org.muster.data.engine.rows.Totals;
 
 /** An immutable copy of a table's later rows. Copies that follow one another share segments. */
 public final class RecentRows {
@@ -31,7 +33,7 @@ public final class RecentRows {
   }
 
   public RowSource select(Selection selection) {
-    List<Segment.Test> tests = testsOf(selection);
+    List<Segment.Test> tests = testsOf(selection.allRanges());
     List<Segment> candidates = segments.stream().filter(segment -> segment.mayPass(tests)).toList();
     int[] fields = fieldsOf(selection.columns());
     return new RowSource() {
@@ -56,6 +58,22 @@ public final class RecentRows {
             });
       }
     };
+  }
+
+  /** The one row of an aggregate without keys, whose input is the selection's columns. */
+  public Rows total(Selection selection, Combiner combiner) {
+    List<Segment.Test> tests = testsOf(selection.allRanges());
+    Adder adder = new Adder(this, selection, combiner);
+    Totals totals = combiner.totals(1);
+    segments.forEach(segment -> adder.add(segment, null, tests, totals));
+    return totals.finish(List.of());
+  }
+
+  /** Whether these begin with all the segments of the others but the last, which may fill up. */
+  boolean follow(RecentRows earlier) {
+    int closed = Math.max(0, earlier.segments.size() - 1);
+    return segments.size() >= earlier.segments.size()
+        && segments.subList(0, closed).equals(earlier.segments.subList(0, closed));
   }
 
   List<Segment> segments() {
@@ -87,7 +105,7 @@ public final class RecentRows {
 
   /** Without any row from before this time. */
   RecentRows since(long micros) {
-    List<Segment.Test> later = List.of(new Segment.Test(0, micros, Long.MAX_VALUE));
+    List<Segment.Test> later = List.of(Segment.Test.ofTime(micros, Long.MAX_VALUE));
     List<Segment> kept = new ArrayList<>();
     Segment.Picks picks = new Segment.Picks();
     for (Segment segment : segments) {
@@ -110,9 +128,9 @@ public final class RecentRows {
     return rows;
   }
 
-  List<Segment.Test> testsOf(Selection selection) {
+  List<Segment.Test> testsOf(List<Range> ranges) {
     List<Segment.Test> tests = new ArrayList<>();
-    for (Range range : selection.allRanges()) {
+    for (Range range : ranges) {
       int field = fieldsOf(List.of(range.column()))[range.part()];
       tests.add(new Segment.Test(field, range.least(), range.greatest()));
     }

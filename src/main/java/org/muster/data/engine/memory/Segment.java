@@ -10,7 +10,11 @@ final class Segment {
   static final int[] EVERY_ROW = Rows.numbers(0, MOST_ROWS);
 
   /** A range whose column and part have been found among the fields. */
-  record Test(int field, long least, long greatest) {}
+  record Test(int field, long least, long greatest) {
+    static Test ofTime(long least, long greatest) {
+      return new Test(0, least, greatest);
+    }
+  }
 
   /** Room for the numbers of the rows that pass some tests. */
   static final class Picks {

@@ -61,6 +61,8 @@ final class BatchWriter {
         } else {
           page.append(rows, picks, start, end);
         }
+        // Equal rows must give equal bytes, whatever rows they were picked from.
+        page.vectors().forEach(Vector::dropUnusedMarks);
         sorted &=
             firstColumn.isComparable(page)
                 && (last == null || firstColumn.compare(page, 0, last) >= 0);
@@ -127,7 +129,7 @@ final class BatchWriter {
       values[present] = values[row];
       present += 1 - (int) marks[row];
     }
-    boolean hasNulls = present < vector.size();
+    boolean hasNulls = nulls != null;
     out.writeUInt32NoTag((hasNulls ? HAS_NULLS : 0) | (carries == null ? 0 : HAS_CARRIES));
     if (hasNulls) {
       packing.write(marks, marks.length, out);

@@ -34,7 +34,12 @@ public final class Combiner {
   }
 
   public static Optional<Combiner> of(Aggregate aggregate, List<Type> inputTypes) {
-    if (aggregate.getKeysCount() == 0 || inputTypes.isEmpty()) {
+    return aggregate.getKeysCount() == 0 ? Optional.empty() : forTotals(aggregate, inputTypes);
+  }
+
+  /** The same, but the aggregate need have no keys, and then cannot {@link #combine}. */
+  public static Optional<Combiner> forTotals(Aggregate aggregate, List<Type> inputTypes) {
+    if (aggregate.getKeysCount() + aggregate.getMeasuresCount() == 0 || inputTypes.isEmpty()) {
       return Optional.empty();
     }
     Combiner combiner = new Combiner(inputTypes, aggregate.getKeysList());
@@ -70,6 +75,17 @@ public final class Combiner {
         : bytesPerGroup() + Long.BYTES * (3 + fields.size());
   }
 
+  /** Whether rows that were added can be taken out again, as they cannot from an extreme. */
+  public boolean isReversible() {
+    return steps.stream()
+        .allMatch(step -> step.kind() == Totals.Kind.COUNT || step.kind() == Totals.Kind.SUM);
+  }
+
+  /** Equal for combiners that keep the same totals of the same input. */
+  public List<? extends Record> measures() {
+    return steps;
+  }
+
   public Totals totals(int groups) {
     return new Totals(steps, groups);
   }
@@ -97,7 +113,7 @@ public final class Combiner {
     Totals totals = totals(groups.keys().size());
     totals.add(groups.groupOfRow(), rows.size(), rows);
     if (rows.size() > 0) {
-      sink.accept(totals.result(groups.keys()));
+      sink.accept(totals.finish(groups.keys().vectors()));
     }
   }
 

@@ -7,17 +7,25 @@ import java.util.List;
 /** Keeps what one statement gives, for others to read. */
 public final class HeldRows implements RowSink, RowSource {
   private final List<Rows> runs = new ArrayList<>();
+  private long count;
+
+  public static HeldRows of(Rows run) {
+    HeldRows held = new HeldRows();
+    held.accept(run);
+    return held;
+  }
 
   @Override
   public void accept(Rows run) {
     if (run.size() > 0) {
       runs.add(run);
+      count += run.size();
     }
   }
 
   @Override
   public long count() {
-    return runs.stream().mapToLong(Rows::size).sum();
+    return count;
   }
 
   @Override

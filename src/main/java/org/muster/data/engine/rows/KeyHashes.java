@@ -27,6 +27,11 @@ final class KeyHashes {
         "only an address has a prefix");
   }
 
+  KeyHashes(int[] fields) {
+    keys = fields;
+    byPrefix = false;
+  }
+
   /** An order that brings equal keys together. */
   RowOrder order(Rows rows) {
     return RowOrder.startingWith(rows, keys);

@@ -85,9 +85,30 @@ public final class NarrowVector {
 
   /**
    * Writes to {@code passing} those of the first {@code count} rows named whose value is not NULL
-   * and is in the range, and says how many they are. The two arrays may be one.
+   * and is in the range, and says how many they are. The rows must ascend, and the two arrays may be one.
    */
   public int select(int[] rows, int count, long from, long to, int[] passing) {
+    boolean oneOfWholeWords = from == to && mask == -1 && count == words.length;
+    int kept = oneOfWholeWords ? findEqual(from, passing) : findBetween(rows, count, from, to, passing);
+    return nulls != null && from <= 0 && to >= 0
+        ? nulls.select(passing, kept, 0, 0, passing)
+        : kept;
+  }
+
+  /** A look-up of an address reads every row of a window, and finds few. */
+  private int findEqual(long value, int[] passing) {
+    long[] source = words;
+    long word = value - least;
+    int kept = 0;
+    for (int row = 0; row < source.length; row++) {
+      if (source[row] == word) {
+        passing[kept++] = row;
+      }
+    }
+    return kept;
+  }
+
+  private int findBetween(int[] rows, int count, long from, long to, int[] passing) {
     long[] source = words;
     long bits = mask;
     int power = widthPower;
@@ -101,10 +122,7 @@ public final class NarrowVector {
       // One unsigned comparison and no branch, since the outcome is often unpredictable.
       kept += ((source[bit >>> 6] >>> bit) & bits) + offset <= span ? 1 : 0;
     }
-
-    return nulls != null && from <= 0 && to >= 0
-        ? nulls.select(passing, kept, 0, 0, passing)
-        : kept;
+    return kept;
   }
 
   /** Appends the first {@code count} rows named. */

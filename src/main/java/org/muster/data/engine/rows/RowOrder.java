@@ -87,10 +87,7 @@ final class RowOrder {
   /** Rows often come sorted. Finds the ties if so. */
   private boolean isSorted() {
     long[][] all = lanes.toArray(long[][]::new);
-    for (int row = 1; row < size; row++) {
-      if (all.length > 0 && all[0][row] > all[0][row - 1]) {
-        continue;
-      }
+    for (int row = nextInDoubt(1); row < size; row = nextInDoubt(row + 1)) {
       int lane = 0;
       while (lane < all.length && all[lane][row] == all[lane][row - 1]) {
         lane++;
@@ -102,6 +99,28 @@ final class RowOrder {
       ties[row] = lane == all.length;
     }
     return true;
+  }
+
+  /** Passes over rows that the first three lanes, as many as an address has, show to ascend. */
+  private int nextInDoubt(int from) {
+    if (lanes.isEmpty()) {
+      return from;
+    }
+    long[] first = lanes.getFirst();
+    long[] second = lanes.get(Math.min(1, lanes.size() - 1));
+    long[] third = lanes.get(Math.min(2, lanes.size() - 1));
+    for (int row = from; row < size; row++) {
+      boolean ascends =
+          first[row] != first[row - 1]
+              ? first[row] > first[row - 1]
+              : second[row] != second[row - 1]
+                  ? second[row] > second[row - 1]
+                  : third[row] > third[row - 1];
+      if (!ascends) {
+        return row;
+      }
+    }
+    return size;
   }
 
   private int[] sorted() {

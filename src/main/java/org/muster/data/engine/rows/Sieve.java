@@ -3,22 +3,37 @@ package org.muster.data.engine.rows;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongPriorityQueue;
 import java.util.Iterator;
+import java.util.function.ToIntBiFunction;
 
 /**
- * Drops rows that are on the heap by one of their whole numbers. It may keep too many, and does
- * keep every NULL and every number beyond 64 bits, so DuckDB still has the last word on the rest.
+ * Drops rows that are on the heap and are sure not to be wanted. It may keep too many: a test of a
+ * whole number keeps every NULL, and every number beyond 64 bits.
  */
 public final class Sieve {
   private Sieve() {}
 
+  /** All the rows whose fields equal those of some key, and about one in a hundred of the rest. */
+  public static HeldRows among(HeldRows rows, int[] fields, HeldRows keys, int[] keyFields) {
+    long[] marks = new long[2 * Integer.highestOneBit(Math.toIntExact(keys.count()) | 1)];
+    KeyHashes ofKeys = new KeyHashes(keyFields);
+    keys.read().forEachRemaining(run -> mark(ofKeys.of(run), run.size(), marks));
+    KeyHashes ofRows = new KeyHashes(fields);
+    return keep(rows, (run, picks) -> selectMarked(ofRows.of(run), run.size(), marks, picks));
+  }
+
   /** All the rows whose number lies between these two, inclusive. */
   public static HeldRows between(HeldRows rows, int field, long least, long greatest) {
+    return keep(rows, (run, picks) -> select(run.vector(field), least, greatest, picks));
+  }
+
+  /** The test writes the numbers of a run's rows that pass, and says how many they are. */
+  private static HeldRows keep(HeldRows rows, ToIntBiFunction<Rows, int[]> test) {
     HeldRows kept = new HeldRows();
     int[] picks = {};
     for (Iterator<Rows> runs = rows.read(); runs.hasNext(); ) {
       Rows run = runs.next();
       picks = picks.length < run.size() ? new int[run.size() * 5 / 4] : picks;
-      int count = select(run.vector(field), least, greatest, picks);
+      int count = test.applyAsInt(run, picks);
       kept.accept(count == run.size() ? run : run.pick(picks, count));
     }
     return kept;
@@ -53,6 +68,21 @@ public final class Sieve {
       count += plain || isOrdinary(vector, row) ? within : 1;
     }
     return count;
+  }
+
+  private static void mark(long[] hashes, int count, long[] marks) {
+    for (int row = 0; row < count; row++) {
+      marks[(int) (hashes[row] >>> 6) & (marks.length - 1)] |= 1L << hashes[row];
+    }
+  }
+
+  private static int selectMarked(long[] hashes, int count, long[] marks, int[] picks) {
+    int kept = 0;
+    for (int row = 0; row < count; row++) {
+      picks[kept] = row;
+      kept += (int) (marks[(int) (hashes[row] >>> 6) & (marks.length - 1)] >>> hashes[row]) & 1;
+    }
+    return kept;
   }
 
   private static void offer(Vector vector, long inversion, LongPriorityQueue best, int count) {

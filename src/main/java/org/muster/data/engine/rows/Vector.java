@@ -61,7 +61,7 @@ public final class Vector {
   }
 
   /** Whether its numbers alone say what its values are. */
-  boolean isPlain() {
+  public boolean isPlain() {
     return nulls == null && carries == null && field != Field.VARCHAR;
   }
 
@@ -172,6 +172,20 @@ public final class Vector {
       places.clear();
       textBytes = 0;
     }
+  }
+
+  /** Forgets the room for NULLs or carries if there are none, as after picking the other rows. */
+  void dropUnusedMarks() {
+    boolean anyNull = false;
+    for (int row = 0; nulls != null && row < size; row++) {
+      anyNull |= nulls[row];
+    }
+    long anyCarry = 0;
+    for (int row = 0; carries != null && row < size; row++) {
+      anyCarry |= carries[row];
+    }
+    nulls = anyNull ? nulls : null;
+    carries = anyCarry != 0 ? carries : null;
   }
 
   /** One for each NULL, and zero for each value. */

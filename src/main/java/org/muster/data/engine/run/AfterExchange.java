@@ -69,7 +69,7 @@ final class AfterExchange implements Place {
             measure -> columns.add(Trees.column(aggregate.getKeysCount() + all.indexOf(measure))));
     return merges
         .computeIfAbsent(grouping, _ -> merge(grouping.toBuilder().addAllMeasures(all).build()))
-        .flatMap(merged -> new Reshaping(inputs, merged.types, merged.rows).project(columns));
+        .flatMap(merged -> new Reshaping(inputs, merged.types, merged.rows).project(columns, siteName()));
   }
 
   @Override
@@ -78,6 +78,11 @@ final class AfterExchange implements Place {
     inputs
         .execution("", targets, interruption)
         .run(workspace, inputs.statement(shared, targets, null));
+  }
+
+  @Override
+  public int widthOf(int exchange) {
+    return received.containsKey(exchange) ? plan.getExchanges(exchange).getTypesCount() : 0;
   }
 
   private void noteMeasures(Relation relation) {

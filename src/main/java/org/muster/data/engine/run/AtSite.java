@@ -16,8 +16,11 @@ import org.muster.data.engine.duckdb.Execution;
 import org.muster.data.engine.duckdb.Interruption;
 import org.muster.data.engine.duckdb.Workspace;
 import org.muster.data.engine.memory.Selection;
+import org.muster.data.engine.memory.SlidingTotals;
 import org.muster.data.engine.memory.TableCopy;
 import org.muster.data.engine.rows.Combiner;
+import org.muster.data.engine.rows.HeldRows;
+import org.muster.data.engine.rows.Rows;
 import org.muster.data.engine.sql.Home;
 import org.muster.data.store.SiteStore;
 import org.muster.data.store.Snapshot;
@@ -65,6 +68,11 @@ record AtSite(Site site, Workspace workspace, Interruption interruption) impleme
   }
 
   @Override
+  public Optional<String> siteName() {
+    return Optional.of(site.name());
+  }
+
+  @Override
   public <T> Optional<T> kept(Exchange exchange, Class<T> form) {
     return keyOf(exchange, form).flatMap(key -> site.memory().find(key, form));
   }
@@ -89,10 +97,16 @@ record AtSite(Site site, Workspace workspace, Interruption interruption) impleme
       throws SQLException {
     Selection selection = aggregate.selection();
     Combiner combiner = aggregate.combiner();
-    return copyOf(selection.table())
-        .indexed(aggregate.keys(), selection, site.snapshot().head(), readerOf(selection.table()))
-        .filter(index -> workspace.reserveHeap(index.keyCount(), combiner.bytesPerGroup()))
-        .map(index -> inputs.add(combiner.resultTypes(), index.aggregate(selection, combiner)));
+    TableCopy copy = copyOf(selection.table());
+    TableCopy.Reader reader = readerOf(selection.table());
+    Optional<Rows> rows =
+        aggregate.keys().isEmpty()
+            ? copy.covering(selection, site.snapshot().head(), reader)
+                .map(recent -> recent.total(selection, combiner))
+            : copy.indexed(aggregate.keys(), selection, site.snapshot().head(), reader)
+                .filter(index -> workspace.reserveHeap(index.keyCount(), combiner.bytesPerGroup()))
+                .map(index -> new SlidingTotals(index, selection, combiner).compute(site.memory()));
+    return rows.map(run -> inputs.add(combiner.resultTypes(), HeldRows.of(run)));
   }
 
   private TableCopy copyOf(Table table) {

@@ -25,6 +25,8 @@ final class Evaluation {
   private static final Set<Join.Kind> ASKS_IF_ANY =
       EnumSet.of(Join.Kind.SEMI, Join.Kind.ANTI, Join.Kind.MARK);
 
+  private static final Set<Join.Kind> NEEDS_MATCH = EnumSet.of(Join.Kind.INNER, Join.Kind.SEMI);
+
   private final Place place;
   private final Inputs inputs = new Inputs();
   private final List<Relation> shared = new ArrayList<>();
@@ -53,44 +55,61 @@ final class Evaluation {
   }
 
   private Relation rewrite(Relation relation) throws SQLException {
-    Optional<Relation> supplied = place.supply(relation, inputs);
+    return rewrite(relation, Optional.empty());
+  }
+
+  /** The result may lack rows that the keys rule out. */
+  private Relation rewrite(Relation relation, Optional<JoinKeys> keys) throws SQLException {
+    Optional<Relation> supplied = place.supply(relation, inputs).or(() -> sharedInput(relation));
     if (supplied.isPresent()) {
-      return supplied.get();
-    }
-    int number = relation.getShared();
-    if (relation.hasShared()
-        && number >= 0
-        && number < shared.size()
-        && shared.get(number).hasReceive()) {
-      // An input can be read again, which costs less than DuckDB's copy of it.
-      return shared.get(number);
+      return keys.flatMap(wanted -> inputs.held(supplied.get()).flatMap(wanted::narrow))
+          .orElse(supplied.get());
     }
     checkPlan(!relation.hasReceive(), "a stage reads an exchange that it does not receive");
+    Optional<JoinKeys> keysBelow = keys.flatMap(wanted -> wanted.below(relation));
     if (relation.hasJoin()) {
-      return rewriteJoin(relation);
+      return rewriteJoin(relation, keysBelow);
     }
     List<Relation> below = new ArrayList<>();
     for (Relation input : Trees.inputsOf(relation)) {
-      below.add(rewrite(input));
+      below.add(rewrite(input, keysBelow));
     }
-    Optional<Reshaping> held = below.size() == 1 ? inputs.held(below.getFirst()) : Optional.empty();
-    return held.flatMap(rows -> onHeap(relation, rows))
-        .orElseGet(() -> Trees.withInputs(relation, below));
+    List<Reshaping> held = below.stream().flatMap(input -> inputs.held(input).stream()).toList();
+    Optional<Relation> done =
+        !held.isEmpty() && held.size() == below.size() ? onHeap(relation, held) : Optional.empty();
+    return done.orElseGet(() -> Trees.withInputs(relation, below));
   }
 
-  private static Optional<Relation> onHeap(Relation relation, Reshaping input) {
+  /** An input can be read again, which costs less than DuckDB's copy of it. */
+  private Optional<Relation> sharedInput(Relation relation) {
+    int number = relation.getShared();
+    return relation.hasShared() && number >= 0 && number < shared.size()
+        ? Optional.of(shared.get(number)).filter(Relation::hasReceive)
+        : Optional.empty();
+  }
+
+  private Optional<Relation> onHeap(Relation relation, List<Reshaping> held) {
     return switch (relation.getKindCase()) {
-      case PROJECT -> input.project(relation.getProject().getExpressionsList());
-      case FILTER, SORT ->
-          Optional.of(Trees.withInputs(relation, List.of(Sifting.inputFor(relation, input))));
+      case PROJECT ->
+          held.getFirst().project(relation.getProject().getExpressionsList(), place.siteName());
+      case FILTER, SORT -> Optional.of(Sifting.apply(relation, held.getFirst()));
+      case UNION -> Reshaping.union(held);
       default -> Optional.empty();
     };
   }
 
-  private Relation rewriteJoin(Relation relation) throws SQLException {
+  private Relation rewriteJoin(Relation relation, Optional<JoinKeys> keys) throws SQLException {
     Join join = relation.getJoin();
-    Relation left = rewrite(join.getLeft());
-    Optional<NetworkSet> networks = networksToSearch(join, left);
+    if (NEEDS_MATCH.contains(join.getKind()) && !mayBeSearch(join)) {
+      Relation right = rewrite(join.getRight());
+      Optional<JoinKeys> own =
+          inputs
+              .held(right)
+              .flatMap(rows -> JoinKeys.of(join, Trees.widthOf(join.getLeft(), this::widthOf), rows));
+      return Trees.withInputs(relation, List.of(rewrite(join.getLeft(), own.or(() -> keys)), right));
+    }
+    Relation left = rewrite(join.getLeft(), keys);
+    Optional<NetworkSet> networks = mayBeSearch(join) ? networksToSearch(join, left) : Optional.empty();
     if (networks.isEmpty()) {
       return Trees.withInputs(relation, List.of(left, rewrite(join.getRight())));
     }
@@ -102,20 +121,29 @@ final class Evaluation {
     return held.get().search(address, networks.get(), join.getKind() == Join.Kind.SEMI);
   }
 
+  /** Of a relation that is received or shared. */
+  private int widthOf(Relation leaf) {
+    return leaf.hasReceive()
+        ? place.widthOf(leaf.getReceive())
+        : Statements.typesOf(leaf, shared, inputs.described()).size();
+  }
+
   /** A join that only asks whether each address is listed needs no pairs, just a search. */
-  private Optional<NetworkSet> networksToSearch(Join join, Relation left) throws SQLException {
+  private static boolean mayBeSearch(Join join) {
     Call call =
         join.getConditionsCount() == 1
             ? join.getConditions(0).getCall()
             : Call.getDefaultInstance();
-    if (!ASKS_IF_ANY.contains(join.getKind())
-        || call.getOperator() != Call.Operator.IP_IN
-        || call.getArgumentsCount() != 2
-        || !call.getArgumentsList().stream().allMatch(Expression::hasColumn)
-        || !Trees.allLeaves(join.getRight(), leaf -> !leaf.hasShared())) {
-      return Optional.empty();
-    }
-    List<Type> leftTypes = Statements.typesOf(left, shared, inputs.described());
+    return ASKS_IF_ANY.contains(join.getKind())
+        && call.getOperator() == Call.Operator.IP_IN
+        && call.getArgumentsCount() == 2
+        && call.getArgumentsList().stream().allMatch(Expression::hasColumn)
+        && Trees.allLeaves(join.getRight(), leaf -> !leaf.hasShared());
+  }
+
+  private Optional<NetworkSet> networksToSearch(Join join, Relation left) throws SQLException {
+    Call call = join.getConditions(0).getCall();
+    List<Type> leftTypes = inputs.held(left).map(Reshaping::types).orElseGet(() -> Statements.typesOf(left, shared, inputs.described()));
     int address = call.getArguments(0).getColumn();
     int network = call.getArguments(1).getColumn() - leftTypes.size();
     if (network < 0

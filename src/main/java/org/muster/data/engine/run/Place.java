@@ -15,6 +15,15 @@ sealed interface Place permits AtSite, AfterExchange {
   /** Runs one statement of relations that need no more rewriting. */
   void execute(Inputs inputs, List<Relation> shared, List<Target> targets) throws SQLException;
 
+  default Optional<String> siteName() {
+    return Optional.empty();
+  }
+
+  /** The number of columns of an exchange that is received here; otherwise zero. */
+  default int widthOf(int exchange) {
+    return 0;
+  }
+
   /** What an earlier query made of an exchange's rows, if they cannot have changed. */
   default <T> Optional<T> kept(Exchange exchange, Class<T> form) {
     return Optional.empty();

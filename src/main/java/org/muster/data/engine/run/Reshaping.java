@@ -20,10 +20,10 @@ import org.muster.data.engine.rows.Vector;
  * again would cost more than the aggregate that made it.
  */
 record Reshaping(Inputs inputs, List<Type> types, HeldRows rows) {
-  /** Empty unless every expression is a column or a BIGINT constant. */
-  Optional<Relation> project(List<Expression> written) {
+  /** Empty unless every expression is a column, a BIGINT constant or the site's name. */
+  Optional<Relation> project(List<Expression> written, Optional<String> site) {
     List<Expression> expressions = written.stream().map(this::withoutNeedlessDefault).toList();
-    if (expressions.isEmpty() || !expressions.stream().allMatch(this::isPlain)) {
+    if (expressions.isEmpty() || !expressions.stream().allMatch(each -> isPlain(each) || (site.isPresent() && isSiteName(each)))) {
       return Optional.empty();
     }
     HeldRows projected = new HeldRows();
@@ -31,7 +31,9 @@ record Reshaping(Inputs inputs, List<Type> types, HeldRows rows) {
         .forEachRemaining(
             run -> {
               List<Vector> vectors = new ArrayList<>();
-              expressions.forEach(expression -> vectors.addAll(vectorsOf(expression, run)));
+              for (Expression expression : expressions) {
+  vectors.addAll(isSiteName(expression) ? List.of(repeated(site.orElseThrow(), run.size())) : vectorsOf(expression, run));
+}
               projected.accept(new Rows(vectors));
             });
     List<Type> projectedTypes =
@@ -60,6 +62,20 @@ record Reshaping(Inputs inputs, List<Type> types, HeldRows rows) {
     return inputs.add(types, kept);
   }
 
+  /** The rows of these inputs, one after another; empty unless their types are the same. */
+  static Optional<Relation> union(List<Reshaping> parts) {
+    Reshaping first = parts.getFirst();
+    List<Type> types = Inputs.withoutNullability(first.types);
+    if (!parts.stream().allMatch(part -> Inputs.withoutNullability(part.types).equals(types))) {
+      return Optional.empty();
+    }
+    HeldRows all = new HeldRows();
+    parts.forEach(part -> part.rows.read().forEachRemaining(all::accept));
+    List<Type> nullable =
+        types.stream().map(type -> type.toBuilder().setNullable(true).build()).toList();
+    return Optional.of(first.inputs.add(nullable, all));
+  }
+
   /** A count that is a sum of counts comes as COALESCE(sum, 0), though the sum is seldom NULL. */
   private Expression withoutNeedlessDefault(Expression expression) {
     Call call = expression.getCall();
@@ -82,6 +98,18 @@ record Reshaping(Inputs inputs, List<Type> types, HeldRows rows) {
         ? expression.getColumn() >= 0 && expression.getColumn() < types.size()
         : expression.getLiteral().hasInteger()
             && expression.getType().getKind() == Type.Kind.BIGINT;
+  }
+
+  private static boolean isSiteName(Expression expression) {
+    return expression.getCall().getOperator() == Call.Operator.SITE_NAME
+        && expression.getCall().getArgumentsCount() == 0
+        && expression.getType().getKind() == Type.Kind.TEXT;
+  }
+
+  private static Vector repeated(String text, int count) {
+    Vector vector = new Vector(Field.VARCHAR);
+    vector.repeat(vector.intern(text), count);
+    return vector;
   }
 
   private List<Vector> vectorsOf(Expression expression, Rows run) {

@@ -15,7 +15,7 @@ import org.muster.data.engine.rows.Combiner;
 
 /**
  * An aggregate that an index of a site's logs can answer: a simple one, of stored columns, by
- * stored columns or buckets of time, with no filter but a selection.
+ * stored columns, buckets of time or nothing, with no filter but a selection.
  */
 record ScanAggregate(Selection selection, List<Key> keys, Combiner combiner) {
   static Optional<ScanAggregate> match(Relation relation) {
@@ -34,7 +34,7 @@ record ScanAggregate(Selection selection, List<Key> keys, Combiner combiner) {
     List<Key> all = columns.stream().flatMap(Optional::stream).toList();
     Selection selection = scan.selection().of(all.stream().map(Key::column).toList());
     // This also checks that the aggregate names no column that is not there.
-    Optional<Combiner> combiner = Combiner.of(aggregate, selection.types());
+    Optional<Combiner> combiner = Combiner.forTotals(aggregate, selection.types());
     return combiner
         .filter(
             _ ->

@@ -1,5 +1,6 @@
 package org.muster.data.engine.run;
 
+import com.google.common.collect.Iterators;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.OptionalInt;
@@ -18,8 +19,8 @@ import org.muster.data.engine.rows.Sieve;
 
 /**
  * Keeps from DuckDB the groups that a HAVING or a LIMIT is sure to drop. They are nearly all of a
- * reducer's million, and copying them in would cost as much as merging them did. The filter or the
- * sort still runs, on what is left.
+ * reducer's million, and copying them in would cost as much as merging them did. A sort still runs
+ * on what is left, and so does a filter that asks more than could be tested here.
  */
 final class Sifting {
   private static final long MOST_LEADING = 100_000;
@@ -41,52 +42,54 @@ final class Sifting {
     rows = input.rows();
   }
 
-  /** An input that does as well as this one for the relation that reads it. */
-  static Relation inputFor(Relation reader, Reshaping input) {
+  /** A relation that is equal to the filter or the sort, given its input. */
+  static Relation apply(Relation reader, Reshaping input) {
     Sifting sifting = new Sifting(input);
-    if (reader.hasFilter()) {
-      sifting.require(reader.getFilter().getCondition());
-    } else {
+    boolean exact = reader.hasFilter() && sifting.require(reader.getFilter().getCondition());
+    if (reader.hasSort()) {
       sifting.keepLeading(reader.getSort());
     }
-    return input.inputs().add(input.types(), sifting.rows);
+    Relation sifted = input.inputs().add(input.types(), sifting.rows);
+    return exact ? sifted : Trees.withInputs(reader, List.of(sifted));
   }
 
-  private void require(Expression condition) {
+  /** Says whether all the rows that are left meet the condition. */
+  private boolean require(Expression condition) {
     Call call = condition.getCall();
     if (condition.hasCall() && call.getOperator() == Call.Operator.AND) {
-      call.getArgumentsList().forEach(this::require);
-    } else if (call.getArgumentsCount() == 2) {
-      compare(call.getArguments(0), call.getOperator(), call.getArguments(1), false);
-      compare(call.getArguments(1), call.getOperator(), call.getArguments(0), true);
+      boolean exact = call.getArgumentsCount() > 0;
+      for (Expression part : call.getArgumentsList()) {
+        exact &= require(part);
+      }
+      return exact;
     }
+    return call.getArgumentsCount() == 2
+        && (compare(call.getArguments(0), call.getOperator(), call.getArguments(1))
+            || compare(call.getArguments(1), mirror(call.getOperator()), call.getArguments(0)));
   }
 
-  private void compare(
-      Expression subject, Call.Operator operator, Expression constant, boolean mirrored) {
+  private boolean compare(Expression subject, Call.Operator operator, Expression constant) {
     OptionalInt field = subject.hasColumn() ? fieldOf(subject.getColumn()) : OptionalInt.empty();
     OptionalLong number = numberOf(constant);
     if (field.isEmpty()
         || number.isEmpty()
         || types.get(subject.getColumn()).getKind() != constant.getType().getKind()) {
-      return;
+      return false;
     }
     long value = number.getAsLong();
-    // Most groups have a count of 1, so "more than 1" must not be taken as "at least 1".
-    long above = value == Long.MAX_VALUE ? value : value + 1;
-    long below = value == Long.MIN_VALUE ? value : value - 1;
-    switch (mirrored ? mirror(operator) : operator) {
+    return switch (operator) {
       case EQUAL -> keep(field.getAsInt(), value, value);
-      case GREATER -> keep(field.getAsInt(), above, Long.MAX_VALUE);
+      case GREATER -> value < Long.MAX_VALUE && keep(field.getAsInt(), value + 1, Long.MAX_VALUE);
       case GREATER_OR_EQUAL -> keep(field.getAsInt(), value, Long.MAX_VALUE);
-      case LESS -> keep(field.getAsInt(), Long.MIN_VALUE, below);
+      case LESS -> value > Long.MIN_VALUE && keep(field.getAsInt(), Long.MIN_VALUE, value - 1);
       case LESS_OR_EQUAL -> keep(field.getAsInt(), Long.MIN_VALUE, value);
-      default -> {}
-    }
+      default -> false;
+    };
   }
 
-  private void keep(int field, long least, long greatest) {
+  private boolean keep(int field, long least, long greatest) {
     rows = Sieve.between(rows, field, least, greatest);
+    return Iterators.all(rows.read(), run -> run.vector(field).isPlain());
   }
 
   private void keepLeading(Sort sort) {

@@ -1,7 +1,9 @@
 package org.muster.data.engine.run;
 
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Project;
 import org.muster.core.plan.Relation;
@@ -36,6 +38,29 @@ final class Trees {
       case UNION -> copy.getUnionBuilder().clearInputs().addAllInputs(inputs);
     }
     return copy.build();
+  }
+
+  /** The number of columns. The function gives that of a relation that is received or shared. */
+  static int widthOf(Relation relation, ToIntFunction<Relation> ofLeaf) {
+    List<Relation> inputs = inputsOf(relation);
+    IntSupplier ofFirst = () -> inputs.isEmpty() ? 0 : widthOf(inputs.getFirst(), ofLeaf);
+    return switch (relation.getKindCase()) {
+      case RECEIVE, SHARED -> ofLeaf.applyAsInt(relation);
+      case SCAN -> relation.getScan().getColumnsCount();
+      case VALUES -> relation.getValues().getTypesCount();
+      case PROJECT -> relation.getProject().getExpressionsCount();
+      case AGGREGATE ->
+          relation.getAggregate().getKeysCount() + relation.getAggregate().getMeasuresCount();
+      case FILTER, SORT, UNION, KIND_NOT_SET -> ofFirst.getAsInt();
+      case WINDOW -> ofFirst.getAsInt() + relation.getWindow().getCallsCount();
+      case JOIN ->
+          ofFirst.getAsInt()
+              + switch (relation.getJoin().getKind()) {
+                case SEMI, ANTI, UNRECOGNIZED -> 0;
+                case MARK -> 1;
+                case INNER, LEFT, RIGHT, FULL -> widthOf(inputs.getLast(), ofLeaf);
+              };
+    };
   }
 
   static boolean allLeaves(Relation relation, Predicate<Relation> test) {
