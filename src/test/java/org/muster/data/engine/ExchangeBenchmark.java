@@ -87,7 +87,8 @@ public final class ExchangeBenchmark {
         workspace.tidy();
       }
       String shape = QUESTIONS.get(number).shape().label();
-      steps.add(new Step(shape + ", merge", cell, () -> computation.merge(cell).getBatchesCount()));
+      steps.add(
+          new Step(shape + ", merge", cell, () -> computation.merge(cell).getSerializedSize()));
       steps.add(new Step(shape + ", reduce", slices, () -> reduce(plan, computation, slices)));
     }
     measure(steps, rounds);

@@ -86,7 +86,12 @@ class SharedWorkTest {
         }
         long from = (now - 8 * MINUTE - random.nextLong(round * MINUTE / 4 + 1)) * 1000;
         for (Plan plan :
-            List.of(listedSources(from), buckets(from), totals(from, round), comparison(from))) {
+            List.of(
+                listedSources(from),
+                buckets(from),
+                totals(from, round),
+                comparison(from),
+                ofOneSource(from))) {
           // Not just equal rows but equal bytes, since a replay is checked by its digest.
           Query query = Query.newBuilder().setPlan(plan).build();
           Contribution expected = plain.contribute(0, query);
@@ -212,7 +217,9 @@ class SharedWorkTest {
     return plan(receive(0), types, exchange(0, totals, types));
   }
 
-  /** By source, by time, or by nothing. The sums of bytes outgrow 64 bits, and ports may be NULL. */
+  /**
+   * By source, by time, or by nothing. The sums of bytes outgrow 64 bits, and ports may be NULL.
+   */
   private Plan sums(int kind, long from, long until) {
     Expression bucket =
         call(TIMESTAMP, Operator.TIME_BUCKET, literal(INTERVAL, 1_000_000), column(0));
@@ -254,6 +261,33 @@ class SharedWorkTest {
             measure(INET, Function.MAX, 2));
     List<Type> types = types(BIGINT, TIMESTAMP, INET);
     return plan(receive(0), types, exchange(0, totals, types));
+  }
+
+  /** What a look-up sends: the site's name, and those groups of one address that are large. */
+  private Plan ofOneSource(long from) {
+    Expression source =
+        call(BOOLEAN, Operator.EQUAL, column(2), literal(INET, address(random.nextInt(330))));
+    List<Integer> keys = random.nextBoolean() ? List.of(1) : List.of();
+    Relation totals =
+        aggregate(
+            filter(scan(Table.FLOWS, 1, 6, 3), call(BOOLEAN, Operator.AND, source, since(from))),
+            keys,
+            measure(BIGINT, Function.COUNT),
+            measure(TIMESTAMP, Function.MAX, 0));
+    Expression large =
+        call(
+            BOOLEAN,
+            Operator.GREATER,
+            column(keys.size()),
+            literal(BIGINT, random.nextInt(-9, 30)));
+    Relation sent =
+        project(
+            filter(totals, large),
+            call(TEXT, Operator.SITE_NAME),
+            column(0),
+            column(keys.size() + 1));
+    List<Type> types = types(TEXT, keys.isEmpty() ? BIGINT : INTEGER, TIMESTAMP);
+    return plan(receive(0), types, exchange(0, sent, types));
   }
 
   private Plan comparison(long from) {

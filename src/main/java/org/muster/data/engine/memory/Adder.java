@@ -23,7 +23,8 @@ final class Adder {
   }
 
   /** Gives the number of rows that passed. Without numbers, all are of group 0. */
-  int add(Segment segment, @Nullable NarrowVector numbers, List<Segment.Test> tests, Totals totals) {
+  int add(
+      Segment segment, @Nullable NarrowVector numbers, List<Segment.Test> tests, Totals totals) {
     int count = read(segment, numbers, tests);
     if (count > 0) {
       totals.add(groups, count, input);

@@ -102,7 +102,14 @@ public final class KeyIndex {
       }
     }
     index =
-        new KeyIndex(keys, newer.follow(rows) ? index.lineage : new Object(), newer, kept, index.sortedKeys, index.numberOfSorted, index.keysAtFirst);
+        new KeyIndex(
+            keys,
+            newer.follow(rows) ? index.lineage : new Object(),
+            newer,
+            kept,
+            index.sortedKeys,
+            index.numberOfSorted,
+            index.keysAtFirst);
     for (List<Segment> some : Lists.partition(unnumbered, SEGMENTS_AT_A_TIME)) {
       index = index.numbering(some, fresh);
       if (index.keyCount() > MOST_KEYS) {

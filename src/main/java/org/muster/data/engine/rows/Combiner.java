@@ -97,15 +97,24 @@ public final class Combiner {
 
   /** Gives one row for each key, in runs that follow one another in the order of a batch. */
   public void combine(Batches batches, RowSink sink) {
-    RadixSort radix = new RadixSort();
     if (streams(batches)) {
+      RadixSort radix = new RadixSort();
       batches.ranges(firstColumn).forEachRemaining(range -> combine(range, radix, sink));
       return;
     }
-    Rows rows = Rows.empty(fields);
+    Rows rows = emptyInput();
     rows.vectors().forEach(vector -> vector.reserve((int) batches.count()));
     batches.read().forEachRemaining(rows::append);
-    combine(rows, radix, sink);
+    combine(rows, sink);
+  }
+
+  public Rows emptyInput() {
+    return Rows.empty(fields);
+  }
+
+  /** The same for rows in any order. */
+  public void combine(Rows rows, RowSink sink) {
+    combine(rows, new RadixSort(), sink);
   }
 
   private void combine(Rows rows, RadixSort radix, RowSink sink) {

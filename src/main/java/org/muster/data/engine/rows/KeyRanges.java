@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The rows of a range are overwritten by the next.
  */
 final class KeyRanges extends AbstractIterator<Rows> {
-  private static final int LEAST_ROWS = 24_000;
+  private static final int LEAST_ROWS = 8_000;
 
   private final FirstColumn column;
   private final PriorityQueue<Cursor> cursors =

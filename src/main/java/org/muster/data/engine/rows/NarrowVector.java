@@ -85,11 +85,13 @@ public final class NarrowVector {
 
   /**
    * Writes to {@code passing} those of the first {@code count} rows named whose value is not NULL
-   * and is in the range, and says how many they are. The rows must ascend, and the two arrays may be one.
+   * and is in the range, and says how many they are. The rows must ascend, and the two arrays may
+   * be one.
    */
   public int select(int[] rows, int count, long from, long to, int[] passing) {
     boolean oneOfWholeWords = from == to && mask == -1 && count == words.length;
-    int kept = oneOfWholeWords ? findEqual(from, passing) : findBetween(rows, count, from, to, passing);
+    int kept =
+        oneOfWholeWords ? findEqual(from, passing) : findBetween(rows, count, from, to, passing);
     return nulls != null && from <= 0 && to >= 0
         ? nulls.select(passing, kept, 0, 0, passing)
         : kept;

@@ -8,17 +8,12 @@ import java.util.Arrays;
  * processor's cache.
  */
 final class RadixSort {
-  /** An entry stays positive, so the JDK's order of a few entries is the same as ours. */
-  static final int KEY_BITS = 32;
-
-  static final int ROW_BITS = 31;
-
   private static final int MOST_DIGIT_BITS = 11;
   private static final int LEAST_ROWS = 128;
 
   private long[] entries = {};
   private long[] spare = {};
-  private int[] next = {};
+  private int[] numbers = {};
 
   /** Room for this many entries. What it held may be lost. */
   long[] entries(int count) {
@@ -28,23 +23,32 @@ final class RadixSort {
     return entries;
   }
 
-  void sort(int from, int to, int keyBits) {
-    if (to - from < LEAST_ROWS) {
+  /** Room for what the caller makes of them. */
+  int[] numbers(int count) {
+    if (numbers.length < count) {
+      numbers = new int[Math.max(count, entries.length)];
+    }
+    return numbers;
+  }
+
+  /** The keys lie from one bit to just below another. No entry may be negative. */
+  void sort(int from, int to, int firstBit, int endBit) {
+    if (to - from < LEAST_ROWS || firstBit == endBit) {
       Arrays.sort(entries, from, to);
       return;
     }
     if (spare.length < entries.length) {
       spare = new long[entries.length];
-      next = new int[1 << MOST_DIGIT_BITS];
     }
+    int keyBits = endBit - firstBit;
     int passes = Math.ceilDiv(keyBits, Math.min(MOST_DIGIT_BITS, Bits.length(to - from)));
     int digitBits = Math.ceilDiv(keyBits, passes);
     long[] source = entries;
     long[] target = spare;
-    for (int pass = 0; pass < passes; pass++) {
-      int shift = ROW_BITS + pass * digitBits;
-      findStarts(source, from, to, shift, (1 << digitBits) - 1);
-      distribute(source, target, from, to, shift, (1 << digitBits) - 1);
+    int[] counts = count(source, from, to, firstBit, digitBits);
+    for (int shift = firstBit; shift < endBit; shift += digitBits) {
+      toStarts(counts, from);
+      counts = distribute(source, target, from, to, shift, digitBits, counts);
       long[] filled = target;
       target = source;
       source = filled;
@@ -52,25 +56,33 @@ final class RadixSort {
     System.arraycopy(source, from, entries, from, source == entries ? 0 : to - from);
   }
 
-  private void findStarts(long[] source, int from, int to, int shift, int mask) {
-    int[] counts = next;
-    Arrays.fill(counts, 0, mask + 1, 0);
+  private static int[] count(long[] source, int from, int to, int shift, int digitBits) {
+    int[] counts = new int[1 << digitBits];
     for (int i = from; i < to; i++) {
-      counts[(int) (source[i] >>> shift) & mask]++;
+      counts[(int) (source[i] >>> shift) & (counts.length - 1)]++;
     }
-    int start = from;
-    for (int digit = 0; digit <= mask; digit++) {
+    return counts;
+  }
+
+  private static void toStarts(int[] counts, int first) {
+    int start = first;
+    for (int digit = 0; digit < counts.length; digit++) {
       int count = counts[digit];
       counts[digit] = start;
       start += count;
     }
   }
 
-  private void distribute(long[] source, long[] target, int from, int to, int shift, int mask) {
-    int[] places = next;
+  /** Also counts the next digits, while it has each entry at hand. */
+  private static int[] distribute(
+      long[] source, long[] target, int from, int to, int shift, int digitBits, int[] places) {
+    int[] counts = new int[places.length];
     for (int i = from; i < to; i++) {
       long entry = source[i];
-      target[places[(int) (entry >>> shift) & mask]++] = entry;
+      int digits = (int) (entry >>> shift);
+      target[places[digits & (places.length - 1)]++] = entry;
+      counts[(digits >>> digitBits) & (counts.length - 1)]++;
     }
+    return counts;
   }
 }

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * equal keys are together. It is not SQL's order, and no reader relies on it.
  */
 final class RowOrder {
-  private static final int ROW_MASK = (int) ((1L << RadixSort.ROW_BITS) - 1);
+  private static final int KEY_BITS = 32;
+  private static final int ROW_BITS = 31;
 
   private final List<long[]> lanes = new ArrayList<>();
   private final int size;
@@ -148,9 +149,9 @@ final class RowOrder {
       return;
     }
     int bits = Bits.length(greatest - least);
-    int dropped = Math.max(0, bits - RadixSort.KEY_BITS);
+    int dropped = Math.max(0, bits - KEY_BITS);
     enter(values, rows, from, to, least, dropped);
-    radix.sort(from, to, bits - dropped);
+    radix.sort(from, to, ROW_BITS, ROW_BITS + bits - dropped);
     takeSorted(rows, from, to);
     int nextLane = dropped == 0 ? lane + 1 : lane;
     if (nextLane < lanes.size()) {
@@ -161,7 +162,7 @@ final class RowOrder {
   private void enter(long[] values, int[] rows, int from, int to, long least, int dropped) {
     long[] entries = radix.entries(size);
     for (int i = from; i < to; i++) {
-      entries[i] = ((values[rows[i]] - least) >>> dropped) << RadixSort.ROW_BITS | rows[i];
+      entries[i] = ((values[rows[i]] - least) >>> dropped) << ROW_BITS | rows[i];
     }
   }
 
@@ -170,8 +171,8 @@ final class RowOrder {
     boolean[] same = ties;
     long before = -1;
     for (int i = from; i < to; i++) {
-      long key = entries[i] >>> RadixSort.ROW_BITS;
-      rows[i] = (int) entries[i] & ROW_MASK;
+      long key = entries[i] >>> ROW_BITS;
+      rows[i] = (int) entries[i] & Integer.MAX_VALUE;
       same[i] = key == before;
       before = key;
     }

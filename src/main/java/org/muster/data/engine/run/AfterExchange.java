@@ -69,7 +69,9 @@ final class AfterExchange implements Place {
             measure -> columns.add(Trees.column(aggregate.getKeysCount() + all.indexOf(measure))));
     return merges
         .computeIfAbsent(grouping, _ -> merge(grouping.toBuilder().addAllMeasures(all).build()))
-        .flatMap(merged -> new Reshaping(inputs, merged.types, merged.rows).project(columns, siteName()));
+        .flatMap(
+            merged ->
+                new Reshaping(inputs, merged.types, merged.rows).project(columns, siteName()));
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.muster.data.engine.run;
 
 import com.google.common.collect.Iterables;
 import java.sql.SQLException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -20,8 +21,10 @@ import org.muster.data.engine.memory.SlidingTotals;
 import org.muster.data.engine.memory.TableCopy;
 import org.muster.data.engine.rows.Combiner;
 import org.muster.data.engine.rows.HeldRows;
+import org.muster.data.engine.rows.RowSource;
 import org.muster.data.engine.rows.Rows;
 import org.muster.data.engine.sql.Home;
+import org.muster.data.store.Head;
 import org.muster.data.store.SiteStore;
 import org.muster.data.store.Snapshot;
 
@@ -30,6 +33,8 @@ import org.muster.data.store.Snapshot;
  * where its plan is kept. Any other runs in the site's.
  */
 record AtSite(Site site, Workspace workspace, Interruption interruption) implements Place {
+  private static final int MOST_ROWS_WITHOUT_INDEX = 20_000;
+
   private record OfBlocklist(SiteStore store, long version, Exchange exchange, Class<?> form) {}
 
   @Override
@@ -99,14 +104,41 @@ record AtSite(Site site, Workspace workspace, Interruption interruption) impleme
     Combiner combiner = aggregate.combiner();
     TableCopy copy = copyOf(selection.table());
     TableCopy.Reader reader = readerOf(selection.table());
-    Optional<Rows> rows =
-        aggregate.keys().isEmpty()
-            ? copy.covering(selection, site.snapshot().head(), reader)
-                .map(recent -> recent.total(selection, combiner))
-            : copy.indexed(aggregate.keys(), selection, site.snapshot().head(), reader)
-                .filter(index -> workspace.reserveHeap(index.keyCount(), combiner.bytesPerGroup()))
-                .map(index -> new SlidingTotals(index, selection, combiner).compute(site.memory()));
-    return rows.map(run -> inputs.add(combiner.resultTypes(), HeldRows.of(run)));
+    Head head = site.snapshot().head();
+    Optional<HeldRows> rows = Optional.empty();
+    if (aggregate.keys().isEmpty()) {
+      rows =
+          copy.covering(selection, head, reader)
+              .map(recent -> HeldRows.of(recent.total(selection, combiner)));
+    } else if (aggregate.isNarrow()) {
+      rows =
+          copy.covering(selection, head, reader)
+              .flatMap(recent -> grouped(recent.select(selection), combiner));
+    }
+    if (rows.isEmpty() && !aggregate.keys().isEmpty()) {
+      rows =
+          copy.indexed(aggregate.keys(), selection, head, reader)
+              .filter(index -> workspace.reserveHeap(index.keyCount(), combiner.bytesPerGroup()))
+              .map(
+                  index ->
+                      HeldRows.of(
+                          new SlidingTotals(index, selection, combiner).compute(site.memory())));
+    }
+    return rows.map(held -> inputs.add(combiner.resultTypes(), held));
+  }
+
+  /** Empty if the rows are not few after all. */
+  private static Optional<HeldRows> grouped(RowSource selected, Combiner combiner) {
+    Rows rows = combiner.emptyInput();
+    for (Iterator<Rows> pages = selected.read(); pages.hasNext(); ) {
+      rows.append(pages.next());
+      if (rows.size() > MOST_ROWS_WITHOUT_INDEX) {
+        return Optional.empty();
+      }
+    }
+    HeldRows groups = new HeldRows();
+    combiner.combine(rows, groups);
+    return Optional.of(groups);
   }
 
   private TableCopy copyOf(Table table) {

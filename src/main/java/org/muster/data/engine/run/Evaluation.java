@@ -105,11 +105,14 @@ final class Evaluation {
       Optional<JoinKeys> own =
           inputs
               .held(right)
-              .flatMap(rows -> JoinKeys.of(join, Trees.widthOf(join.getLeft(), this::widthOf), rows));
-      return Trees.withInputs(relation, List.of(rewrite(join.getLeft(), own.or(() -> keys)), right));
+              .flatMap(
+                  rows -> JoinKeys.of(join, Trees.widthOf(join.getLeft(), this::widthOf), rows));
+      return Trees.withInputs(
+          relation, List.of(rewrite(join.getLeft(), own.or(() -> keys)), right));
     }
     Relation left = rewrite(join.getLeft(), keys);
-    Optional<NetworkSet> networks = mayBeSearch(join) ? networksToSearch(join, left) : Optional.empty();
+    Optional<NetworkSet> networks =
+        mayBeSearch(join) ? networksToSearch(join, left) : Optional.empty();
     if (networks.isEmpty()) {
       return Trees.withInputs(relation, List.of(left, rewrite(join.getRight())));
     }
@@ -143,7 +146,11 @@ final class Evaluation {
 
   private Optional<NetworkSet> networksToSearch(Join join, Relation left) throws SQLException {
     Call call = join.getConditions(0).getCall();
-    List<Type> leftTypes = inputs.held(left).map(Reshaping::types).orElseGet(() -> Statements.typesOf(left, shared, inputs.described()));
+    List<Type> leftTypes =
+        inputs
+            .held(left)
+            .map(Reshaping::types)
+            .orElseGet(() -> Statements.typesOf(left, shared, inputs.described()));
     int address = call.getArguments(0).getColumn();
     int network = call.getArguments(1).getColumn() - leftTypes.size();
     if (network < 0

@@ -29,7 +29,10 @@ record JoinKeys(int column, Reshaping keys, int keyColumn) {
         int other = operands.getLast().getColumn();
         int column = Math.min(one, other);
         int keyColumn = Math.max(one, other) - leftWidth;
-        if (column >= 0 && column < leftWidth && keyColumn >= 0 && keyColumn < right.types().size()) {
+        if (column >= 0
+            && column < leftWidth
+            && keyColumn >= 0
+            && keyColumn < right.types().size()) {
           return Optional.of(new JoinKeys(column, right, keyColumn));
         }
       }
@@ -43,7 +46,10 @@ record JoinKeys(int column, Reshaping keys, int keyColumn) {
       case FILTER -> Optional.of(this);
       case JOIN ->
           Optional.of(this)
-              .filter(_ -> List.of(Join.Kind.SEMI, Join.Kind.ANTI).contains(relation.getJoin().getKind()));
+              .filter(
+                  _ ->
+                      List.of(Join.Kind.SEMI, Join.Kind.ANTI)
+                          .contains(relation.getJoin().getKind()));
       case PROJECT ->
           atColumn(relation.getProject().getExpressionsList())
               .filter(Expression::hasColumn)
@@ -65,7 +71,9 @@ record JoinKeys(int column, Reshaping keys, int keyColumn) {
     int[] fields = Field.positions(input.types(), List.of(column));
     int[] keyFields = Field.positions(keys.types(), List.of(keyColumn));
     return Optional.of(
-        input.inputs().add(input.types(), Sieve.among(input.rows(), fields, keys.rows(), keyFields)));
+        input
+            .inputs()
+            .add(input.types(), Sieve.among(input.rows(), fields, keys.rows(), keyFields)));
   }
 
   private JoinKeys on(int otherColumn) {
@@ -73,6 +81,8 @@ record JoinKeys(int column, Reshaping keys, int keyColumn) {
   }
 
   private <T> Optional<T> atColumn(List<T> columns) {
-    return column >= 0 && column < columns.size() ? Optional.of(columns.get(column)) : Optional.empty();
+    return column >= 0 && column < columns.size()
+        ? Optional.of(columns.get(column))
+        : Optional.empty();
   }
 }

@@ -23,7 +23,9 @@ record Reshaping(Inputs inputs, List<Type> types, HeldRows rows) {
   /** Empty unless every expression is a column, a BIGINT constant or the site's name. */
   Optional<Relation> project(List<Expression> written, Optional<String> site) {
     List<Expression> expressions = written.stream().map(this::withoutNeedlessDefault).toList();
-    if (expressions.isEmpty() || !expressions.stream().allMatch(each -> isPlain(each) || (site.isPresent() && isSiteName(each)))) {
+    if (expressions.isEmpty()
+        || !expressions.stream()
+            .allMatch(each -> isPlain(each) || (site.isPresent() && isSiteName(each)))) {
       return Optional.empty();
     }
     HeldRows projected = new HeldRows();
@@ -32,8 +34,11 @@ record Reshaping(Inputs inputs, List<Type> types, HeldRows rows) {
             run -> {
               List<Vector> vectors = new ArrayList<>();
               for (Expression expression : expressions) {
-  vectors.addAll(isSiteName(expression) ? List.of(repeated(site.orElseThrow(), run.size())) : vectorsOf(expression, run));
-}
+                vectors.addAll(
+                    isSiteName(expression)
+                        ? List.of(repeated(site.orElseThrow(), run.size()))
+                        : vectorsOf(expression, run));
+              }
               projected.accept(new Rows(vectors));
             });
     List<Type> projectedTypes =

@@ -26,6 +26,12 @@ record ScanAggregate(Selection selection, List<Key> keys, Combiner combiner) {
         .flatMap(scan -> of(aggregate, scan, columnsOf(input, scan)));
   }
 
+  /** Whether it asks about one address, whose few rows are grouped sooner than an index is read. */
+  boolean isNarrow() {
+    return keys.stream().allMatch(key -> key.bucketMicros() == 0)
+        && selection.ranges().stream().anyMatch(range -> range.part() > 0);
+  }
+
   private static Optional<ScanAggregate> of(
       Aggregate aggregate, FilteredScan scan, List<Optional<Key>> columns) {
     if (!columns.stream().allMatch(Optional::isPresent)) {
