@@ -48,6 +48,9 @@ final class CellSeat implements Cancellable {
   private final Listener listener;
   private final Succession succession;
   private final List<Custodian> custodians = new ArrayList<>();
+  private boolean lookedAgain;
+  private int secondLooks;
+  private boolean cancelled;
 
   CellSeat(
       Context context,
@@ -73,6 +76,16 @@ final class CellSeat implements Cancellable {
     if (!isFilled()) {
       succession.next(context.admission()::isBehindOthers).ifPresent(this::appoint);
     }
+    if (!isFilled() && !lookedAgain) {
+      // A whole cell is too much to leave out on a suspicion that may be seconds old.
+      lookedAgain = true;
+      secondLooks = succession.takeSecondLooks(this::secondLookEnded);
+    }
+  }
+
+  /** Whether a seal is still to come. */
+  boolean isAwaited() {
+    return isFilled() ? sealed().isEmpty() : secondLooks > 0;
   }
 
   boolean isFilled() {
@@ -144,6 +157,7 @@ final class CellSeat implements Cancellable {
 
   @Override
   public void cancel() {
+    cancelled = true;
     custodians.forEach(custodian -> custodian.call.cancel());
   }
 
@@ -151,6 +165,14 @@ final class CellSeat implements Cancellable {
     return custodians.stream()
         .filter(custodian -> custodian.live && custodian.seal == null)
         .flatMap(custodian -> Stream.ofNullable(custodian.promise));
+  }
+
+  private void secondLookEnded() {
+    secondLooks--;
+    if (!cancelled) {
+      fill();
+      listener.changed();
+    }
   }
 
   private void appoint(String site) {

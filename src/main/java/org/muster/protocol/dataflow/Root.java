@@ -111,7 +111,7 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
       resign();
       return;
     }
-    boolean awaited = seats.stream().anyMatch(seat -> seat.isFilled() && seat.sealed().isEmpty());
+    boolean awaited = seats.stream().anyMatch(CellSeat::isAwaited);
     if (awaited && now < timetable.chooseBy()) {
       if (now >= healingUntil && isNearlyCollected()) {
         rounds.startAhead(filledSeats());

@@ -1,5 +1,7 @@
 package org.muster.protocol.overlay;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.muster.core.runtime.Cancellable;
 
 /** What this peer believes about one other. */
@@ -29,6 +31,9 @@ final class Contact {
 
   int retries;
 
+  /** Those who wait for the outcome of a second look. */
+  final List<Runnable> onlookers = new ArrayList<>(0);
+
   /** While a probe is unanswered, the verdict; while suspected, the next retry. */
   Cancellable timer = Cancellable.NOTHING;
 
@@ -57,6 +62,12 @@ final class Contact {
     return roundTripMillis < 0
         ? ASSUMED_ROUND_TRIP_MILLIS
         : (long) (roundTripMillis + 2 * variationMillis);
+  }
+
+  void endSecondLook() {
+    List<Runnable> waiting = List.copyOf(onlookers);
+    onlookers.clear();
+    waiting.forEach(Runnable::run);
   }
 
   void stopTimer() {

@@ -34,6 +34,7 @@ public final class Links {
   /** A shorter silence may have been no more than a busy moment. */
   private static final long ABSENCE_MILLIS = 3_000;
 
+  private static final long LATELY_MILLIS = 15_000;
   private static final int DOUBTS_PER_SECOND = 4;
   private static final long UNTIMED = Long.MIN_VALUE;
 
@@ -130,6 +131,28 @@ public final class Links {
     if (!fresh && !contact.suspected && !contact.awaited) {
       probe(site, List.of());
     }
+  }
+
+  /**
+   * Dials a suspected site afresh, if it fell silent lately and may only have been cut off. After a cut
+   * has healed, the old link can stay silent for seconds.
+   *
+   * @return whether {@code over} will be run, which is when the site is heard, refuses, or has had its time
+   */
+  boolean takeSecondLook(String site, Runnable over) {
+    Contact contact = contacts.get(site);
+    if (contact == null
+        || !contact.suspected
+        || loop.now() - contact.suspectedAt > LATELY_MILLIS) {
+      return false;
+    }
+    if (contact.onlookers.isEmpty()) {
+      redial(contact);
+      sendProbe(Route.direct(site), UNTIMED, List.of());
+      Cancellable limit = loop.schedule(patience.millis(contact, loop.now()), contact::endSecondLook);
+      contact.onlookers.add(limit::cancel);
+    }
+    return contact.onlookers.add(over);
   }
 
   void send(String site, Frame frame, long order, Runnable left) {
@@ -358,6 +381,7 @@ public final class Links {
       }
       boolean wasLinked = contact.linked;
       contact.linked = false;
+      contact.endSecondLook();
       if (contact.route.relay() != null || contact.suspected) {
         return;
       }
@@ -418,6 +442,7 @@ public final class Links {
       contact.stopTimer();
       if (wasSuspected || newWay) {
         listener.reconnected(contact.site);
+        contact.endSecondLook();
       }
     }
 

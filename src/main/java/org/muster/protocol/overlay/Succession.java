@@ -8,6 +8,8 @@ import org.muster.core.roster.Member;
 
 /** Hands a key's role in one cell to one owner after another, as they fail. */
 public final class Succession {
+  private static final int MOST_SECOND_LOOKS = 3;
+
   private final Overlay overlay;
   private final int bits;
   private final int track;
@@ -44,6 +46,21 @@ public final class Succession {
         .owner(track, cell, site -> isEligible(site) && !isBusy.test(site))
         .or(() -> cells.owner(track, cell, this::isEligible))
         .map(owner -> appoint(owner.site()));
+  }
+
+  /**
+   * For when nobody is left: a few of the suspected may be there after all.
+   *
+   * @return how many times {@code over} will be run
+   */
+  public int takeSecondLooks(Runnable over) {
+    int taken = 0;
+    for (Member member : new Cells(overlay.roster(), bits).ranked(track, cell)) {
+      if (taken < MOST_SECOND_LOOKS && overlay.links().takeSecondLook(member.site(), over)) {
+        taken++;
+      }
+    }
+    return taken;
   }
 
   private boolean isEligible(String site) {

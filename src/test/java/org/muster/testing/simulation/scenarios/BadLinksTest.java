@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.muster.core.runtime.Cancellable;
 import org.muster.testing.simulation.model.Shape;
+import org.muster.testing.simulation.pact.Answer;
+import org.muster.testing.simulation.pact.Faults.Outage;
+import org.muster.testing.simulation.pact.Site;
 import org.muster.testing.simulation.pact.Reply;
 import org.muster.testing.simulation.world.Flakiness;
 
@@ -23,5 +27,44 @@ class BadLinksTest {
     }
     trial.awaitReplies();
     assertThat(replies).hasSize(20).allMatch(Reply.Answered.class::isInstance);
+  }
+
+  /** Its cell-mates are down, so every root has to call it, over a link that has backed off. */
+  @Test
+  void aSiteThatIsAloneInItsCellIsCoveredSoonAfterItsCutHeals() {
+    Site alone = trial.anyServing();
+    for (Site site : trial.pact.sites()) {
+      if (!site.equals(alone) && trial.pact.areCellMates(site.name(), alone.name())) {
+        trial.faults.strike(site, Outage.CRASH);
+      }
+    }
+    for (int cutMillis = 2_000; cutMillis <= 8_000; cutMillis += 1_000) {
+      askAll();
+      trial.awaitReplies();
+      Cancellable cut = trial.faults.cutOff(List.of(alone), true, true);
+      askAll();
+      trial.world.runFor(cutMillis);
+      cut.cancel();
+      trial.world.runFor(1_500);
+      List<Reply> replies = askAll();
+      trial.awaitReplies();
+      assertThat(replies)
+          .as("after a cut of %d ms", cutMillis)
+          .allMatch(
+              reply ->
+                  reply instanceof Reply.Answered(Answer answer)
+                      && answer.covered().stream()
+                          .anyMatch(site -> site.getSite().equals(alone.name())));
+    }
+  }
+
+  private List<Reply> askAll() {
+    List<Reply> replies = new ArrayList<>();
+    for (Site site : trial.pact.sites()) {
+      if (site.health().isGood()) {
+        trial.clients.ask(site, Shape.HISTOGRAM, Trial.TERMS, replies::add);
+      }
+    }
+    return replies;
   }
 }
