@@ -83,6 +83,11 @@ public final class ProtocolStack {
         && answers.isCaughtUp();
   }
 
+  /** To be asked once for each question, before it is planned. See {@link Dataflow#turnAway}. */
+  public Optional<Outcome> turnAway(long remainingMillis) {
+    return dataflow.turnAway(remainingMillis);
+  }
+
   public Asking ask(Question question, long remainingMillis, Consumer<Outcome> done) {
     return dataflow.ask(question, remainingMillis, done);
   }

@@ -5,9 +5,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import org.muster.core.query.Query;
 import org.muster.core.query.Terms;
+import org.muster.protocol.overlay.Cells;
 import org.muster.core.roster.Member;
 import org.muster.protocol.dataflow.wire.Backlog;
+import org.muster.protocol.dataflow.wire.Ended;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Responder;
 
@@ -19,6 +22,9 @@ import org.muster.protocol.overlay.Responder;
  * first, and a root may be neither. So a site that is behind tells its neighbours, and a root takes
  * its own neighbours as a sample of the pact. Replies would bring that news too late, since they
  * wait in the very queue that they would report.
+ *
+ * <p>That sees only the queues at the sites, and is the root's to judge. A pact that is small enough
+ * also counts its {@link Crowd}, so that the asking peer can turn a flood away by itself.
  */
 final class Admission {
   private static final double SHARE_OF_DEADLINE = 0.75;
@@ -32,10 +38,6 @@ final class Admission {
   /** A flood is when this many more queries have lately been turned away than taken on. */
   private static final double FLOOD = 3;
 
-  /** With fewer in custody, as at each peer of a large pact, their turnover is mostly noise. */
-  private static final int LEAST_OPEN = 20;
-
-  private static final int LEAST_OPEN_IN_A_FLOOD = 10;
   private static final double EXCESS_HALF_LIFE_MILLIS = 10_000;
   private static final long WORTH_REPORTING_MILLIS = 2_000;
 
@@ -58,6 +60,11 @@ final class Admission {
   /** Up to here a peer's neighbours are too few to stand for the pact, so everyone is told. */
   private static final int SMALL_PACT = 64;
 
+  /** About 500 sites. In larger pacts links are the limit, and frames are too dear to count with. */
+  private static final int MOST_COUNTED_BITS = 4;
+
+  private static final long BEHIND_MILLIS = 1_000;
+
   private static final long HEAVY_ROLE_LIFETIME_MILLIS = 30_000;
 
   private record Report(long heardAt, long millis, boolean fromRoles) {}
@@ -65,8 +72,8 @@ final class Admission {
   private final Overlay overlay;
   private final Engine engine;
   private final Map<String, Report> reports = new LinkedHashMap<>();
-  private final Turnover turnover;
   private LongSupplier waitForLine = () -> 0;
+  private final Crowd crowd;
   private long heavyRoleAt = Long.MIN_VALUE / 2;
   private double excessRefusals;
   private long decidedAt = Long.MIN_VALUE / 2;
@@ -75,11 +82,43 @@ final class Admission {
   Admission(Overlay overlay, Engine engine) {
     this.overlay = overlay;
     this.engine = engine;
-    this.turnover = new Turnover(overlay.loop());
+    this.crowd = new Crowd(overlay.loop());
   }
 
-  /** Call it when work arrives. Costs nothing unless this site is behind. */
-  void reportBacklog() {
+  /** This site has been asked for its contribution. */
+  void arrived(Query query) {
+    reportBacklog();
+    if (isCounted(query)) {
+      crowd.opened(query, areTooManyBehind(BEHIND_MILLIS, query.getTerms()));
+    }
+  }
+
+  void custodyEnded(Query query) {
+    if (isCounted(query)) {
+      Ended ended = Ended.newBuilder().setKey(query.getKey()).build();
+      Cells cells = new Cells(overlay.roster(), query.getCellBits());
+      for (Member member : cells.members(cells.cellOf(overlay.self()))) {
+        overlay.calls().notice(member.site(), Procedures.ENDED, ended);
+      }
+    }
+  }
+
+  void heardOfEnd(Ended ended, Responder<Empty> sender) {
+    crowd.ended(ended.getKey());
+    sender.reply(Empty.getDefaultInstance());
+  }
+
+  /** For the asking peer, which can say no before it has spent anything on the question. */
+  boolean hasRoom(long remainingMillis) {
+    return crowd.hasRoom(remainingMillis);
+  }
+
+  private static boolean isCounted(Query query) {
+    return query.getCellBits() <= MOST_COUNTED_BITS;
+  }
+
+  /** Costs nothing unless this site is behind. */
+  private void reportBacklog() {
     long now = overlay.loop().now();
     long millis = ownBacklogMillis();
     boolean fromRoles = now - heavyRoleAt < HEAVY_ROLE_LIFETIME_MILLIS;
@@ -127,30 +166,19 @@ final class Admission {
     heavyRoleAt = overlay.loop().now();
   }
 
-  Turnover turnover() {
-    return turnover;
+  private boolean finishesWithin(double limit, Terms terms) {
+    return ownBacklogMillis() <= limit && !areTooManyBehind(limit, terms);
   }
 
-  private boolean finishesWithin(double limit, Terms terms) {
+  private boolean areTooManyBehind(double millis, Terms terms) {
     long now = overlay.loop().now();
     forgetOldReports();
     long behind =
         reports.values().stream()
-            .filter(report -> report.millis() - (now - report.heardAt()) > limit)
+            .filter(report -> report.millis() - (now - report.heardAt()) > millis)
             .count();
     double slack = 1 - Math.max(LEAST_COVERAGE, terms.getMinCoverage());
-    long tolerated = Math.round(SHARE_OF_SLACK * slack * (sample().size() + 1));
-    // Queries also pile up behind a cut, and there a refusal that names the missing says more.
-    boolean busy =
-        reports.values().stream().anyMatch(report -> report.millis() >= WORTH_REPORTING_MILLIS)
-            || ownBacklogMillis() >= WORTH_REPORTING_MILLIS;
-    boolean telling =
-        isFlooded()
-            ? turnover.open() >= LEAST_OPEN_IN_A_FLOOD
-            : busy && turnover.open() >= LEAST_OPEN;
-    return behind <= Math.max(0, tolerated)
-        && ownBacklogMillis() <= limit
-        && (turnover.expectedMillis() <= limit || !telling);
+    return behind > 0 && behind > Math.round(SHARE_OF_SLACK * slack * (sample().size() + 1));
   }
 
   /**

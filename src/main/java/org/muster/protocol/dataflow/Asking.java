@@ -3,6 +3,8 @@ package org.muster.protocol.dataflow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.muster.core.roster.Roster;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Progress;
@@ -43,10 +45,7 @@ public final class Asking implements Cancellable {
     String self = context.overlay().self();
     this.context = context;
     this.done = done;
-    // The grace comes out of the query's own time where it can. The second that the contract
-    // allows beyond the deadline is then all left for a machine that stalls.
-    this.deadline =
-        context.loop().now() + remainingMillis - Math.min(GRACE_MILLIS, remainingMillis / 5);
+    this.deadline = context.loop().now() + longestMillis(remainingMillis) - GRACE_MILLIS;
     this.query =
         Query.newBuilder()
             .setKey(context.loop().random().nextLong())
@@ -62,6 +61,33 @@ public final class Asking implements Cancellable {
     this.signed = context.signatures().sign(query);
     int home = cells.cellOf(self);
     this.succession = new Succession(context.overlay(), cells.bits(), query.getKey(), home);
+  }
+
+  /** How soon there is an outcome, if the loop is on time. */
+  public static long longestMillis(long remainingMillis) {
+    // The grace comes out of the query's own time where it can. The second that the contract
+    // allows beyond the deadline is then all left for a machine that stalls.
+    return remainingMillis + GRACE_MILLIS - Math.min(GRACE_MILLIS, remainingMillis / 5);
+  }
+
+  /** For when nothing has come of a query. It reads nothing but its arguments. */
+  public static Outcome.Refusal refusal(Roster roster, Predicate<String> isLinked) {
+    var refusal =
+        Outcome.Refusal.newBuilder()
+            .setMessage("No peer that could run the query replied by the deadline.");
+    roster.members().stream()
+        .map(Member::site)
+        .sorted()
+        .forEach(
+            site ->
+                refusal
+                    .addMissingBuilder()
+                    .setSite(site)
+                    .setReason(
+                        isLinked.test(site)
+                            ? MissingSite.Reason.LATE
+                            : MissingSite.Reason.UNREACHABLE));
+    return refusal.build();
   }
 
   void start() {
@@ -152,20 +178,8 @@ public final class Asking implements Cancellable {
   }
 
   private void giveUp() {
-    var refusal =
-        Outcome.Refusal.newBuilder()
-            .setMessage("No peer that could run the query replied by the deadline.");
-    context.overlay().roster().members().stream()
-        .map(Member::site)
-        .sorted()
-        .forEach(site -> refusal.addMissingBuilder().setSite(site).setReason(reasonFor(site)));
-    finish(Outcome.newBuilder().setRefusal(refusal).build());
-  }
-
-  private MissingSite.Reason reasonFor(String site) {
-    return context.overlay().links().isLinked(site)
-        ? MissingSite.Reason.LATE
-        : MissingSite.Reason.UNREACHABLE;
+    var overlay = context.overlay();
+    finish(Outcome.newBuilder().setRefusal(refusal(overlay.roster(), overlay.links()::isLinked)).build());
   }
 
   private void finish(Outcome outcome) {

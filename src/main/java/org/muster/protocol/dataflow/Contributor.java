@@ -77,7 +77,7 @@ final class Contributor {
       Entry entry = new Entry();
       entries.put(key, entry, Timetable.LONGEST_MILLIS);
       await(key, entry, waiter);
-      context.admission().reportBacklog();
+      context.admission().arrived(query);
       entry.work =
           context
               .engine()

@@ -5,6 +5,7 @@ import com.google.protobuf.Empty;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -86,11 +87,21 @@ public final class Dataflow {
     calls.serve(Procedures.SLICE, this::slice);
     calls.serve(Procedures.PROGRESS, this::progress);
     calls.serve(Procedures.BUSY, context.admission()::heard);
+    calls.serve(Procedures.ENDED, context.admission()::heardOfEnd);
   }
 
   /** The keeper is given the sites' signatures behind each seal that this peer makes. */
   public void keepReceiptsWith(BiConsumer<Query, List<Receipt>> keeper) {
     context.attestations().keepReceiptsWith(keeper);
+  }
+
+  /** The outcome of a question that is not worth planning, since the pact is flooded. */
+  public Optional<Outcome> turnAway(long remainingMillis) {
+    if (context.admission().hasRoom(remainingMillis)) {
+      return Optional.empty();
+    }
+    context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);
+    return Optional.of(OVERLOADED);
   }
 
   /** Gives an outcome within half a second of the remaining time, unless it is cancelled. */
@@ -184,8 +195,7 @@ public final class Dataflow {
               query -> {
                 Custody custody =
                     new Custody(
-                        context, query, responder.caller(), attempt, () -> custodyEnded(attempt));
-                context.admission().turnover().opened(attempt);
+                        context, query, responder.caller(), attempt, () -> custodyEnded(attempt, query));
                 custodiesByAttempt.put(attempt, custody);
                 custody.collect(request, responder);
                 custody.start(aged(request, responder.ageMillis()));
@@ -193,9 +203,9 @@ public final class Dataflow {
     }
   }
 
-  private void custodyEnded(long attempt) {
+  private void custodyEnded(long attempt, Query query) {
     custodiesByAttempt.remove(attempt);
-    context.admission().turnover().ended(attempt);
+    context.admission().custodyEnded(query);
   }
 
   private void promised(Promise promise, Responder<Empty> sender) {

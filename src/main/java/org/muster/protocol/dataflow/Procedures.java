@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Progress;
 import org.muster.protocol.dataflow.wire.Backlog;
+import org.muster.protocol.dataflow.wire.Ended;
 import org.muster.protocol.dataflow.wire.CollectReply;
 import org.muster.protocol.dataflow.wire.CollectRequest;
 import org.muster.protocol.dataflow.wire.ContributeReply;
@@ -50,6 +51,10 @@ final class Procedures {
   /** Only ever a notice. */
   static final Procedure<Promise, Empty> PROMISE =
       new Procedure<>("promise", Promise.parser(), Empty.parser(), Vigilance.PATIENT);
+
+  /** Only ever a notice. */
+  static final Procedure<Ended, Empty> ENDED =
+      new Procedure<>("ended", Ended.parser(), Empty.parser(), Vigilance.PATIENT);
 
   private Procedures() {}
 }

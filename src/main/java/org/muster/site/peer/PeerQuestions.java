@@ -7,7 +7,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Plan;
@@ -27,8 +29,8 @@ import org.muster.site.api.Verdict;
 final class PeerQuestions implements Questions {
   private static final long PROGRESS_EVERY_MILLIS = 200;
 
-  /** The rest of the second that the contract allows is for a machine that is slow to reply. */
-  private static final long PLANNING_GRACE_MILLIS = 300;
+  /** After the loop should have had an outcome. The rest of the contract's second is slack. */
+  private static final long BACKSTOP_MILLIS = 100;
 
   private final Loop loop;
   private final ProtocolStack stack;
@@ -79,6 +81,7 @@ final class PeerQuestions implements Questions {
     private final @Nullable Consumer<Progress> watcher;
     private final long deadline;
     private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+    private volatile boolean isPut;
 
     // Touched only on the loop.
     private Cancellable timer = Cancellable.NOTHING;
@@ -96,22 +99,34 @@ final class PeerQuestions implements Questions {
         return verdict;
       }
       open.add(verdict);
-      loop.execute(this::limitPlanning);
+      // On the thread that will send the reply, so that it waits for no loop, planner or worker.
+      Future<?> backstop =
+          commons.httpThreads.schedule(
+              this::runOutOfTime,
+              Asking.longestMillis(question.terms().getDeadlineMillis()) + BACKSTOP_MILLIS,
+              TimeUnit.MILLISECONDS);
       var _ =
           verdict.whenComplete(
               (_, _) -> {
                 open.remove(verdict);
+                backstop.cancel(false);
                 loop.execute(this::stop);
               });
-      offTheLoop(commons.questionThreads, this::plan);
+      loop.execute(
+          () ->
+              stack
+                  .turnAway(deadline - loop.now())
+                  .ifPresentOrElse(
+                      this::conclude, () -> offTheLoop(commons.questionThreads, this::plan)));
       return verdict;
     }
 
-    private void limitPlanning() {
-      timer =
-          loop.schedule(
-              remainingMillis() + PLANNING_GRACE_MILLIS,
-              () -> overloaded("This peer could not plan the question by its deadline."));
+    private void runOutOfTime() {
+      if (isPut) {
+        verdict.complete(new Verdict.Refused(Asking.refusal(stack.overlay().roster(), _ -> true)));
+      } else {
+        overloaded("This peer could not plan the question by its deadline.");
+      }
     }
 
     private void plan() {
@@ -125,10 +140,10 @@ final class PeerQuestions implements Questions {
     }
 
     private void put(Plan plan) {
-      timer.cancel();
       if (verdict.isDone()) {
         return;
       }
+      isPut = true;
       var planned =
           new org.muster.protocol.dataflow.Question(
               question.sql(), plan, question.asOfMillis(), question.terms(), question.analyst());
@@ -188,10 +203,6 @@ final class PeerQuestions implements Questions {
     private void stop() {
       timer.cancel();
       query.cancel();
-    }
-
-    private long remainingMillis() {
-      return Math.max(0, deadline - loop.now());
     }
   }
 }

@@ -49,6 +49,11 @@ public final class Clients {
     waiting++;
     world.schedule(
         terms.getDeadlineMillis() + GRACE_MILLIS, () -> ending.accept(new Reply.TimedOut()));
+    Optional<Outcome> turnedAway = asker.stack().turnAway(terms.getDeadlineMillis());
+    if (turnedAway.isPresent()) {
+      world.schedule(0, () -> ending.accept(read(turnedAway.get())));
+      return;
+    }
     asker
         .stack()
         .ask(
