@@ -7,10 +7,10 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 import org.muster.core.query.Query;
 import org.muster.core.query.Terms;
-import org.muster.protocol.overlay.Cells;
 import org.muster.core.roster.Member;
 import org.muster.protocol.dataflow.wire.Backlog;
 import org.muster.protocol.dataflow.wire.Ended;
+import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Responder;
 
@@ -23,8 +23,8 @@ import org.muster.protocol.overlay.Responder;
  * its own neighbours as a sample of the pact. Replies would bring that news too late, since they
  * wait in the very queue that they would report.
  *
- * <p>That sees only the queues at the sites, and is the root's to judge. A pact that is small enough
- * also counts its {@link Crowd}, so that the asking peer can turn a flood away by itself.
+ * <p>That sees only the queues at the sites, and is the root's to judge. A pact that is small
+ * enough also counts its {@link Crowd}, so that the asking peer can turn a flood away by itself.
  */
 final class Admission {
   private static final double SHARE_OF_DEADLINE = 0.75;
@@ -60,7 +60,9 @@ final class Admission {
   /** Up to here a peer's neighbours are too few to stand for the pact, so everyone is told. */
   private static final int SMALL_PACT = 64;
 
-  /** About 500 sites. In larger pacts links are the limit, and frames are too dear to count with. */
+  /**
+   * About 500 sites. In larger pacts links are the limit, and frames are too dear to count with.
+   */
   private static final int MOST_COUNTED_BITS = 4;
 
   private static final long BEHIND_MILLIS = 1_000;
@@ -137,11 +139,9 @@ final class Admission {
   }
 
   boolean admits(Terms terms, long remainingMillis) {
-    long now = overlay.loop().now();
-    excessRefusals *= StrictMath.pow(0.5, (now - decidedAt) / EXCESS_HALF_LIFE_MILLIS);
-    decidedAt = now;
-    double share = isFlooded() ? SHARE_IN_A_FLOOD : SHARE_OF_DEADLINE;
-    boolean admitted = finishesWithin(Math.max(0, remainingMillis) * share, terms);
+    boolean admitted =
+        !isItselfTooFarBehind(remainingMillis)
+            && !areTooManyBehind(limitMillis(remainingMillis), terms);
     excessRefusals = Math.max(0, excessRefusals + (admitted ? -1 : 1));
     return admitted;
   }
@@ -166,8 +166,17 @@ final class Admission {
     heavyRoleAt = overlay.loop().now();
   }
 
-  private boolean finishesWithin(double limit, Terms terms) {
-    return ownBacklogMillis() <= limit && !areTooManyBehind(limit, terms);
+  /** Such a peer would be a poor root, but that is no reason to turn the query away. */
+  boolean isItselfTooFarBehind(long remainingMillis) {
+    return ownBacklogMillis() > limitMillis(remainingMillis);
+  }
+
+  private double limitMillis(long remainingMillis) {
+    long now = overlay.loop().now();
+    excessRefusals *= StrictMath.pow(0.5, (now - decidedAt) / EXCESS_HALF_LIFE_MILLIS);
+    decidedAt = now;
+    return Math.max(0, remainingMillis)
+        * (excessRefusals >= FLOOD ? SHARE_IN_A_FLOOD : SHARE_OF_DEADLINE);
   }
 
   private boolean areTooManyBehind(double millis, Terms terms) {
@@ -195,10 +204,6 @@ final class Admission {
   private void forgetOldReports() {
     long now = overlay.loop().now();
     reports.values().removeIf(report -> now - report.heardAt() > REPORT_LIFETIME_MILLIS);
-  }
-
-  private boolean isFlooded() {
-    return excessRefusals >= FLOOD;
   }
 
   private List<String> sample() {

@@ -4,12 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.muster.core.roster.Roster;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
 import org.muster.core.roster.Member;
+import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.Counters.Counter;
@@ -28,6 +28,8 @@ import org.muster.protocol.overlay.Succession;
 public final class Asking implements Cancellable {
   /** For the root's refusal, which can name who is missing, to get here before this peer's own. */
   private static final long GRACE_MILLIS = 400;
+
+  private static final long SHORTEST_ECHO_MILLIS = 2_000;
 
   private final Context context;
   private final Query query;
@@ -95,6 +97,7 @@ public final class Asking implements Cancellable {
     long patience = Math.max(0, deadline + GRACE_MILLIS - context.loop().now());
     scope.add(context.loop().schedule(patience, this::giveUp));
     scope.add(() -> progressCall.cancel());
+    scope.add(() -> context.keysAwaitingEcho().remove(query.getKey()));
     appointRoot();
   }
 
@@ -129,6 +132,7 @@ public final class Asking implements Cancellable {
 
   private void putAt(String root) {
     liveRoots.add(root);
+    awaitEcho(root);
     var request =
         RunRequest.newBuilder()
             .setQuery(signed)
@@ -157,11 +161,7 @@ public final class Asking implements Cancellable {
 
           @Override
           public void silent() {
-            liveRoots.remove(root);
-            if (liveRoots.isEmpty()) {
-              context.counters().add(Counter.ROOT_FAILOVERS, 1);
-              appointRoot();
-            }
+            lose(root);
           }
 
           @Override
@@ -173,13 +173,43 @@ public final class Asking implements Cancellable {
         context.calls().call(root, Procedures.RUN, request, query.getIssuedAtMillis(), listener));
   }
 
+  /**
+   * A root that does its job asks this peer, its cell-mate, for a contribution. One that only
+   * answers probes would never be suspected.
+   */
+  private void awaitEcho(String root) {
+    context.keysAwaitingEcho().add(query.getKey());
+    scope.add(
+        context
+            .loop()
+            .schedule(
+                Math.max(SHORTEST_ECHO_MILLIS, remainingMillis() / 3),
+                () -> {
+                  if (context.keysAwaitingEcho().contains(query.getKey())
+                      && liveRoots.contains(root)) {
+                    lose(root);
+                  }
+                }));
+  }
+
+  private void lose(String root) {
+    liveRoots.remove(root);
+    if (liveRoots.isEmpty()) {
+      context.counters().add(Counter.ROOT_FAILOVERS, 1);
+      appointRoot();
+    }
+  }
+
   private long remainingMillis() {
     return Math.max(0, deadline - context.loop().now());
   }
 
   private void giveUp() {
     var overlay = context.overlay();
-    finish(Outcome.newBuilder().setRefusal(refusal(overlay.roster(), overlay.links()::isLinked)).build());
+    finish(
+        Outcome.newBuilder()
+            .setRefusal(refusal(overlay.roster(), overlay.links()::isLinked))
+            .build());
   }
 
   private void finish(Outcome outcome) {

@@ -83,9 +83,20 @@ final class CellSeat implements Cancellable {
     }
   }
 
+  /** Has a second custodian collect the cell, if there is just one. */
+  void addUnderstudy() {
+    if (custodians.stream().filter(custodian -> custodian.live).count() == 1) {
+      succession.next(context.admission()::isBehindOthers).ifPresent(this::appoint);
+    }
+  }
+
   /** Whether a seal is still to come. */
   boolean isAwaited() {
-    return isFilled() ? sealed().isEmpty() : secondLooks > 0;
+    return isFilled() ? sealed().isEmpty() : isLookedAtAgain();
+  }
+
+  boolean isLookedAtAgain() {
+    return !isFilled() && secondLooks > 0;
   }
 
   boolean isFilled() {
@@ -230,8 +241,8 @@ final class CellSeat implements Cancellable {
     /** A needless successor costs one cell's work; a late one costs the whole query its time. */
     @Override
     public void overdue() {
-      if (live && custodians.stream().filter(custodian -> custodian.live).count() == 1) {
-        succession.next(context.admission()::isBehindOthers).ifPresent(CellSeat.this::appoint);
+      if (live) {
+        addUnderstudy();
       }
     }
 

@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow;
 
+import java.util.Set;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
@@ -11,7 +12,8 @@ record Context(
     QuerySignatures signatures,
     Attestations attestations,
     Admission admission,
-    Counters counters) {
+    Counters counters,
+    Set<Long> keysAwaitingEcho) {
   Loop loop() {
     return overlay.loop();
   }

@@ -66,6 +66,7 @@ final class Contributor {
   }
 
   private void contribute(Query query, ByteString key, Waiter waiter) {
+    context.keysAwaitingEcho().remove(query.getKey());
     Entry known = entries.get(key);
     if (known != null && known.contribution != null) {
       reply(query, waiter, known.contribution);

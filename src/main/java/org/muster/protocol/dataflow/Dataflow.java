@@ -3,6 +3,7 @@ package org.muster.protocol.dataflow;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -73,7 +74,8 @@ public final class Dataflow {
             new QuerySignatures(overlay, notary),
             new Attestations(overlay, notary),
             new Admission(overlay, engine),
-            new Counters());
+            new Counters(),
+            new HashSet<>());
     this.archive = archive;
     this.outcomes = new SoftTable<>(overlay.loop(), _ -> {});
     this.contributor = new Contributor(context);
@@ -149,6 +151,9 @@ public final class Dataflow {
       responder.reply(known);
     } else if (rootsByKey.containsKey(key)) {
       responder.putOff();
+    } else if (request.getMayResign()
+        && context.admission().isItselfTooFarBehind(request.getRemainingMillis())) {
+      responder.reply(Root.RESIGNATION);
     } else if (rootsByKey.size() >= MOST_ROOTS
         || !context.admission().admits(query.getTerms(), request.getRemainingMillis())) {
       context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);
@@ -195,7 +200,11 @@ public final class Dataflow {
               query -> {
                 Custody custody =
                     new Custody(
-                        context, query, responder.caller(), attempt, () -> custodyEnded(attempt, query));
+                        context,
+                        query,
+                        responder.caller(),
+                        attempt,
+                        () -> custodyEnded(attempt, query));
                 custodiesByAttempt.put(attempt, custody);
                 custody.collect(request, responder);
                 custody.start(aged(request, responder.ageMillis()));

@@ -27,6 +27,9 @@ import org.muster.protocol.overlay.Cells;
  * <p>When a round loses a custodian, that one cell is collected again and another round begins.
  */
 final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
+  static final Outcome RESIGNATION =
+      Outcome.newBuilder().setRefusal(Outcome.Refusal.newBuilder().setResigned(true)).build();
+
   /** How often the ceilings are looked at, and cells without a custodian tried again. */
   private static final long REVIEW_GAP_MILLIS = 250;
 
@@ -84,6 +87,8 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     }
     seats.forEach(computing::add);
     seats.get(home).fillWithSelf();
+    long untilSealing = timetable.sealBy() - context.loop().now();
+    computing.add(context.loop().schedule(untilSealing / 2, this::doubtLaggards));
     review();
   }
 
@@ -113,7 +118,9 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     }
     boolean awaited = seats.stream().anyMatch(CellSeat::isAwaited);
     if (awaited && now < timetable.chooseBy()) {
-      if (now >= healingUntil && isNearlyCollected()) {
+      if (now >= healingUntil
+          && isNearlyCollected()
+          && seats.stream().noneMatch(CellSeat::isLookedAtAgain)) {
         rounds.startAhead(filledSeats());
       }
       return;
@@ -168,6 +175,17 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     changed();
   }
 
+  /**
+   * A custodian whose engine hangs still answers probes, and would take its whole cell with it. If
+   * many cells lag, the pact is only busy, and must not be given more to do.
+   */
+  private void doubtLaggards() {
+    List<CellSeat> lagging = seats.stream().filter(CellSeat::isAwaited).toList();
+    if (lagging.size() <= Math.max(1, seats.size() / 16)) {
+      lagging.forEach(CellSeat::addUnderstudy);
+    }
+  }
+
   private CollectRequest.Builder collectRequest() {
     return CollectRequest.newBuilder()
         .setAttempt(attempt)
@@ -209,7 +227,7 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
   }
 
   private void resign() {
-    finish(Outcome.newBuilder().setRefusal(Outcome.Refusal.newBuilder().setResigned(true)).build());
+    finish(RESIGNATION);
   }
 
   /**

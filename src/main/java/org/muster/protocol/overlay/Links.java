@@ -134,22 +134,22 @@ public final class Links {
   }
 
   /**
-   * Dials a suspected site afresh, if it fell silent lately and may only have been cut off. After a cut
-   * has healed, the old link can stay silent for seconds.
+   * Dials a suspected site afresh, if it fell silent lately and may only have been cut off. After a
+   * cut has healed, the old link can stay silent for seconds.
    *
-   * @return whether {@code over} will be run, which is when the site is heard, refuses, or has had its time
+   * @return whether {@code over} will be run, which is when the site is heard, refuses, or has had
+   *     its time
    */
   boolean takeSecondLook(String site, Runnable over) {
     Contact contact = contacts.get(site);
-    if (contact == null
-        || !contact.suspected
-        || loop.now() - contact.suspectedAt > LATELY_MILLIS) {
+    if (contact == null || !contact.suspected || loop.now() - contact.suspectedAt > LATELY_MILLIS) {
       return false;
     }
     if (contact.onlookers.isEmpty()) {
       redial(contact);
       sendProbe(Route.direct(site), UNTIMED, List.of());
-      Cancellable limit = loop.schedule(patience.millis(contact, loop.now()), contact::endSecondLook);
+      Cancellable limit =
+          loop.schedule(patience.millis(contact, loop.now()), contact::endSecondLook);
       contact.onlookers.add(limit::cancel);
     }
     return contact.onlookers.add(over);

@@ -18,6 +18,8 @@ import org.muster.testing.simulation.world.World;
 public final class ModelSite implements History {
   private static final int BATCH_GAP_MILLIS = 700;
 
+  private static final int HANG_MILLIS = 86_400_000;
+
   private final String site;
   private final double size;
   private final double scale;
@@ -26,6 +28,7 @@ public final class ModelSite implements History {
   private final int phaseMillis;
   private MissingSite.@Nullable Reason absence;
   private boolean failing;
+  private boolean hanging;
   private double busyMillis;
   private long rowsRehashed;
 
@@ -41,6 +44,11 @@ public final class ModelSite implements History {
     this.cores = cores;
     this.clock = clock;
     phaseMillis = Math.floorMod(site.hashCode() * 7919, BATCH_GAP_MILLIS);
+  }
+
+  /** Its engine takes work from now on, and finishes none. */
+  public void hang() {
+    hanging = true;
   }
 
   public long sequenceAt(long worldMillis) {
@@ -112,7 +120,7 @@ public final class ModelSite implements History {
   /** Counts the work, and says how long it takes here. */
   double charge(double coreMillis) {
     busyMillis += coreMillis;
-    return coreMillis / cores;
+    return hanging ? HANG_MILLIS : coreMillis / cores;
   }
 
   void countRehashed(long rows) {

@@ -2,10 +2,14 @@ package org.muster.testing.simulation.pact;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.query.Terms;
 import org.muster.core.roster.Directory;
 import org.muster.protocol.overlay.Overlay;
+import org.muster.testing.simulation.model.Shape;
 import org.muster.testing.simulation.world.Host;
 import org.muster.testing.simulation.world.World;
 
@@ -14,6 +18,8 @@ import org.muster.testing.simulation.world.World;
  */
 class MuteMemberTest {
   private static final long READY_WITHIN_MILLIS = 120_000;
+  private static final Terms TERMS =
+      Terms.newBuilder().setMinCoverage(0.5).setDeadlineMillis(20_000).build();
 
   /** Every pair is tried, so the mute one is convener, delegate, witness and keeper in turn. */
   @ParameterizedTest
@@ -31,6 +37,35 @@ class MuteMemberTest {
             .as("%s is ready while site %d is mute", restarted, mute)
             .isTrue();
       }
+    }
+  }
+
+  /** Each site in turn, so that it is root for some questions and custodian for others. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takesNoOtherSiteOutOfAnAnswer(boolean onlyItsEngineHangs) {
+    for (int mute = 0; mute < 12; mute++) {
+      Pact pact = readyPact(12);
+      Site culprit = pact.sites().get(mute);
+      if (onlyItsEngineHangs) {
+        culprit.model().hang();
+      } else {
+        makeMute(pact, culprit);
+      }
+      Clients clients = new Clients(pact.world());
+      List<Reply> replies = new ArrayList<>();
+      for (Site asker : pact.sites()) {
+        if (!asker.equals(culprit)) {
+          clients.ask(asker, Shape.FLAGSHIP, TERMS, replies::add);
+          pact.world().runUntil(30_000, () -> clients.waiting() == 0);
+        }
+      }
+      assertThat(replies)
+          .as("while %s is mute", culprit)
+          .hasSize(11)
+          .allMatch(
+              reply ->
+                  reply instanceof Reply.Answered(Answer answer) && answer.covered().size() == 11);
     }
   }
 

@@ -9,8 +9,8 @@ import org.muster.core.runtime.Cancellable;
 import org.muster.testing.simulation.model.Shape;
 import org.muster.testing.simulation.pact.Answer;
 import org.muster.testing.simulation.pact.Faults.Outage;
-import org.muster.testing.simulation.pact.Site;
 import org.muster.testing.simulation.pact.Reply;
+import org.muster.testing.simulation.pact.Site;
 import org.muster.testing.simulation.world.Flakiness;
 
 /** Aimed blows at what random storms found only once in thousands of seeds. */
