@@ -23,7 +23,9 @@ import org.slf4j.LoggerFactory;
 final class Database implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Database.class);
   private static final int FORMAT_VERSION = 1;
+  private static final long CACHED_BYTES_KEPT = 16 << 20;
 
+  private final Limits limits;
   private final DuckDBConnection writer;
 
   /** Never runs a statement, so making a reader from it never waits for one. */
@@ -35,6 +37,7 @@ final class Database implements AutoCloseable {
   private long createdAtMillis;
 
   private Database(Path file, Limits limits) throws SQLException {
+    this.limits = limits;
     Properties settings = new Properties();
     settings.setProperty("threads", Integer.toString(limits.threads()));
     // In DuckDB 1.5.6 this optimizer fails internally on some nested filters of row_number().
@@ -61,7 +64,8 @@ final class Database implements AutoCloseable {
     Database database = new Database(folder.database(), limits);
     try {
       database.checkOwner(folder, site);
-      database.execute("SET enable_external_access = false; SET lock_configuration = true");
+      database.execute("SET enable_external_access = false; SET allowed_configs = ['memory_limit'];"
+              + " SET lock_configuration = true");
       return database;
     } catch (SQLException | StoreException e) {
       database.close();
@@ -148,6 +152,38 @@ final class Database implements AutoCloseable {
 
   synchronized void giveBack(DuckDBConnection reader) {
     idleReaders.push(reader);
+  }
+
+  /**
+   * DuckDB keeps every block that it has written or read until it meets its limit, so a site would
+   * grow with its logs. Lowering the limit for a moment makes it let go of the least used. That
+   * would fail a running statement, so it is done only while no reader is out, and the caller must
+   * keep writers away.
+   *
+   * @return the bytes that are still in use
+   */
+  long releaseCachedBlocks() throws SQLException {
+    long cached = memoryBytes("tag = 'BASE_TABLE'");
+    if (cached > 2 * CACHED_BYTES_KEPT) {
+      squeezeIfIdle(memoryBytes("true") - cached + CACHED_BYTES_KEPT);
+    }
+    return memoryBytes("true");
+  }
+
+  private synchronized void squeezeIfIdle(long bytes) throws SQLException {
+    if (idleReaders.size() == readers.size()) {
+      try {
+        execute("SET memory_limit = '" + bytes + "B'");
+      } catch (SQLException stillNeeded) {
+        LOG.debug("The cached blocks stay for now: {}", stillNeeded.getMessage());
+      }
+      execute("SET memory_limit = '" + limits.memoryMegabytes() + "MiB'");
+    }
+  }
+
+  private long memoryBytes(String condition) throws SQLException {
+    return number(writer, "SELECT sum(memory_usage_bytes) FROM duckdb_memory() WHERE " + condition)
+        .orElse(0);
   }
 
   /** Statements that are still running fail. */

@@ -42,6 +42,7 @@ public final class SiteStore implements Closeable {
   /** Null once closed, and while a failed disk keeps the database from opening again. */
   private volatile @Nullable Open open;
 
+  private volatile long memoryBytes;
   private boolean closed;
   private long blocklistsDeletedBefore;
   private long recordsDeletedBefore = Head.NEVER;
@@ -168,6 +169,16 @@ public final class SiteStore implements Closeable {
   /** The position in the last {@link Bookmark} that was committed for the source. */
   public Optional<String> position(String source) throws StoreException {
     return exclusively(open -> open.ledger.position(source));
+  }
+
+  /** To be called about once a minute. The system's own cache keeps what this lets go of. */
+  public void releaseMemory() throws StoreException {
+    memoryBytes = exclusively(open -> open.database.releaseCachedBlocks());
+  }
+
+  /** As of the last {@link #releaseMemory}. Returns at once. */
+  public long memoryBytes() {
+    return memoryBytes;
   }
 
   /** Hides older log records from snapshots that are opened from now on. */

@@ -139,7 +139,7 @@ final class Peer implements Closeable {
   private void serveHttp(
       Routes routes, ProtocolStack stack, NettyTransport transport, Checkup checkup)
       throws IOException {
-    PeerSite site = new PeerSite(loop, stack, transport, questions);
+    PeerSite site = new PeerSite(loop, stack, transport, questions, store);
     Pages.addTo(routes);
     SiteCalls.addTo(routes, site);
     HealthCalls.addTo(routes, checkup, site);

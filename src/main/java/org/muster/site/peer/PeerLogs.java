@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 /** Runs the log sources and the retention that a site's configuration asks for. */
 final class PeerLogs implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(PeerLogs.class);
-  private static final int RETENTION_EVERY_SECONDS = 60;
+  private static final int TIDY_EVERY_SECONDS = 60;
 
   private final Closer closer = Closer.create();
   private final Sources sources;
@@ -50,9 +50,9 @@ final class PeerLogs implements Closeable {
     Retention retention = retention(store, configuration.retention());
     Future<?> regularly =
         commons.housekeeping.scheduleWithFixedDelay(
-            () -> apply(retention),
-            ThreadLocalRandom.current().nextInt(RETENTION_EVERY_SECONDS),
-            RETENTION_EVERY_SECONDS,
+            () -> tidy(store, retention),
+            ThreadLocalRandom.current().nextInt(TIDY_EVERY_SECONDS),
+            TIDY_EVERY_SECONDS,
             TimeUnit.SECONDS);
     closer.register(() -> regularly.cancel(false));
   }
@@ -107,11 +107,12 @@ final class PeerLogs implements Closeable {
         gigabytes == null ? OptionalLong.empty() : OptionalLong.of((long) (gigabytes * 1e9)));
   }
 
-  private static void apply(Retention retention) {
+  private static void tidy(SiteStore store, Retention retention) {
     try {
       retention.apply(System.currentTimeMillis());
+      store.releaseMemory();
     } catch (StoreException e) {
-      LOG.warn("Old logs could not be dropped: {}", e.getMessage());
+      LOG.warn("The logs could not be tidied: {}", e.getMessage());
     }
   }
 }

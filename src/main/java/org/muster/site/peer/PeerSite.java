@@ -1,5 +1,6 @@
 package org.muster.site.peer;
 
+import org.muster.data.store.SiteStore;
 import java.io.IOException;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -16,12 +17,14 @@ final class PeerSite implements SiteView {
   private final ProtocolStack stack;
   private final NettyTransport transport;
   private final PeerQuestions questions;
+  private final SiteStore store;
 
-  PeerSite(Loop loop, ProtocolStack stack, NettyTransport transport, PeerQuestions questions) {
+  PeerSite(Loop loop, ProtocolStack stack, NettyTransport transport, PeerQuestions questions, SiteStore store) {
     this.loop = loop;
     this.stack = stack;
     this.transport = transport;
     this.questions = questions;
+    this.store = store;
   }
 
   @Override
@@ -65,6 +68,7 @@ final class PeerSite implements SiteView {
     counters.put("frames_dropped", traffic.framesDropped());
     counters.put("connections_made", traffic.connections());
     counters.put("links", (long) transport.links().size());
+    counters.put("store_memory_bytes", store.memoryBytes());
     return counters;
   }
 }

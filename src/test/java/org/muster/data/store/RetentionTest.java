@@ -52,6 +52,25 @@ class RetentionTest {
     }
   }
 
+  @Test
+  void oldLogsLeaveMemoryButNotWhileAQueryRuns() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      for (int batch = 0; batch < 16; batch++) {
+        store.append(flows(batch * 250_000L, 250_000));
+      }
+      try (Snapshot running = store.pin()) {
+        store.releaseMemory();
+        assertThat(store.memoryBytes()).isGreaterThan(32 << 20);
+      }
+      store.releaseMemory();
+      assertThat(store.memoryBytes()).isLessThan(24 << 20);
+      try (Snapshot after = store.pin()) {
+        String needsMemory = "SELECT count(DISTINCT ts) FROM " + after.relation(Table.FLOWS);
+        assertThat(Database.number(after.connection(), needsMemory)).hasValue(4_000_000);
+      }
+    }
+  }
+
   /** DuckDB frees no blocks while a statement that began before the deletion is running. */
   @Test
   void roomThatALongStatementHoldsCostsNoMoreRows() throws Exception {
