@@ -1,5 +1,6 @@
 package org.muster.cli;
 
+import org.muster.testing.chaos.SoakDrill;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -53,6 +54,7 @@ final class ChaosCommand implements Callable<Integer> {
     FANIN(16, 1, 0.1),
     SKEW(160, 20, 0.01),
     BLACKOUT(20, 1, 0.01),
+    SOAK(12, 1, 0.01),
     OVERLOAD(12, 1, 0.2);
 
     private final int sites;
@@ -77,6 +79,7 @@ final class ChaosCommand implements Callable<Integer> {
         "fanin: the root or a custodian struck at each step.",
         "skew: a join whose hot keys must be shared out.",
         "blackout: every peer killed at once.",
+        "soak: a steady load with churn, while no peer may grow. Give it --seconds 3600.",
         "overload: three times the load that it can serve."
       })
   private Name name;
@@ -89,7 +92,7 @@ final class ChaosCommand implements Callable<Integer> {
 
   @Option(
       names = "--churn",
-      description = "The percentage of sites struck each minute (100; for holes, 5).")
+      description = "The percentage of sites struck each minute (100; for holes, 5; for soak, 40).")
   private @Nullable Double churnPercent;
 
   @Option(
@@ -134,10 +137,13 @@ final class ChaosCommand implements Callable<Integer> {
   private List<Finding> drill() throws IOException, InterruptedException {
     Fleet fleet = pact.fleet(name.sites, name.sitesPerProcess);
     Chaos chaos = new Chaos(pact.scenario(name.scale), folder, spec.commandLine().getErr());
+    Drill drill = chosen();
+    List<String> javaOptions = new ArrayList<>(drill.javaOptions());
+    javaOptions.addAll(pact.javaOptions());
     try (LocalFleet local =
         new LocalFleet(
-            fleet, fleet.design(null, pact.javaOptions()), Optional.of(folder.resolve("logs")))) {
-      return chaos.drill(local, List.of(chosen()));
+            fleet, fleet.design(null, javaOptions), Optional.of(folder.resolve("logs")))) {
+      return chaos.drill(local, List.of(drill));
     }
   }
 
@@ -149,6 +155,7 @@ final class ChaosCommand implements Callable<Integer> {
       case FANIN -> FanInDrill.atEveryStep();
       case SKEW -> new SkewDrill();
       case BLACKOUT -> new BlackoutDrill(length, analysts);
+      case SOAK -> new SoakDrill(requireNonNullElse(churnPercent, 40.0), length, folder);
       case OVERLOAD -> new OverloadDrill(length);
     };
   }

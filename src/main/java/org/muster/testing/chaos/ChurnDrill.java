@@ -12,7 +12,7 @@ import org.muster.testing.fleet.LocalFleet;
 
 /** Faults on a schedule, while analysts ask back to back. */
 public record ChurnDrill(Churn churn, int analysts) implements Drill {
-  private static final long RESTART_MILLIS = 15_000;
+  static final long RESTART_MILLIS = 15_000;
 
   /** Short absences of every kind, cuts too, so that a short run meets many. */
   public static ChurnDrill rough(double percentPerMinute, Duration length, int analysts) {
@@ -51,10 +51,7 @@ public record ChurnDrill(Churn churn, int analysts) implements Drill {
     pact.inject(faults);
     clients.traffic().backToBack(analysts, Duration.ofMillis(churn.lengthMillis()));
     pact.awaitCalm();
-    Promises promises = new Promises(clients.history());
-    findings.add(promises.repliesComeInTime(health));
-    findings.add(promises.healthySitesAreCovered(health));
-    findings.add(promises.faultsBite(health));
+    findings.addAll(new Promises(clients.history()).underFaults(health));
     return findings;
   }
 }

@@ -8,4 +8,9 @@ import org.muster.testing.fleet.LocalFleet;
 public interface Drill {
   /** The findings are the drill's own. The promises that hold in every drill are checked later. */
   List<Finding> run(LocalFleet pact, Clients clients) throws IOException, InterruptedException;
+
+  /** What the peers' JVMs must be started with. */
+  default List<String> javaOptions() throws IOException {
+    return List.of();
+  }
 }

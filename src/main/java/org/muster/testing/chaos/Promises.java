@@ -155,6 +155,11 @@ final class Promises {
         breaches);
   }
 
+  /** Those that need to know which sites were healthy. */
+  List<Finding> underFaults(Health health) {
+    return List.of(repliesComeInTime(health), healthySitesAreCovered(health), faultsBite(health));
+  }
+
   Finding repliesComeInTime(Health health) {
     List<Inquiry> atHealthy =
         inquiries.stream()
