@@ -29,12 +29,19 @@ public final class Workspace implements AutoCloseable {
   private static final int MOST_STATEMENTS = 40;
   private static final Duration IDLE = Duration.ofSeconds(60);
 
+  /**
+   * Each statement leaves about a kilobyte of dead entries in DuckDB's eviction queues, which it
+   * clears only once they hold tens of megabytes. So the database is replaced now and then.
+   */
+  private static final int USES_OF_A_DATABASE = 4_000;
+
   private record Prepared(PreparedStatement statement, long usedAtNanos) {}
 
   private final SequencedMap<String, Prepared> statements = new LinkedHashMap<>();
   private final Path spillDirectory;
   private final Semaphore heapKilobytes;
   private int reservedKilobytes;
+  private int uses;
   private @Nullable Connection connection;
 
   /** All the workers of a process share one allowance of heap, with a permit for each kilobyte. */
@@ -53,12 +60,13 @@ public final class Workspace implements AutoCloseable {
 
   /** Planning takes longer than running does on a few thousand rows, so plans are kept. */
   PreparedStatement prepared(String sql) throws SQLException {
+    Connection database = connection();
     Prepared known = statements.remove(sql);
     // The driver closes a statement that fails.
     PreparedStatement statement =
         known != null && !known.statement.isClosed()
             ? known.statement
-            : connection().prepareStatement(sql);
+            : database.prepareStatement(sql);
     statements.put(sql, new Prepared(statement, System.nanoTime()));
     return statement;
   }
@@ -70,6 +78,9 @@ public final class Workspace implements AutoCloseable {
   public void tidy() {
     heapKilobytes.release(reservedKilobytes);
     reservedKilobytes = 0;
+    if (uses >= USES_OF_A_DATABASE) {
+      close();
+    }
     while (statements.size() > MOST_STATEMENTS
         || (!statements.isEmpty()
             && System.nanoTime() - statements.firstEntry().getValue().usedAtNanos
@@ -104,6 +115,7 @@ public final class Workspace implements AutoCloseable {
       }
       connection = opened;
     }
+    uses++;
     return connection;
   }
 
@@ -117,6 +129,7 @@ public final class Workspace implements AutoCloseable {
       LOG.warn("Could not close a worker's database: {}", e.getMessage());
     }
     connection = null;
+    uses = 0;
     statements.clear();
   }
 }
