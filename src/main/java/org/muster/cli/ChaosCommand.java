@@ -1,6 +1,5 @@
 package org.muster.cli;
 
-import org.muster.testing.chaos.SoakDrill;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -21,6 +20,7 @@ import org.muster.testing.chaos.FanInDrill;
 import org.muster.testing.chaos.Finding;
 import org.muster.testing.chaos.OverloadDrill;
 import org.muster.testing.chaos.SkewDrill;
+import org.muster.testing.chaos.SoakDrill;
 import org.muster.testing.fleet.Fleet;
 import org.muster.testing.fleet.LocalFleet;
 import picocli.CommandLine.Command;

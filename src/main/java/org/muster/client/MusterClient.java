@@ -17,8 +17,8 @@ import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -132,10 +132,15 @@ public final class MusterClient {
     return response.body();
   }
 
-  /** HttpClient's own timeout ends with the headers, and a peer can stall after them. */
+  /**
+   * HttpClient's own timeout ends with the headers, and a peer can stall after them. Its sendAsync
+   * delivers through the common pool, whose one thread on a small machine may be busy for long.
+   */
   private <T> HttpResponse<T> exchange(
       HttpRequest.Builder request, BodyHandler<T> handler, Duration patience) throws IOException {
-    CompletableFuture<HttpResponse<T>> response = HTTP.sendAsync(request.build(), handler);
+    HttpRequest built = request.build();
+    FutureTask<HttpResponse<T>> response = new FutureTask<>(() -> HTTP.send(built, handler));
+    Thread.startVirtualThread(response);
     try {
       return response.get(patience.toMillis(), TimeUnit.MILLISECONDS);
     } catch (InterruptedException interrupted) {

@@ -64,7 +64,8 @@ final class Database implements AutoCloseable {
     Database database = new Database(folder.database(), limits);
     try {
       database.checkOwner(folder, site);
-      database.execute("SET enable_external_access = false; SET allowed_configs = ['memory_limit'];"
+      database.execute(
+          "SET enable_external_access = false; SET allowed_configs = ['memory_limit'];"
               + " SET lock_configuration = true");
       return database;
     } catch (SQLException | StoreException e) {

@@ -1,12 +1,12 @@
 package org.muster.site.peer;
 
-import org.muster.data.store.SiteStore;
 import java.io.IOException;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import org.muster.core.runtime.Loop;
 import org.muster.core.transport.netty.NettyTransport;
 import org.muster.core.transport.netty.Traffic;
+import org.muster.data.store.SiteStore;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.recovery.Standing;
 import org.muster.site.api.SiteView;
@@ -19,7 +19,12 @@ final class PeerSite implements SiteView {
   private final PeerQuestions questions;
   private final SiteStore store;
 
-  PeerSite(Loop loop, ProtocolStack stack, NettyTransport transport, PeerQuestions questions, SiteStore store) {
+  PeerSite(
+      Loop loop,
+      ProtocolStack stack,
+      NettyTransport transport,
+      PeerQuestions questions,
+      SiteStore store) {
     this.loop = loop;
     this.stack = stack;
     this.transport = transport;

@@ -1,24 +1,21 @@
 package org.muster.testing.chaos;
 
-import org.muster.core.roster.SeededPact;
 import com.google.common.base.Joiner;
-import java.util.EnumMap;
-import java.util.Map;
-import java.time.Instant;
 import java.io.File;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.muster.core.roster.SeededPact;
 import org.muster.testing.fleet.Counters;
 import org.muster.testing.fleet.LocalFleet;
 
@@ -64,8 +61,11 @@ final class Footprints {
         Counters counters = Counters.read(pact.fleet(), watched);
         for (int site : counters.bySite().keySet()) {
           for (Map.Entry<Gauge, Long> figure : read(site, counters, period).entrySet()) {
-            readings.add(new Gauge.Reading(due.toSeconds(), site, figure.getKey(), figure.getValue()));
-            csv.write(Joiner.on(',').join(due.toSeconds(), site, figure.getKey(), figure.getValue()) + "\n");
+            readings.add(
+                new Gauge.Reading(due.toSeconds(), site, figure.getKey(), figure.getValue()));
+            csv.write(
+                Joiner.on(',').join(due.toSeconds(), site, figure.getKey(), figure.getValue())
+                    + "\n");
           }
         }
         csv.flush();
@@ -81,12 +81,14 @@ final class Footprints {
     figures.put(Gauge.THREADS, (long) entries(Path.of("/proc", pid, "task")).size());
     figures.put(Gauge.DESCRIPTORS, (long) entries(Path.of("/proc", pid, "fd")).size());
     figures.put(
-        Gauge.TEMPORARY_FILES,
+        Gauge.FILES,
         filesUnder(peersTemporaryFolder.toFile())
-            + filesUnder(pact.share().folder().resolve("state", SeededPact.siteName(site)).toFile()));
+            + filesUnder(
+                pact.share().folder().resolve("state", SeededPact.siteName(site)).toFile()));
     figures.put(Gauge.STORE, storeBytes / 1000);
     if (site >= COLLECTED_SITES) {
-      figures.put(Gauge.RESIDENT, (counters.value(site, "process_resident_bytes") - storeBytes) / 1000);
+      figures.put(
+          Gauge.RESIDENT, (counters.value(site, "process_resident_bytes") - storeBytes) / 1000);
     } else if (period % PERIODS_PER_COLLECTION == 0) {
       String name = "site-%d-minute-%03d.txt".formatted(site, period / PERIODS_PER_COLLECTION);
       figures.put(Gauge.LIVE_HEAP, liveHeapBytes(pid, name) / 1000);

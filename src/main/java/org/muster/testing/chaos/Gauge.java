@@ -2,8 +2,9 @@ package org.muster.testing.chaos;
 
 import static java.util.stream.Collectors.averagingDouble;
 import static java.util.stream.Collectors.groupingBy;
-import java.util.Collections;
+
 import com.google.common.math.Quantiles;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 
@@ -14,7 +15,7 @@ import java.util.Locale;
 enum Gauge {
   THREADS("Threads", 2, 0),
   DESCRIPTORS("Descriptors", 4, 0),
-  TEMPORARY_FILES("Temporary files", 2, 0),
+  FILES("Files, temporary ones too, but for answers and the audit log", 2, 0),
 
   /** A peer remembers each question for an hour, and the name of each answer that it keeps. */
   LIVE_HEAP("The heap after a full collection, in kB", 1_000, 0.4),
@@ -22,7 +23,9 @@ enum Gauge {
   /** DuckDB's allocator swings by tens of megabytes, and its medians by a few. */
   RESIDENT("Resident memory but for the store's, in kB", 10_000, 0),
 
-  /** New rows stay in memory until a checkpoint, so this is a sawtooth. It has a ceiling instead. */
+  /**
+   * New rows stay in memory until a checkpoint, so this is a sawtooth. It has a ceiling instead.
+   */
   STORE("The store's memory, in kB", 0, 0);
 
   private static final long MOST_STORE_KILOBYTES = 64_000;
@@ -54,7 +57,8 @@ enum Gauge {
             ? MOST_STORE_KILOBYTES
             : before + allowance + allowancePerQuestion * questionsPerSecond * seconds / 3;
     return new Finding(
-        String.format(Locale.ROOT, "%s: %,.0f, then %,.0f; at most %,.0f", title, before, after, most),
+        String.format(
+            Locale.ROOT, "%s: %,.0f, then %,.0f; at most %,.0f", title, before, after, most),
         false,
         middle.size() + last.size(),
         after > most ? List.of("It has grown. footprint.csv has every reading.") : List.of());

@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import org.muster.testing.fleet.Churn;
 import org.muster.testing.fleet.Fault;
@@ -16,8 +15,8 @@ import org.muster.testing.fleet.Health;
 import org.muster.testing.fleet.LocalFleet;
 
 /**
- * A long, steady load. Some peers keep failing; the others stay up, and must not grow. Nobody joins,
- * because a larger pact rightly takes more descriptors.
+ * A long, steady load. Some peers keep failing; the others stay up, and must not grow. Nobody
+ * joins, because a larger pact rightly takes more descriptors.
  */
 public record SoakDrill(double percentPerMinute, Duration length, Path folder) implements Drill {
   private static final double QUESTIONS_PER_SECOND = 6;
@@ -41,8 +40,9 @@ public record SoakDrill(double percentPerMinute, Duration length, Path folder) i
     List<Fault> faults =
         new Churn(percentPerMinute, MEAN_ABSENCE_MILLIS, KINDS, length.toMillis(), -1)
             .schedule(pact.fleet(), System.currentTimeMillis()).stream()
-            .filter(fault -> fault.process() > pact.fleet().processOf(Footprints.WATCHED_SITES - 1))
-            .toList();
+                .filter(
+                    fault -> fault.process() > pact.fleet().processOf(Footprints.WATCHED_SITES - 1))
+                .toList();
     pact.inject(faults);
     var load = new FutureTask<>(() -> clients.traffic().steady(QUESTIONS_PER_SECOND, length));
     Thread.startVirtualThread(load);
