@@ -11,6 +11,7 @@ import picocli.CommandLine;
 final class Screen {
   private Screen() {}
 
+  @SuppressWarnings("SystemConsoleNull") // It can be null again since JDK 25.
   static boolean isTerminal() {
     Console console = System.console();
     return console != null && console.isTerminal();

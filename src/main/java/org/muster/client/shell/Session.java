@@ -54,7 +54,7 @@ final class Session {
               refusal ->
                   out.println(
                       "To accept that, type \\coverage "
-                          + 100 * refusal.reached() / refusal.members() / 100.0
+                          + Math.floorDiv(100 * refusal.reached(), refusal.members()) / 100.0
                           + " and ask again."));
     }
   }

@@ -38,6 +38,7 @@ public record Flow(
    * The rows for a record of both directions. An unanswered connection has no second row, or the
    * victims of a scan would look like sources.
    */
+  @SuppressWarnings("ArgumentSelectionDefectChecker") // The reply goes the other way.
   public List<Flow> withReply(long packetsBack, long bytesBack, @Nullable Integer flagsBack) {
     if (packetsBack == 0 && bytesBack == 0) {
       return List.of(this);

@@ -1,4 +1,4 @@
 package org.muster.data.engine;
 
-/** A site's row in the {@code sites} table. */
+/** A site's row in the table of sites. */
 public record SiteProfile(String site, String kind, String region) {}

@@ -13,6 +13,7 @@ final class ThreadPriority {
   private ThreadPriority() {}
 
   /** Java's own priorities do nothing on Linux, where {@code nice} acts on the calling thread. */
+  @SuppressWarnings("ThreadPriorityCheck")
   static void lower() {
     if (!"Linux".equals(System.getProperty("os.name"))) {
       Thread.currentThread().setPriority(Thread.MIN_PRIORITY);

@@ -64,7 +64,7 @@ public final class Planner {
     CodedInputStream bytes = plan.toByteString().newCodedInput();
     bytes.setRecursionLimit(MAX_NESTING);
     try {
-      Plan.parseFrom(bytes);
+      var _ = Plan.parseFrom(bytes);
     } catch (IOException e) {
       throw new Rejection(TOO_DEEP);
     }

@@ -60,7 +60,7 @@ final class Gossip {
 
   /** Now and then tells a neighbour this peer's digest. When the two agree, that is all. */
   void start() {
-    long gap = MEAN_GAP_MILLIS / 2 + overlay.loop().random().nextInt(MEAN_GAP_MILLIS);
+    int gap = MEAN_GAP_MILLIS / 2 + overlay.loop().random().nextInt(MEAN_GAP_MILLIS);
     overlay
         .loop()
         .schedule(

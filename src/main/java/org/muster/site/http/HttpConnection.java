@@ -176,7 +176,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void closeAfter(ChannelHandlerContext context, Duration delay) {
     stopClock();
     timeout =
-        context.executor().schedule(() -> context.close(), delay.toMillis(), TimeUnit.MILLISECONDS);
+        context
+            .executor()
+            .schedule(
+                () -> {
+                  var _ = context.close();
+                },
+                delay.toMillis(),
+                TimeUnit.MILLISECONDS);
   }
 
   private void stopClock() {

@@ -73,7 +73,10 @@ final class Commons implements Closeable {
     closer.register(housekeeping::shutdown);
     closer.register(loops::close);
     closer.register(workers::close);
-    closer.register(() -> httpThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS));
+    closer.register(
+        () -> {
+          var _ = httpThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        });
   }
 
   /** Rosters are immutable, so peers with one charter start from one copy. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
@@ -48,7 +49,9 @@ class IngestBenchmark {
     String source = "[[sources]]\nformat = 'netflow'\nlisten = '127.0.0.1:" + port + "'";
     try (LoneSite peer = new LoneSite(folder, source, ALL_COMPILERS);
         DatagramChannel exporter = DatagramChannel.open()) {
-      exporter.connect(new InetSocketAddress("127.0.0.1", port)).write(template());
+      exporter
+          .connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port))
+          .write(template());
       ProcessHandle process = peer.site().process().handle().orElseThrow();
       phase(peer, exporter, WARM_UP_SECONDS, new ArrayList<>());
       String core = System.getProperty("core", "0");

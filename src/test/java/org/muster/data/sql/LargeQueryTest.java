@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Plan;
@@ -27,7 +28,7 @@ final class LargeQueryTest {
     try (LocalPact pact = new LocalPact(folder, 1)) {
       Plan plan = new Planner().plan(SQL, Instant.EPOCH);
       CompletableFuture<String> rows = CompletableFuture.supplyAsync(() -> pact.run(plan, 1));
-      org.awaitility.Awaitility.await()
+      Awaitility.await()
           .pollInterval(10, TimeUnit.MILLISECONDS)
           .atMost(2, TimeUnit.MINUTES)
           .ignoreExceptions()

@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.muster.data.sql.reference.Rows;
 
 /**
@@ -81,8 +82,7 @@ record SqlFile(Path path, List<Case> cases) {
   }
 
   /** One test for each case, in all files, that the filter passes. */
-  static Stream<DynamicTest> tests(
-      Predicate<Case> filter, org.junit.jupiter.api.function.ThrowingConsumer<Case> test)
+  static Stream<DynamicTest> tests(Predicate<Case> filter, ThrowingConsumer<Case> test)
       throws IOException {
     return all().stream()
         .flatMap(

@@ -98,7 +98,7 @@ final class RollCallCosts {
         startedAt.size(),
         waits.get(waits.size() / 2),
         waits.getLast(),
-        (bytesSent() - before - 2 * idle) / waits.size() >> 10,
+        (bytesSent() - before - 2 * idle) / waits.size() / 1024,
         idle / CHURN_SECONDS / sites,
         mostHeardFrom());
   }

@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -303,7 +304,7 @@ class PostgresServerTest {
         new PostgresServer.Services(pact, token -> Optional.ofNullable(callers.get(token)), tls));
   }
 
-  private java.sql.Connection connect(String token, String options) throws SQLException {
+  private Connection connect(String token, String options) throws SQLException {
     return DriverManager.getConnection("jdbc:" + url(options), "anyone", token);
   }
 

@@ -23,7 +23,7 @@ final class DataRecord {
   }
 
   /** A template may name an element twice, as for a tunnel. The first that is set counts. */
-  @SuppressWarnings("EnumOrdinal") // An EnumMap would box every value of every record.
+  // An EnumMap would box every value of every record.
   void set(Element element, long value) {
     if (get(element) == 0) {
       values[element.ordinal()] = value;
@@ -31,7 +31,6 @@ final class DataRecord {
     }
   }
 
-  @SuppressWarnings("EnumOrdinal")
   void setWide(Element element, long high, long low) {
     if (!has(element)) {
       highHalves[element.ordinal()] = high;
@@ -39,13 +38,11 @@ final class DataRecord {
     }
   }
 
-  @SuppressWarnings("EnumOrdinal")
   boolean has(Element element) {
     return (present & 1L << element.ordinal()) != 0;
   }
 
   /** Zero if absent. */
-  @SuppressWarnings("EnumOrdinal")
   long get(Element element) {
     return has(element) ? values[element.ordinal()] : 0;
   }
@@ -97,7 +94,6 @@ final class DataRecord {
     return has(preferred) ? preferred : otherwise;
   }
 
-  @SuppressWarnings("EnumOrdinal")
   private IpAddress address(Element element, boolean ipv6) {
     if (!has(element)) {
       throw new MalformedException(DropReason.MISSING_FIELD, "a record without both addresses");

@@ -74,6 +74,6 @@ record FlowTimes(long startMillis, @Nullable Integer durationMillis) {
   private static long fromNtp(long ntp, Header header) {
     long exportSeconds = header.exportMillis() / 1000;
     long seconds = exportSeconds + (int) ((ntp >>> 32) - NTP_SECONDS_AT_1970 - exportSeconds);
-    return seconds * 1000 + ((ntp & 0xffff_ffffL) * 1000 >>> 32);
+    return seconds * 1000 + (((ntp & 0xffff_ffffL) * 1000) >>> 32);
   }
 }

@@ -53,6 +53,6 @@ final class WaitingSets {
   }
 
   private static long weight(Waiting waiting) {
-    return OVERHEAD_BYTES + waiting.set().size();
+    return (long) OVERHEAD_BYTES + waiting.set().size();
   }
 }

@@ -3,6 +3,7 @@ package org.muster.data.sql.bind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.muster.data.sql.syntax.Rejection;
 import org.muster.data.sql.syntax.Syntax;
 import org.muster.data.sql.tree.Constant;
@@ -73,7 +74,7 @@ final class ConstantTables {
       throw new Rejection("generate_series gives at most " + MAX_ROWS + " rows");
     }
     long count = Math.floorDiv(last - first, step) + 1;
-    return java.util.stream.LongStream.range(0, count)
+    return LongStream.range(0, count)
         .<Term>mapToObj(i -> new Constant(type, first + i * step))
         .toList();
   }

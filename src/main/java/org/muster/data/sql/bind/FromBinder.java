@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.muster.core.plan.Call.Operator;
+import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
 import org.muster.data.sql.syntax.Rejection;
@@ -76,7 +77,7 @@ final class FromBinder {
     Table table = Schema.find(name).orElseThrow(() -> Spelling.unknown("table", name, known));
     Map<Variable, Integer> columns = new LinkedHashMap<>();
     List<String> names = new ArrayList<>();
-    for (org.muster.core.plan.Column column : Schema.columns(table)) {
+    for (Column column : Schema.columns(table)) {
       columns.put(
           new Variable(
               column.getName(),

@@ -1,5 +1,6 @@
 package org.muster.data.sql.bind;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +44,7 @@ final class Functions {
 
   /** Adds a function under each of its names, which are separated by spaces. */
   void add(String names, int fewest, int most, Function<Arguments, Term> build) {
-    com.google.common.base.Splitter.on(' ')
+    Splitter.on(' ')
         .split(names)
         .forEach(name -> entries.put(name, new Entry(fewest, most, build)));
   }

@@ -1,5 +1,6 @@
 package org.muster.data.sql.bind;
 
+import com.google.common.base.Splitter;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
@@ -40,7 +41,7 @@ final class Literals {
     if (!text.matches("\\{[^{}\"\\\\]*}")) {
       throw new Rejection("write the array as ARRAY['a', 'b']");
     }
-    return com.google.common.base.Splitter.on(',')
+    return Splitter.on(',')
         .trimResults()
         .omitEmptyStrings()
         .splitToStream(text.substring(1, text.length() - 1))

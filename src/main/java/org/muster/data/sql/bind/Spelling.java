@@ -1,7 +1,9 @@
 package org.muster.data.sql.bind;
 
+import com.google.common.base.Ascii;
 import java.util.Collection;
 import java.util.Comparator;
+import org.apache.commons.text.similarity.LevenshteinDistance;
 import org.muster.data.sql.syntax.Rejection;
 
 /** Suggests what a misspelt name was meant to be. */
@@ -22,7 +24,6 @@ final class Spelling {
   }
 
   private static int distance(String one, String other) {
-    return org.apache.commons.text.similarity.LevenshteinDistance.getDefaultInstance()
-        .apply(com.google.common.base.Ascii.truncate(one, 64, ""), other);
+    return LevenshteinDistance.getDefaultInstance().apply(Ascii.truncate(one, 64, ""), other);
   }
 }

@@ -1,5 +1,6 @@
 package org.muster.data.sql.bind;
 
+import com.google.common.base.Splitter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -118,8 +119,7 @@ final class TextFunctions {
   }
 
   private static Term format(Arguments call) {
-    List<String> pieces =
-        com.google.common.base.Splitter.on("%s").splitToList(call.constantText(0));
+    List<String> pieces = Splitter.on("%s").splitToList(call.constantText(0));
     if (pieces.size() != call.size()
         || pieces.stream().anyMatch(piece -> piece.replace("%%", "").contains("%"))) {
       throw new Rejection("format supports one %s for each argument, and %%");

@@ -1,5 +1,7 @@
 package org.muster.data.sql.distribute;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,8 +13,7 @@ final class CommonRelations {
   /** Peers refuse deeply nested messages, so a long chain is cut into shared pieces too. */
   private static final int MAX_DEPTH = 16;
 
-  private final com.google.common.collect.Multiset<Relation> uses =
-      com.google.common.collect.HashMultiset.create();
+  private final Multiset<Relation> uses = HashMultiset.create();
   private final Map<Relation, Integer> numbers = new HashMap<>();
   private final List<Relation> shared = new ArrayList<>();
 

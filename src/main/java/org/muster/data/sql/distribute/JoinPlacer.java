@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.muster.core.plan.Call.Operator;
+import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Table;
 import org.muster.data.sql.distribute.Placed.Where;
 import org.muster.data.sql.tree.Apply;
@@ -44,6 +45,7 @@ record JoinPlacer(Shipping shipping, Node.Join join, Placed left, Placed right) 
         .findFirst();
   }
 
+  @SuppressWarnings("ArgumentSelectionDefectChecker") // The sides are meant to swap.
   Placed place() {
     boolean copiesRight = join.kind() != Kind.FULL;
     if (left.isWhole() && right.isWhole()) {
@@ -255,7 +257,7 @@ record JoinPlacer(Shipping shipping, Node.Join join, Placed left, Placed right) 
     }
 
     Route route(boolean byPrefix, boolean spread) {
-      return new Route(org.muster.core.plan.Exchange.Distribution.HASH, keys, byPrefix, spread);
+      return new Route(Exchange.Distribution.HASH, keys, byPrefix, spread);
     }
   }
 }

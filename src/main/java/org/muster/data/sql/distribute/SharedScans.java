@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -37,8 +38,7 @@ final class SharedScans {
   private record Reading(
       Shape shape, Map<Variable, Term> values, Map<Variable, Aggregation> measures) {}
 
-  private final Map<Table, Map<Integer, Variable>> commonColumns =
-      new java.util.EnumMap<>(Table.class);
+  private final Map<Table, Map<Integer, Variable>> commonColumns = new EnumMap<>(Table.class);
   private final Map<Shape, List<Reading>> readings = new LinkedHashMap<>();
   private final Map<Object, Variable> results = new HashMap<>();
   private final Predicate<Node> isCandidate;

@@ -1,5 +1,6 @@
 package org.muster.data.sql.explain;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -44,7 +45,7 @@ record Described(String text, Set<String> sources) {
           .buildOrThrow();
 
   Described {
-    text = com.google.common.base.Ascii.truncate(text, MAX_TEXT, "...");
+    text = Ascii.truncate(text, MAX_TEXT, "...");
   }
 
   static Described from(String text, List<Described> parts) {

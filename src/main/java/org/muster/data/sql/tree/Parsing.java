@@ -1,5 +1,6 @@
 package org.muster.data.sql.tree;
 
+import com.google.common.base.Ascii;
 import java.math.BigDecimal;
 import java.util.Locale;
 import org.muster.core.schema.IpNetwork;
@@ -36,12 +37,7 @@ public final class Parsing {
         type.isAddress() && text.contains("/")
             ? "; a network must have no bits set after its prefix"
             : "";
-    return new Rejection(
-        "'"
-            + com.google.common.base.Ascii.truncate(text, 60, "...")
-            + "' is not a valid "
-            + type
-            + hint);
+    return new Rejection("'" + Ascii.truncate(text, 60, "...") + "' is not a valid " + type + hint);
   }
 
   private static BigDecimal finite(String text) {

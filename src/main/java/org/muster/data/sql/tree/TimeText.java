@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +70,7 @@ public final class TimeText {
     String text = written.toLowerCase(Locale.ROOT);
     if (text.startsWith("p")) {
       try {
-        return java.util.concurrent.TimeUnit.MICROSECONDS.convert(Duration.parse(text));
+        return TimeUnit.MICROSECONDS.convert(Duration.parse(text));
       } catch (DateTimeException e) {
         throw Parsing.invalid(written, SqlType.INTERVAL);
       }

@@ -22,7 +22,6 @@ import org.muster.core.query.CoveredSite;
  * the attack load's, with sizes and times measured on the real engine. The rest exist to give the
  * dataflow other plans to get wrong.
  */
-@SuppressWarnings("ImmutableEnumChecker") // Records of numbers, and a message.
 public enum Shape {
   FLAGSHIP(
       20,

@@ -5,7 +5,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The scenarios, by name. */
-@SuppressWarnings("ImmutableEnumChecker") // The functions are static methods.
 public enum Scenario {
   MIXED(MixedFaults::run),
   FAN_IN_COLLAPSE(FanInCollapse::run),

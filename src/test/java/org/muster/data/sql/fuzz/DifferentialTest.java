@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -131,7 +132,7 @@ final class DifferentialTest {
 
   private static List<Trial> run(Postgres postgres, int pactNumber, List<Integer> seeds)
       throws IOException, SQLException {
-    Random random = new Random(new java.util.SplittableRandom(pactNumber).nextLong());
+    Random random = new Random(new SplittableRandom(pactNumber).nextLong());
     // Some sites are missing, and now and then all but one.
     List<Integer> sites =
         pactNumber % 10 == 5

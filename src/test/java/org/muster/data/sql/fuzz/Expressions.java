@@ -2,6 +2,7 @@ package org.muster.data.sql.fuzz;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import java.util.List;
 import java.util.Map;
@@ -127,11 +128,7 @@ final class Expressions {
   }
 
   String pick(String choices) {
-    return pick(
-        com.google.common.base.Splitter.onPattern("[;\n]")
-            .trimResults()
-            .omitEmptyStrings()
-            .splitToList(choices));
+    return pick(Splitter.onPattern("[;\n]").trimResults().omitEmptyStrings().splitToList(choices));
   }
 
   boolean chance(int percent) {

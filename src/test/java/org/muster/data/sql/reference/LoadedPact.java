@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Table;
 import org.muster.core.query.Batch;
@@ -46,9 +47,7 @@ public final class LoadedPact implements AutoCloseable {
   /** These logs are too small to have keys that the dataflow would spread, so the commonest are. */
   private Layout layout(Plan plan, int partitions) {
     Layout.Builder layout = Layout.newBuilder().setPartitions(partitions);
-    if (partitions > 1
-        && plan.getExchangesList().stream()
-            .anyMatch(org.muster.core.plan.Exchange::hasSpreadAgainst)) {
+    if (partitions > 1 && plan.getExchangesList().stream().anyMatch(Exchange::hasSpreadAgainst)) {
       for (Batch batch :
           pact.seal(Query.newBuilder().setPlan(plan).build()).getFirst().getBatchesList()) {
         if (plan.getExchanges(batch.getExchange()).hasSpreadAgainst()) {

@@ -1,6 +1,8 @@
 package org.muster.data.sql.reference;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -15,6 +17,7 @@ import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Instant;
+import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -158,19 +161,18 @@ public final class Postgres implements AutoCloseable {
 
     /** The value as an answer would show it. */
     private static JsonNode value(@Nullable String text, String type) {
-      com.fasterxml.jackson.databind.node.JsonNodeFactory json =
-          com.fasterxml.jackson.databind.node.JsonNodeFactory.instance;
+      JsonNodeFactory json = JsonNodeFactory.instance;
       if (text == null) {
         return json.nullNode();
       }
       return switch (type) {
         case "boolean" -> json.booleanNode(text.equals("t"));
         case "integer", "bigint", "numeric", "double precision" ->
-            com.fasterxml.jackson.databind.node.DecimalNode.valueOf(new BigDecimal(text));
+            DecimalNode.valueOf(new BigDecimal(text));
         case "timestamp" -> {
           Instant time = Instant.parse(text.replace(' ', 'T').replace("+00", "") + "Z");
           yield json.textNode(
-              time.getNano() % 1_000_000 == 0
+              time.get(ChronoField.NANO_OF_SECOND) % 1_000_000 == 0
                   ? Timestamps.format(time.toEpochMilli())
                   : time.toString());
         }
