@@ -48,6 +48,7 @@ final class TextFunctions {
     functions.add("translate", 3, call -> onTexts(Operator.TRANSLATE, call));
     functions.add("replace", 3, call -> onTexts(Operator.REPLACE, call));
     functions.add("reverse", 1, call -> onTexts(Operator.REVERSE, call));
+    functions.add("initcap", 1, call -> onTexts(Operator.CAPITALISE, call));
     functions.add("md5", 1, call -> onTexts(Operator.MD5, call));
     functions.add("substring substr", 2, 3, TextFunctions::substring);
     functions.add("position strpos", 2, call -> position(call.text(0), call.text(1)));
