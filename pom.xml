@@ -308,7 +308,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>${test.jvm.options}</argLine>
+          <!-- Simulated peers would warn of thousands of faults. -->
+          <argLine>${test.jvm.options} -Dorg.slf4j.simpleLogger.log.org.muster.protocol=error</argLine>
         </configuration>
       </plugin>
       <plugin>

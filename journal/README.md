@@ -14,6 +14,8 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [sealed-cells.md](sealed-cells.md): exact answers while sites fail
 - [tracks.md](tracks.md): making every hop direct
 - [failover.md](failover.md): twins, hedging, and who gets a role
+- [hot-keys.md](hot-keys.md): a join whose rows crowd on a few keys
+- [keeping-answers.md](keeping-answers.md): IDs, keepers and repair
 - [filter-pass.md](filter-pass.md): a first pass that only filters, built and left out
 - [links.md](links.md): TLS, framing and pacing
 - [roster.md](roster.md), [roll-calls.md](roll-calls.md): membership with no operator
@@ -31,10 +33,16 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [site-rules.md](site-rules.md): policy, audit and signatures
 - [analyst-tools.md](analyst-tools.md), [postgres-protocol.md](postgres-protocol.md): the clients
 - [peer-footprint.md](peer-footprint.md): what a peer's JVM costs
+- [long-runs.md](long-runs.md): what grew in a long run, and what still does
 
 **Testing, and what it found**
 - [simulator.md](simulator.md), [simulator-findings.md](simulator-findings.md)
 - [synthetic-load.md](synthetic-load.md), [fault-runs.md](fault-runs.md), [builds-and-test-pacts.md](builds-and-test-pacts.md)
 - [outside-check.md](outside-check.md): the promises, checked from outside
+- [fresh-machine.md](fresh-machine.md): the README's commands, for a new user on two cores
 - [snapshot-race.md](snapshot-race.md): the one bug that gave wrong answers under load
 - [mute-members.md](mute-members.md): a member that is linked and says nothing
+
+**What is missing.** Some choices were argued and never measured against another. Their entries say so:
+sealed cells (whose figures come from an earlier timing model), tracks, keeping answers, the roster's
+records, the analysts' tools, PostgreSQL's protocol, and builds and test pacts.

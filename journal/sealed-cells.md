@@ -49,3 +49,10 @@ only slow, its round may still win.
 The starting design suggested sealing by 40% of the deadline. In a surge nearly all of a query's time
 is queueing at the sites, so that would leave out healthy sites at 8 s when the tail after a seal
 needs about 2. The ceilings are counted back from the deadline instead (`dataflow.Timetable`).
+
+## Wrong guesses
+
+- We trusted the root to watch every custodian on the reducers' behalf. One that only the root could reach
+  [stalled the query](simulator-findings.md).
+- We took the ceilings for the lever in a surge, and moved one 1.5 s earlier. It
+  [did not visibly help](attack-runs.md).

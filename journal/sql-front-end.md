@@ -59,3 +59,7 @@ the rarer spelling. `#` and `<<= ANY` get a stand-in of the same length, so posi
   planning anything at all in a fresh JVM.
 - I asked the serializer to skip empty lists, to keep the tree small. The empty grouping set of
   `ROLLUP` is an empty list, so the grand total vanished. The random queries found it.
+- `SourceText` had a short pattern of its own for strings and comments, and it did not know that comments
+  nest. After `/* a /* b */ it's */` it took `'ABC'` for code and put it in lower case: **a wrong answer**.
+  The shell and the PostgreSQL server had two more such patterns, and comparing the three showed it. All now
+  use `Lexeme` (`0698d9e`). The random queries have no comments, so they could not have found it.

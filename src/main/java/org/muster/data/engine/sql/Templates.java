@@ -56,7 +56,9 @@ final class Templates {
                   + " WHEN $2 = '' THEN CASE WHEN abs($3) = 1 THEN $1 ELSE '' END"
                   + " ELSE split_part($1, $2, $3) END")
           .put(Operator.TO_HEX, "lower(to_hex($1))")
-          .put(Operator.CAPITALISE, "array_to_string(list_transform(regexp_extract_all($1, '[a-zA-Z0-9]+|[^a-zA-Z0-9]+'), lambda piece: CASE WHEN regexp_matches(piece, '^[a-zA-Z0-9]') THEN upper(piece[1]) || lower(piece[2:]) ELSE piece END), '')")
+          .put(
+              Operator.CAPITALISE,
+              "array_to_string(list_transform(regexp_extract_all($1, '[a-zA-Z0-9]+|[^a-zA-Z0-9]+'), lambda piece: CASE WHEN regexp_matches(piece, '^[a-zA-Z0-9]') THEN upper(piece[1]) || lower(piece[2:]) ELSE piece END), '')")
           .put(Operator.MD5, "md5($1)")
           .put(Operator.LIKE, "$1 LIKE $2 ESCAPE $3")
           .put(Operator.REGEX_MATCH, "regexp_matches($1, $2)")

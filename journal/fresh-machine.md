@@ -1,0 +1,25 @@
+# A new user's first hour
+
+The README's two commands were tried as an ordinary user, from a clean clone, with an empty Maven cache
+and Java 17 as the default. All of it was held to two cores, which other work also used. Memory was
+measured, as the sum of the processes' proportional shares, and not capped. For `./test` the JVMs were told
+that the machine had 8 GB. The Debian packages of `.ci/run` were there already.
+
+| | time | most memory | outcome |
+| --- | --- | --- | --- |
+| `./muster demo`, with the first build, 48 sites | 2 min 33 s | 6.1 GiB | worked |
+| `./test`, at 8db909d | 17 min 36 s | 2.6 GiB | **2 of 1,079 failed** |
+
+One failure was the trial's own: the new user lacked the setting by which npm finds its certificates.
+
+## A client that hung on two cores
+
+`RealLogsIT` kills a peer that follows a file, and the peer seemed to give no reply for 30 s. I read the
+HTTP server for a lost request, and suspected a clash of ports. Both guesses were wrong: the peer was well.
+
+The JDK's `HttpClient.sendAsync` hands over each reply through the common pool. On two cores that pool has
+one thread, and the test was writing its log on it. On 32 cores there had always been another.
+
+Moving the test's writer would have been one line. But any program that uses `MusterClient` beside a
+parallel stream would wait in the same way. So the client now makes a blocking call on a virtual thread
+(`132aa47`). The test is unchanged: on two cores it failed both times before, and passes after.

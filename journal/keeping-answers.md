@@ -1,0 +1,30 @@
+# Keeping answers
+
+This entry was put together afterwards, from the code and its history. **Only one design was built**, and
+no record shows that the others were measured.
+
+## The problem
+
+An ID must always fetch the same answer, with no operator, after the peers that made it have gone.
+
+## The choices
+
+| chosen | instead of | why |
+| --- | --- | --- |
+| The ID is a hash of the answer | a name that someone assigns | It cannot name two answers, so keepers need no agreement |
+| Copies are encrypted under the ID, and filed under its hash | plain copies | A keeper is any member, and should not read others' questions |
+| 16 keepers, and the ID is given at 12 copies | fewer | With 30% of disks lost at once, the chance of losing any answer is 2e-5 with 16 copies and 0.2% with 12 |
+| Repair compares 4,096 *shelves* by digest | each answer | Its cost follows the shelves, and answers never expire |
+| Stand-ins only below 12 keepers in reach | one for each absence | Most absences are short, and each would copy whole shelves |
+| The keeper fetches what it lacks | holders send | Fifteen holders would each send the same copy |
+
+[durability.md](../docs/durability.md) has the arithmetic. In simulation, 300 sites lost 1,765 disks in two
+hours and then 30% at once, and all 440 answers survived, with 7 copies at the least.
+
+## What went wrong
+
+- Keepers picked by a hash lie behind cold links, so the root [tries salts](tracks.md#keepers) until they
+  are in its own cell. Busy cells now keep more.
+- A root that was cut off while storing [noticed nothing](simulator-findings.md).
+- Repair [waited for ever](mute-members.md) on a member that was linked and mute.
+- The names of a peer's copies [stay in memory](long-runs.md#what-still-grows), without a bound.
