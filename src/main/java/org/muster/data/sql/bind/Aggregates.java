@@ -11,7 +11,6 @@ import org.muster.data.sql.syntax.Rejection;
 import org.muster.data.sql.syntax.Syntax;
 import org.muster.data.sql.tree.Aggregation;
 import org.muster.data.sql.tree.Aggregation.Kind;
-import org.muster.data.sql.tree.Apply;
 import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.Order;
 import org.muster.data.sql.tree.SqlType;
@@ -53,7 +52,6 @@ final class Aggregates {
           "regr_r2",
           "regr_count");
 
-  private static final Constant ZERO = Constant.bigint(0);
   private static final Constant ONE = Constant.bigint(1);
 
   private final Function<Aggregation, Term> collector;
@@ -138,8 +136,8 @@ final class Aggregates {
           "regr_intercept",
           "regr_r2",
           "regr_count" ->
-          dependence(name);
-      default -> spread(name);
+          new Statistics(this, arguments, distinct).dependence(name);
+      default -> new Statistics(this, arguments, distinct).spread(name);
     };
   }
 
@@ -155,7 +153,7 @@ final class Aggregates {
         : arguments.number(0);
   }
 
-  private Term sum(Term value) {
+  Term sum(Term value) {
     SqlType type =
         switch (value.type().kind()) {
           case INTEGER -> SqlType.BIGINT;
@@ -166,107 +164,14 @@ final class Aggregates {
     return type.equals(SqlType.QUOTIENT) ? Arithmetic.quotient(sum) : sum;
   }
 
-  private Term count(Term value) {
+  Term count(Term value) {
     return measure(Kind.COUNT, SqlType.BIGINT, List.of(value));
   }
 
-  private Term average(Term value) {
+  Term average(Term value) {
     Term sum = sum(value);
     return Arithmetic.divide(
         sum.type().isInteger() ? Terms.cast(sum, SqlType.WHOLE) : sum, count(value));
-  }
-
-  /** Variance and standard deviation. */
-  private Term spread(String name) {
-    Term value = arguments.number(0);
-    Term count = count(value);
-    Term degrees = name.endsWith("_pop") ? count : Arithmetic.subtract(count, ONE);
-    boolean root = name.startsWith("stddev");
-    if (value.type().isExact() && !distinct) {
-      return exactSpread(
-          root ? Operator.DEVIATION_DIGITS : Operator.VARIANCE_DIGITS, value, degrees);
-    }
-    Term variance = ratio(Arithmetic.multiply(covariance(value, value), count), degrees);
-    Term result = root ? Terms.compute(Operator.SQRT, variance) : variance;
-    return value.type().equals(SqlType.DOUBLE) ? result : Arithmetic.quotient(result);
-  }
-
-  /** Squares of large values would not fit 128 bits, so each value is split into two limbs. */
-  private Term exactSpread(Operator operator, Term value, Term degrees) {
-    int scale = value.type().scale();
-    Term whole =
-        scale == 0
-            ? value
-            : Terms.cast(
-                Arithmetic.multiply(value, Constant.numeric(BigDecimal.TEN.pow(scale))),
-                SqlType.WHOLE);
-    List<Term> products;
-    if (whole.type().equals(SqlType.INTEGER)) {
-      products = List.of(ZERO, ZERO, sumOfProducts(whole, whole));
-    } else {
-      Term limb = Conversions.cast(Constant.bigint(1L << 32), whole.type());
-      Term high = Terms.compute(Operator.DIVIDE, whole, limb);
-      Term low = Terms.compute(Operator.MODULO, whole, limb);
-      products =
-          List.of(sumOfProducts(high, high), sumOfProducts(high, low), sumOfProducts(low, low));
-    }
-    List<Term> moments = new ArrayList<>();
-    moments.add(count(value));
-    moments.add(Terms.onlyIf(Comparisons.compare(Operator.GREATER, degrees, ZERO), degrees));
-    moments.add(sum(whole));
-    moments.addAll(products);
-    moments.add(Constant.integer(scale));
-    return Digits.asQuotient(Apply.of(operator, SqlType.DIGITS, moments));
-  }
-
-  private Term sumOfProducts(Term one, Term other) {
-    return sum(Arithmetic.multiply(Terms.cast(one, SqlType.WHOLE), other));
-  }
-
-  /** Statistics of two variables, over the rows in which both have a value. */
-  private Term dependence(String name) {
-    if (distinct) {
-      throw new Rejection(name + " does not take DISTINCT");
-    }
-    Term y = Terms.onlyIf(Terms.isNotNull(arguments.number(1)), arguments.number(0));
-    Term x = Terms.onlyIf(Terms.isNotNull(arguments.number(0)), arguments.number(1));
-    Term covariance = covariance(y, x);
-    return switch (name) {
-      case "covar_samp" ->
-          ratio(Arithmetic.multiply(covariance, count(x)), Arithmetic.subtract(count(x), ONE));
-      case "regr_slope" -> ratio(covariance, covariance(x, x));
-      case "regr_intercept" ->
-          Arithmetic.subtract(
-              average(y), Arithmetic.multiply(ratio(covariance, covariance(x, x)), average(x)));
-      case "regr_r2" ->
-          Terms.onlyIf(
-              Comparisons.compare(Operator.GREATER, covariance(x, x), ZERO),
-              Terms.coalesce(
-                  ratio(
-                      Arithmetic.multiply(covariance, covariance),
-                      Arithmetic.multiply(covariance(x, x), covariance(y, y))),
-                  Constant.floating(1)));
-      case "regr_count" -> count(x);
-      case "corr" ->
-          ratio(
-              covariance,
-              Terms.compute(
-                  Operator.SQRT, Arithmetic.multiply(covariance(x, x), covariance(y, y))));
-      default -> covariance;
-    };
-  }
-
-  private Term covariance(Term one, Term other) {
-    return measure(
-        Kind.COVARIANCE,
-        SqlType.DOUBLE,
-        List.of(Terms.cast(one, SqlType.DOUBLE), Terms.cast(other, SqlType.DOUBLE)));
-  }
-
-  /** NULL unless the divisor is positive. */
-  private static Term ratio(Term dividend, Term divisor) {
-    return Terms.onlyIf(
-        Comparisons.compare(Operator.GREATER, divisor, ZERO), Arithmetic.divide(dividend, divisor));
   }
 
   /** Without an order, any is right. Taking the values' own makes the answer repeatable. */
@@ -319,7 +224,7 @@ final class Aggregates {
     return collector.apply(Aggregation.of(kind, value.type(), value).where(filter));
   }
 
-  private Term measure(Kind kind, SqlType type, List<Term> terms) {
+  Term measure(Kind kind, SqlType type, List<Term> terms) {
     return collector.apply(new Aggregation(kind, type, terms, distinct, filter, List.of()));
   }
 }
