@@ -70,6 +70,7 @@ final class Commons implements Closeable {
     questionThreads = pool("question", 2);
     answerThreads = pool("answer", 2);
     ingestThreads = pool("ingest", Math.min(peers, 8));
+    var _ = housekeeping.scheduleWithFixedDelay(new OldGarbage(), 2, 2, TimeUnit.SECONDS);
     closer.register(housekeeping::shutdown);
     closer.register(loops::close);
     closer.register(workers::close);

@@ -1,0 +1,32 @@
+package org.muster.site.peer;
+
+/**
+ * Keeps the heap in proportion to what is alive in it.
+ *
+ * <p>A query that waits in a queue outlives the young generation. The serial collector would rather
+ * grow the old one to its limit than collect it, so a busy peer that needs 100 MB would come to
+ * hold a quarter of its machine's memory.
+ */
+final class OldGarbage implements Runnable {
+  private static final long LEAST_SLACK_BYTES = 256 << 20;
+
+  private final Runtime runtime = Runtime.getRuntime();
+
+  /** A heap that was made large from the start is meant to be used. */
+  private final long slackBytes = Math.max(LEAST_SLACK_BYTES, runtime.totalMemory());
+
+  private long aliveBytes;
+
+  /** To be run every few seconds. */
+  @Override
+  public void run() {
+    if (usedBytes() > slackBytes + 2 * aliveBytes) {
+      runtime.gc();
+      aliveBytes = usedBytes();
+    }
+  }
+
+  private long usedBytes() {
+    return runtime.totalMemory() - runtime.freeMemory();
+  }
+}
