@@ -4,10 +4,12 @@ import com.google.protobuf.Empty;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.muster.core.query.Query;
 import org.muster.core.query.Terms;
 import org.muster.core.roster.Member;
+import org.muster.core.runtime.Loop;
 import org.muster.protocol.dataflow.wire.Backlog;
 import org.muster.protocol.dataflow.wire.Ended;
 import org.muster.protocol.overlay.Cells;
@@ -119,17 +121,32 @@ final class Admission {
     return query.getCellBits() <= MOST_COUNTED_BITS;
   }
 
-  /** Costs nothing unless this site is behind. */
+  /**
+   * Costs nothing unless this site is behind. In a large pact many fall behind at the same instant,
+   * so each waits for a random moment, by when most have heard enough to keep quiet.
+   */
   private void reportBacklog() {
-    long now = overlay.loop().now();
-    long millis = ownBacklogMillis();
-    boolean fromRoles = now - heavyRoleAt < HEAVY_ROLE_LIFETIME_MILLIS;
-    long worthReporting = fromRoles ? WORTH_SPARING_MILLIS : WORTH_REPORTING_MILLIS;
-    if (millis >= worthReporting && now - reportedAt >= REPORT_GAP_MILLIS && !isOldNews(millis)) {
-      reportedAt = now;
-      Backlog backlog = Backlog.newBuilder().setMillis(millis).setFromRoles(fromRoles).build();
-      sample().forEach(site -> overlay.calls().notice(site, Procedures.BUSY, backlog));
+    Loop loop = overlay.loop();
+    if (loop.now() - reportedAt >= REPORT_GAP_MILLIS && backlogWorthReporting().isPresent()) {
+      reportedAt = loop.now();
+      boolean small = overlay.roster().members().size() <= SMALL_PACT;
+      loop.schedule(
+          small ? 0 : loop.random().nextLong(REPORT_GAP_MILLIS),
+          () -> backlogWorthReporting().ifPresent(this::tell));
     }
+  }
+
+  private Optional<Backlog> backlogWorthReporting() {
+    long millis = ownBacklogMillis();
+    boolean fromRoles = overlay.loop().now() - heavyRoleAt < HEAVY_ROLE_LIFETIME_MILLIS;
+    long worthReporting = fromRoles ? WORTH_SPARING_MILLIS : WORTH_REPORTING_MILLIS;
+    return millis >= worthReporting && !isOldNews(millis)
+        ? Optional.of(Backlog.newBuilder().setMillis(millis).setFromRoles(fromRoles).build())
+        : Optional.empty();
+  }
+
+  private void tell(Backlog backlog) {
+    sample().forEach(site -> overlay.calls().notice(site, Procedures.BUSY, backlog));
   }
 
   void heard(Backlog backlog, Responder<Empty> sender) {

@@ -27,8 +27,10 @@ final class Crowd {
   /** A wait like this is a flood even if it has crept up. */
   private static final double FULL_SHARE_OF_DEADLINE = 0.9;
 
-  /** Longer than a burst takes to arrive. */
-  private static final int SECONDS_OF_GROWTH = 4;
+  /** The steps in the middle must be longer than a burst takes to arrive. */
+  private static final int GROWTH_STEPS = 4;
+
+  private static final long GROWTH_STEP_MILLIS = 1_250;
 
   /** Fewer may be slow by nature, and are needed to measure the rate. */
   private static final int LEAST_OPEN = 8;
@@ -38,9 +40,11 @@ final class Crowd {
 
   private record Open(long since, long deadlineMillis) {}
 
+  private record Size(long at, int open) {}
+
   private final Loop loop;
   private final Map<Long, Open> openByKey = new LinkedHashMap<>();
-  private final Deque<Long> openedAt = new ArrayDeque<>();
+  private final Deque<Size> sizes = new ArrayDeque<>();
   private final Deque<Long> endedAt = new ArrayDeque<>();
   private long floodedUntil = Long.MIN_VALUE;
 
@@ -59,7 +63,7 @@ final class Crowd {
     }
     long deadline = Math.clamp(query.getTerms().getDeadlineMillis(), 1, Timetable.LONGEST_MILLIS);
     openByKey.put(query.getKey(), new Open(now, deadline));
-    openedAt.add(now);
+    sizes.add(new Size(now, openByKey.size()));
     boolean flooded = now < floodedUntil;
     if ((flooded || sitesAreBehind) && openByKey.size() >= LEAST_OPEN) {
       double usualDeadline =
@@ -91,20 +95,25 @@ final class Crowd {
   private double expectedMillis() {
     // Before the oldest came, the pact may have been idle, which says nothing of its speed.
     long from = Math.max(oldest(), loop.now() - MEMORY_MILLIS);
-    long ended = count(endedAt, from - 1, loop.now());
+    long ended = endedAt.stream().filter(time -> time >= from).count();
     return (double) openByKey.size() * (loop.now() - from) / Math.max(1, ended);
   }
 
-  /** Whether in each of the last seconds many have come, and clearly more than leave. */
+  /**
+   * Whether each of the last steps has brought a clearly higher peak. A fixed number of analysts
+   * cannot do that, however their answers bunch.
+   */
   private boolean keepsGrowing() {
-    long now = loop.now();
-    long from = now - 1_000L * SECONDS_OF_GROWTH;
-    double leaving = (double) count(endedAt, from, now) / SECONDS_OF_GROWTH;
-    double many = Math.max(1.5 * leaving, openByKey.size() / 10.0);
-    for (long second = from; second < now; second += 1_000) {
-      if (count(openedAt, second, second + 1_000) < many) {
+    long from = loop.now() - GROWTH_STEPS * GROWTH_STEP_MILLIS;
+    int peak = sizes.getFirst().open();
+    for (int step = 1; step <= GROWTH_STEPS; step++) {
+      long until = from + step * GROWTH_STEP_MILLIS;
+      int next =
+          sizes.stream().filter(size -> size.at() <= until).mapToInt(Size::open).max().orElse(0);
+      if (next - peak < openByKey.size() / (2.0 * GROWTH_STEPS)) {
         return false;
       }
+      peak = next;
     }
     return true;
   }
@@ -117,11 +126,7 @@ final class Crowd {
   private void forgetThePast() {
     long now = loop.now();
     openByKey.values().removeIf(open -> now - open.since() > open.deadlineMillis());
-    openedAt.removeIf(time -> now - time > MEMORY_MILLIS);
+    sizes.removeIf(size -> now - size.at() > GROWTH_STEPS * GROWTH_STEP_MILLIS);
     endedAt.removeIf(time -> now - time > MEMORY_MILLIS);
-  }
-
-  private static long count(Deque<Long> times, long after, long until) {
-    return times.stream().filter(time -> time > after && time <= until).count();
   }
 }

@@ -1,0 +1,108 @@
+package org.muster.protocol.dataflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LongSummaryStatistics;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.muster.core.query.Query;
+import org.muster.testing.simulation.world.World;
+
+/** The pact is one queue here, which ends its oldest queries at a set rate, some at a time. */
+class CrowdTest {
+  private static final long DEADLINE_MILLIS = 20_000;
+
+  /** From a decision to when the query is counted. */
+  private static final long LAG_MILLIS = 300;
+
+  private record Waiting(long key, long since) {}
+
+  private final World world = new World(1);
+  private final Crowd crowd = new Crowd(world.addHost("site").loop());
+  private final Deque<Waiting> queue = new ArrayDeque<>();
+  private final LongSummaryStatistics waits = new LongSummaryStatistics();
+  private boolean sitesAreBehind = true;
+  private long lastKey;
+  private int turnedAway;
+
+  @ParameterizedTest
+  @CsvSource({"15, 1, 0", "25, 1, 0", "15, 30, 0", "25, 50, 2000", "15, 1, 2500", "15, 45, 1000"})
+  void analystsWhoAllBeginAtOnceAreNeverTurnedAway(int perSecond, int atATime, int spreadMillis) {
+    for (int analyst = 0; analyst < 200; analyst++) {
+      world.schedule(analyst * spreadMillis / 200, this::ask);
+    }
+    serve(perSecond, atATime, this::ask);
+    world.runFor(120_000);
+    assertThat(turnedAway).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 1", "15, 1", "15, 15", "100, 50"})
+  void aFloodIsKeptFarFromItsDeadlineAndThePactStaysBusy(int perSecond, int atATime) {
+    flood(3 * perSecond);
+    serve(perSecond, atATime, () -> {});
+    world.runFor(60_000);
+    assertThat(waits.getMax()).isLessThan(DEADLINE_MILLIS * 6 / 10);
+    assertThat(waits.getCount()).isGreaterThan(58L * perSecond);
+  }
+
+  @Test
+  void aPactIsOpenAgainSoonAfterAFlood() {
+    flood(45);
+    serve(15, 1, () -> {});
+    world.runFor(75_000);
+    turnedAway = 0;
+    for (int analyst = 0; analyst < 200; analyst++) {
+      world.schedule(analyst, this::ask);
+    }
+    world.runFor(1_000);
+    assertThat(turnedAway).isZero();
+  }
+
+  @Test
+  void questionsThatPileUpBehindACutAreNoFlood() {
+    sitesAreBehind = false;
+    flood(10);
+    world.runFor(60_000);
+    assertThat(turnedAway).isZero();
+  }
+
+  private void flood(int perSecond) {
+    for (int question = 0; question < 60 * perSecond; question++) {
+      world.schedule(1_000L * question / perSecond, this::ask);
+    }
+  }
+
+  private void ask() {
+    if (!crowd.hasRoom(DEADLINE_MILLIS)) {
+      turnedAway++;
+      return;
+    }
+    Waiting waiting = new Waiting(++lastKey, world.now());
+    Query.Builder query = Query.newBuilder().setKey(waiting.key());
+    query.getTermsBuilder().setDeadlineMillis(DEADLINE_MILLIS);
+    world.schedule(
+        LAG_MILLIS,
+        () -> {
+          queue.add(waiting);
+          crowd.opened(query.build(), sitesAreBehind);
+        });
+  }
+
+  private void serve(int perSecond, int atATime, Runnable afterEach) {
+    world.schedule(
+        1_000L * atATime / perSecond,
+        () -> {
+          for (int served = 0; served < atATime && !queue.isEmpty(); served++) {
+            Waiting done = queue.remove();
+            waits.accept(world.now() - done.since());
+            crowd.ended(done.key());
+            afterEach.run();
+          }
+          serve(perSecond, atATime, afterEach);
+        });
+  }
+}
