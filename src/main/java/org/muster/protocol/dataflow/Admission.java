@@ -166,12 +166,17 @@ final class Admission {
   /**
    * Whether the site is better spared a new role. Merging and reducing are most of a custodian's
    * work, and one slow machine would otherwise hold up every query on its tracks. When many are
-   * behind, moving roles about only costs handshakes.
+   * nearly as far behind, moving roles about only costs handshakes.
    */
   boolean isBehindOthers(String site) {
     forgetOldReports();
     Report report = reports.get(site);
-    return report != null && report.fromRoles() && 6 * reports.size() <= sample().size();
+    if (report == null || !report.fromRoles()) {
+      return false;
+    }
+    long alike =
+        reports.values().stream().filter(other -> 2 * other.millis() >= report.millis()).count();
+    return 6 * alike <= sample().size();
   }
 
   /** For rows that wait for the line outside its queue. */
