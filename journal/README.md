@@ -16,6 +16,7 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [failover.md](failover.md): twins, hedging, and who gets a role
 - [hot-keys.md](hot-keys.md): a join whose rows crowd on a few keys
 - [keeping-answers.md](keeping-answers.md): IDs, keepers and repair
+- [convoys.md](convoys.md): getting a surge through thin links
 - [filter-pass.md](filter-pass.md): a first pass that only filters, built and left out
 - [links.md](links.md): TLS, framing and pacing
 - [roster.md](roster.md), [roll-calls.md](roll-calls.md): membership with no operator
