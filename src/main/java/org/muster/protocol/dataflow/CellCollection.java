@@ -43,7 +43,7 @@ final class CellCollection {
    */
   private static final long WARMING_UP_MILLIS = 20_000;
 
-  /** How much longer than its cell-mates such a site may take. */
+  /** How much longer than its cell-mates such a site may take; or half as long again, if more. */
   private static final long WARMING_UP_GRACE_MILLIS = 600;
 
   /** From this many rows on, the custodian has real work, and every cell will have a reducer. */
@@ -62,6 +62,7 @@ final class CellCollection {
 
   private final Set<String> warmingUp = new HashSet<>();
   private final Scope calls = new Scope();
+  private final long startedAt;
   private long rowsIn;
   private boolean timeIsUp;
   private boolean graceBegun;
@@ -70,6 +71,7 @@ final class CellCollection {
 
   CellCollection(Job job, Runnable onHeavy, BiConsumer<Seal.Builder, Bundle> onSeal) {
     this.job = job;
+    this.startedAt = job.context().loop().now();
     this.onHeavy = onHeavy;
     this.onSeal = onSeal;
   }
@@ -88,10 +90,14 @@ final class CellCollection {
       calls.add(
           job.call(member.site(), Procedures.CONTRIBUTE, contribute, new Site(member.site())));
     }
-    missing.keySet().stream().filter(this::isWarmingUp).forEach(warmingUp::add);
-    if (3 * warmingUp.size() > missing.size()) {
-      // Then it is this peer that has just arrived, or the whole pact.
-      warmingUp.clear();
+    // If many are new, it is this peer that has arrived, or the whole pact. Looking twice as far
+    // back keeps the last of them from standing out.
+    long arrivals =
+        missing.keySet().stream()
+            .filter(site -> overlay.links().hasJustArrived(site, 2 * WARMING_UP_MILLIS))
+            .count();
+    if (3 * arrivals <= missing.size()) {
+      missing.keySet().stream().filter(this::isWarmingUp).forEach(warmingUp::add);
     }
     job.schedule(
         Math.clamp(
@@ -120,7 +126,8 @@ final class CellCollection {
       seal();
     } else if (!graceBegun && awaitsOnlySitesWarmingUp()) {
       graceBegun = true;
-      job.schedule(WARMING_UP_GRACE_MILLIS, this::endGrace);
+      long taken = job.context().loop().now() - startedAt;
+      job.schedule(Math.max(WARMING_UP_GRACE_MILLIS, taken / 2), this::endGrace);
     }
   }
 

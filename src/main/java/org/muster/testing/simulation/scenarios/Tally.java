@@ -79,6 +79,10 @@ final class Tally implements Auditor {
     return misses.size();
   }
 
+  String reasonsForMisses() {
+    return misses.isEmpty() ? "" : misses.toString();
+  }
+
   /** Of the healthy sites, in the answer that covers the fewest. */
   double worstCoverage() {
     return worstCoverage;
@@ -96,7 +100,7 @@ final class Tally implements Auditor {
   void report(String phase) {
     trial.find(
         "%s: %d answers, %d misses %s; %s",
-        phase, answers(), misses(), misses.isEmpty() ? "" : misses, describe(waits) + slowest);
+        phase, answers(), misses(), reasonsForMisses(), describe(waits) + slowest);
     trial.find(
         "  healthy sites covered: %.3f%% in all, %.3f%% at worst %s",
         100.0 * healthyCovered / Math.max(1, healthy), 100 * worstCoverage, worstAnswer);

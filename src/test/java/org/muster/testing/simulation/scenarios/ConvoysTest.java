@@ -67,7 +67,7 @@ class ConvoysTest {
     Tally tally = new Tally(trial);
     new Load(trial).closedLoop(ANALYSTS, SURGE_MILLIS);
     tally.close();
-    assertThat(tally.misses()).isZero();
+    assertThat(tally.misses()).as(tally.reasonsForMisses()).isZero();
     assertThat(tally.worstCoverage()).as(tally.worstAnswer()).isEqualTo(1);
     trial.healAndFinish();
   }
