@@ -15,6 +15,7 @@ import org.muster.core.query.Contribution;
 import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.Receipt;
 import org.muster.core.roster.Member;
+import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.wire.CollectRequest;
 import org.muster.protocol.dataflow.wire.ContributeReply;
@@ -46,6 +47,8 @@ final class CellCollection {
   /** How much longer than its cell-mates such a site may take; or half as long again, if more. */
   private static final long WARMING_UP_GRACE_MILLIS = 600;
 
+  private static final long SECOND_CHANCE_MILLIS = 1_000;
+
   /** From this many rows on, the custodian has real work, and every cell will have a reducer. */
   private static final long HEAVY_ROWS = 64_000;
 
@@ -62,6 +65,7 @@ final class CellCollection {
 
   private final Set<String> warmingUp = new HashSet<>();
   private final Scope calls = new Scope();
+  private final List<Cancellable> secondChances = new ArrayList<>();
   private final long startedAt;
   private long rowsIn;
   private boolean timeIsUp;
@@ -87,8 +91,7 @@ final class CellCollection {
             .build();
     for (Member member : cells.members(cell)) {
       missing.put(member.site(), Reason.LATE);
-      calls.add(
-          job.call(member.site(), Procedures.CONTRIBUTE, contribute, new Site(member.site())));
+      calls.add(new Site(member.site(), contribute, true).ask());
     }
     // If many are new, it is this peer that has arrived, or the whole pact. Looking twice as far
     // back keeps the last of them from standing out.
@@ -153,6 +156,7 @@ final class CellCollection {
     }
     merging = true;
     news = false;
+    secondChances.forEach(Cancellable::cancel);
 
     Seal.Builder seal =
         job.context().attestations().seal(job.query(), covered).addAllOtherMembers(otherMembers);
@@ -172,10 +176,21 @@ final class CellCollection {
 
   private final class Site implements ReplyListener<ContributeReply> {
     private final String name;
+    private final ContributeRequest request;
+
+    /** Whether the seal waits for this site while it is alive. */
+    private final boolean awaited;
+
     private final long askedAt = job.context().loop().now();
 
-    Site(String name) {
+    Site(String name, ContributeRequest request, boolean awaited) {
       this.name = name;
+      this.request = request;
+      this.awaited = awaited;
+    }
+
+    Cancellable ask() {
+      return job.call(name, Procedures.CONTRIBUTE, request, this);
     }
 
     @Override
@@ -184,7 +199,12 @@ final class CellCollection {
       news = true;
       switch (contribution.getKindCase()) {
         case ROWS -> accept(reply);
-        case ABSENT -> missing.put(name, finalReason(contribution.getAbsent()));
+        case ABSENT -> {
+          missing.put(name, finalReason(contribution.getAbsent()));
+          if (contribution.getAbsent() == Reason.RECOVERING) {
+            job.schedule(SECOND_CHANCE_MILLIS, this::askAgain);
+          }
+        }
         case FAILURE -> {
           job.failQuery(contribution.getFailure());
           return;
@@ -202,11 +222,21 @@ final class CellCollection {
 
     @Override
     public void back() {
+      if (!awaited) {
+        return;
+      }
       missing.put(name, Reason.LATE);
       if (isWarmingUp(name)) {
         warmingUp.add(name);
       }
       sealIfComplete();
+    }
+
+    /** A site that was still starting may be ready before its cell-mates are done. */
+    private void askAgain() {
+      if (missing.containsValue(Reason.LATE) && !timeIsUp) {
+        secondChances.add(new Site(name, request, false).ask());
+      }
     }
 
     private void accept(ContributeReply reply) {

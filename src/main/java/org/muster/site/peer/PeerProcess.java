@@ -1,6 +1,7 @@
 package org.muster.site.peer;
 
 import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,12 +61,21 @@ public final class PeerProcess implements Closeable {
     }
     Commons commons =
         closer.register(new Commons(sites.size(), sites.getFirst().stateDir().resolve("spill")));
+    Path scratchFolder = sites.getFirst().stateDir().resolve("rehearsal");
+    Thread rehearsal =
+        Thread.ofPlatform()
+            .name("rehearsal")
+            .daemon()
+            .start(() -> Rehearsal.run(commons, scratchFolder, REHEARSAL_TIME));
+    boolean isMissed = stores.stream().anyMatch(store -> store.head().sequence() > 0);
     // The slow part comes before any peer dials, so that none keeps dialling those still loading.
     for (int index = 0; index < sites.size(); index++) {
       feedSyntheticLogs(sites.get(index), stores.get(index));
     }
-    Path scratchFolder = sites.getFirst().stateDir().resolve("rehearsal");
-    var _ = Rehearsal.run(commons, scratchFolder, REHEARSAL_TIME);
+    // A site with logs is wanted back at once, and on a busy machine a rehearsal takes long.
+    if (!isMissed) {
+      Uninterruptibles.joinUninterruptibly(rehearsal);
+    }
     for (int index = 0; index < sites.size(); index++) {
       peers.add(closer.register(new Peer(sites.get(index), stores.get(index), commons)));
     }
