@@ -124,7 +124,7 @@ public record Cells(Roster roster, int bits) {
     return fast.isEmpty() ? members : fast;
   }
 
-  private static boolean isFast(Member member) {
+  static boolean isFast(Member member) {
     return member.linkMegabits() >= FAST_MEGABITS;
   }
 

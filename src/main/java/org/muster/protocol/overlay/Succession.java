@@ -44,6 +44,8 @@ public final class Succession {
     }
     return cells
         .owner(track, cell, site -> isEligible(site) && !isBusy.test(site))
+        // A thin link is worse than any queue.
+        .filter(Cells::isFast)
         .or(() -> cells.owner(track, cell, this::isEligible))
         .map(owner -> appoint(owner.site()));
   }
