@@ -50,7 +50,7 @@ public final class Asking implements Cancellable {
     this.deadline = context.loop().now() + longestMillis(remainingMillis) - GRACE_MILLIS;
     this.query =
         Query.newBuilder()
-            .setKey(context.loop().random().nextLong())
+            .setKey(Keys.draw(context, cells))
             .setAskingSite(self)
             .setAnalyst(question.analyst())
             .setIssuedAtMillis(context.loop().wallClock())

@@ -99,6 +99,11 @@ final class CellSeat implements Cancellable {
     return !isFilled() && secondLooks > 0;
   }
 
+  /** It grows when a custodian is lost, or only overdue. */
+  int appointments() {
+    return custodians.size();
+  }
+
   boolean isFilled() {
     return custodians.stream().anyMatch(custodian -> custodian.live);
   }
@@ -243,6 +248,7 @@ final class CellSeat implements Cancellable {
     public void overdue() {
       if (live) {
         addUnderstudy();
+        listener.changed();
       }
     }
 

@@ -66,6 +66,7 @@ final class Custody {
   void start(CollectRequest request) {
     job.context().counters().add(Counter.CELLS_COLLECTED, 1);
     collection.start(request);
+    doubtPredecessor();
   }
 
   void collect(CollectRequest request, Responder<CollectReply> responder) {
@@ -168,6 +169,18 @@ final class Custody {
       rootCalls.clear();
       unclaimed = job.context().loop().schedule(UNCLAIMED_MILLIS, this::end);
     }
+  }
+
+  /** If the role is another's by rank, that one has likely stalled, and would be awaited as a site. */
+  private void doubtPredecessor() {
+    var overlay = job.context().overlay();
+    Cells cells = new Cells(overlay.roster(), job.query().getCellBits());
+    cells
+        .owner(
+            cells.trackOf(job.query().getKey()),
+            cells.cellOf(overlay.self()),
+            site -> !overlay.links().suspects(site))
+        .ifPresent(owner -> overlay.links().check(owner.site(), 0));
   }
 
   private void turnedHeavy() {

@@ -39,6 +39,7 @@ final class Rounds implements Cancellable {
   private static final class Part {
     final CellSeat seat;
     final Round.Source source;
+    final int appointments;
 
     /** Null while it is only promised. */
     @Nullable Sealed sealed;
@@ -46,11 +47,16 @@ final class Rounds implements Cancellable {
     Part(CellSeat seat, Round.Source source) {
       this.seat = seat;
       this.source = source;
+      this.appointments = seat.appointments();
       this.sealed = seat.find(source).orElse(null);
     }
 
     boolean isLost() {
       return sealed == null ? !seat.awaits(source) : !seat.stillHolds(sealed);
+    }
+
+    boolean isInDoubt() {
+      return seat.appointments() > appointments || isLost();
     }
   }
 
@@ -115,15 +121,14 @@ final class Rounds implements Cancellable {
     for (Lineup lineup : List.copyOf(lineups)) {
       settle(lineup);
     }
-    if (calls.isCancelled()
-        || lineups.stream()
-            .anyMatch(lineup -> lineup.canFinish() && (awaitingPromises || lineup.isSealed()))) {
+    if (calls.isCancelled()) {
       return true;
     }
     if (!lineups.isEmpty()) {
       deputize(lineups.getLast());
     }
-    return false;
+    return lineups.stream()
+        .anyMatch(lineup -> lineup.canFinish() && (awaitingPromises || lineup.isSealed()));
   }
 
   void start(Choice choice) {
@@ -207,7 +212,7 @@ final class Rounds implements Cancellable {
    */
   private void deputize(Lineup lineup) {
     List<Part> parts = lineup.parts;
-    int[] lost = IntStream.range(0, parts.size()).filter(at -> parts.get(at).isLost()).toArray();
+    int[] lost = IntStream.range(0, parts.size()).filter(at -> parts.get(at).isInDoubt()).toArray();
     if (lost.length == 1
         && !lineup.hasDeputy
         && parts.get(lost[0]).sealed != null
