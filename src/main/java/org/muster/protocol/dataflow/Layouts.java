@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Batch;
@@ -22,9 +21,6 @@ final class Layouts {
 
   /** A key is hot when it alone is this share of a fair partition. */
   private static final double HOT_SHARE = 0.1;
-
-  /** The first cells to seal are the smaller ones, so a sample errs towards too few rows. */
-  private static final double LEAST_SAMPLE_SHARE = 1 / 16.0;
 
   private final Plan plan;
   private final Map<Integer, Long> rows = new HashMap<>();
@@ -62,12 +58,7 @@ final class Layouts {
    * may be split, since one cell can make a key hot.
    */
   static Optional<Layout> foresee(Plan plan, List<Bundle> sizesSoFar, int seals) {
-    int sampled = sizesSoFar.size();
-    if (sampled < LEAST_SAMPLE_SHARE * seals) {
-      return Optional.empty();
-    }
-    List<Bundle> sizes = IntStream.range(0, seals).mapToObj(at -> sizesSoFar.get(at % sampled)).toList();
-    int partitions = new Layouts(plan, sizes).partitions(seals);
+    int partitions = new Layouts(plan, sizesSoFar).partitions(seals);
     return Optional.of(Layout.newBuilder().setPartitions(partitions).build())
         .filter(layout -> isFull(layout, seals))
         .filter(_ -> plan.getExchangesList().stream().noneMatch(Exchange::hasSpreadAgainst));

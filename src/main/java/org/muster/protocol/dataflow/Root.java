@@ -119,7 +119,7 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     boolean awaited = seats.stream().anyMatch(CellSeat::isAwaited);
     if (awaited && now < timetable.chooseBy()) {
       if (now >= healingUntil
-          && looksCovered()
+          && isNearlyCollected()
           && seats.stream().noneMatch(CellSeat::isLookedAtAgain)) {
         rounds.startAhead(filledSeats());
       }
@@ -215,13 +215,11 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     return choose(offered());
   }
 
-  /** Whether the seals so far, taken as a sample of the filled cells, promise enough coverage. */
-  private boolean looksCovered() {
+  /** Making a manifest takes as long as the roster is, so it is not tried for every seal. */
+  private boolean isNearlyCollected() {
     List<Sealed> offered = offered();
-    double covered = offered.stream().mapToInt(held -> held.seal().getCoveredCount()).sum();
-    double missing = offered.stream().mapToInt(held -> held.seal().getMissingCount()).sum();
-    double filled = (double) filledSeats().size() / seats.size();
-    return covered * filled >= query.getTerms().getMinCoverage() * (covered + missing);
+    int covered = offered.stream().mapToInt(held -> held.seal().getCoveredCount()).sum();
+    return covered >= query.getTerms().getMinCoverage() * cells().roster().members().size();
   }
 
   private boolean isCutOff(long silentCells) {

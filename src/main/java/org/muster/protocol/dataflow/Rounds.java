@@ -146,7 +146,7 @@ final class Rounds implements Cancellable {
 
   /**
    * Starts a round before some of these seats have sealed, if all of those have promised to, and
-   * the seals so far are enough to settle the layout.
+   * the seals so far are enough to settle both the layout and the query's terms.
    */
   void startAhead(List<CellSeat> filled) {
     List<Part> parts = new ArrayList<>();
@@ -160,6 +160,7 @@ final class Rounds implements Cancellable {
     List<Sealed> seals = filled.stream().flatMap(seat -> seat.sealed().stream()).toList();
     lastLayout(parts)
         .or(() -> Layouts.foresee(query.getPlan(), sizesOf(seals), parts.size()))
+        .filter(_ -> listener.choose(seals).objection(query.getTerms()).isEmpty())
         .ifPresent(
             layout -> {
               lineups.add(new Lineup(parts, layout));
