@@ -39,9 +39,9 @@ final class Patience {
     return contact.longRoundTripMillis() + Math.max(FLOOR_MILLIS / 5, (long) lateness(now));
   }
 
-  /** The same, with the two round trips of a dial if there is no link yet. */
+  /** The same for any sign of life. A dial gives one after two round trips. */
   long overdueMillis(Contact contact, long now) {
-    return usualMillis(contact, now) + (contact.linked ? 0 : 2 * contact.longRoundTripMillis());
+    return usualMillis(contact, now) + (contact.linked ? 0 : contact.longRoundTripMillis());
   }
 
   private double lateness(long now) {

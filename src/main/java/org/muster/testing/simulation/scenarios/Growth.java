@@ -40,12 +40,10 @@ final class Growth {
     load.openLoop(1, Attack.WARM_UP_MILLIS);
     Tally tally = new Tally(trial);
     Steps steps = new Steps(trial);
-    Costs costs = new Costs(trial);
     load.openLoop(Attack.QUERIES_PER_SECOND, run.millis(120));
     tally.close();
     tally.report("steady");
     steps.report();
-    costs.report();
     churning.cancel();
     return trial.healAndFinish();
   }
