@@ -171,7 +171,9 @@ final class Custody {
     }
   }
 
-  /** If the role is another's by rank, that one has likely stalled, and would be awaited as a site. */
+  /**
+   * If the role is another's by rank, that one has likely stalled, and would be awaited as a site.
+   */
   private void doubtPredecessor() {
     var overlay = job.context().overlay();
     Cells cells = new Cells(overlay.roster(), job.query().getCellBits());

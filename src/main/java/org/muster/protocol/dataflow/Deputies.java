@@ -12,9 +12,9 @@ import org.muster.protocol.dataflow.wire.RoundOrBuilder;
 final class Deputies {
   private Deputies() {}
 
-  /** A round with fewer reducers is light, and soon run again. Partition 0 is the root's. */
-  static boolean cover(Layout layout, int sources, int partition) {
-    return partition > 0 && partition < layout.getPartitions() && Layouts.isFull(layout, sources);
+  /** Partition 0 has no deputy: it is the root's. */
+  static boolean cover(Layout layout, int partition) {
+    return partition > 0 && partition < layout.getPartitions();
   }
 
   /** The number of the source whose custodian runs the partition. */

@@ -86,8 +86,7 @@ final class Reducer {
       }
     }
     int next = request.getPartition() + 1;
-    if (round.getLostPartition() == 0
-        && Deputies.cover(round.getLayout(), round.getSourcesCount(), next)) {
+    if (round.getDeputies() && Deputies.cover(round.getLayout(), next)) {
       input(request.toBuilder().setPartition(next).build(), 0, next);
     }
     if (request.getPartition() > 0) {

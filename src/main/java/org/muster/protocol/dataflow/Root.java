@@ -42,6 +42,12 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
   /** When this share of the other cells has gone silent, the fault is more likely here. */
   private static final double CUT_OFF_SHARE = 0.75;
 
+  /**
+   * If most cells take longer than this to seal, the pact is busy. Rounds that start ahead, and
+   * deputies, would then spend frames that it cannot spare.
+   */
+  private static final long PROMPT_MILLIS = 2_500;
+
   private static final long SLOW_STORING_MILLIS = 1_000;
 
   private final Context context;
@@ -53,12 +59,14 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
   private final long attempt;
   private final List<Long> rosterSummary;
   private final int home;
+  private final long promptBy;
   private final boolean mayResign;
   private final List<CellSeat> seats = new ArrayList<>();
   private final Rounds rounds;
   private final Scope computing = new Scope();
   private final Scope scope = new Scope();
   private @Nullable Choice answered;
+  private boolean prompt;
   private long healingUntil = Long.MIN_VALUE;
 
   Root(Context context, Archive archive, Query query, RunRequest request, Consumer<Outcome> done) {
@@ -67,6 +75,7 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     this.query = query;
     this.signed = request.getQuery();
     this.timetable = Timetable.of(context.loop().now(), request.getRemainingMillis());
+    this.promptBy = context.loop().now() + PROMPT_MILLIS;
     this.done = done;
     this.mayResign = request.getMayResign();
     this.attempt = context.loop().random().nextLong();
@@ -116,9 +125,11 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
       resign();
       return;
     }
+    prompt = prompt || (now < promptBy && isNearlyCollected());
     boolean awaited = seats.stream().anyMatch(CellSeat::isAwaited);
     if (awaited && now < timetable.chooseBy()) {
-      if (now >= healingUntil
+      if (prompt
+          && now >= healingUntil
           && isNearlyCollected()
           && seats.stream().noneMatch(CellSeat::isLookedAtAgain)) {
         rounds.startAhead(filledSeats());
@@ -132,7 +143,7 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     }
     if (objection.isEmpty() && !choice.seals().isEmpty()) {
       if (now >= healingUntil || choice.manifest().getMissingCount() == 0) {
-        rounds.start(choice);
+        rounds.start(choice, prompt);
       }
     } else if (objection.isPresent()
         && (now >= timetable.coverBy() || choice.isHopeless(query.getTerms()))) {

@@ -66,9 +66,12 @@ final class Rounds implements Cancellable {
     final Layout layout;
     @Nullable Choice choice;
     @Nullable ReduceReply result;
-    boolean hasDeputy;
 
-    Lineup(List<Part> parts, Layout layout) {
+    /** Until one has been called on. A round with few reducers is light, and soon run again. */
+    boolean hasDeputies;
+
+    Lineup(List<Part> parts, Layout layout, boolean prompt) {
+      this.hasDeputies = prompt && Layouts.isFull(layout, parts.size());
       this.parts = parts;
       this.layout = layout;
     }
@@ -131,14 +134,14 @@ final class Rounds implements Cancellable {
         .anyMatch(lineup -> lineup.canFinish() && (awaitingPromises || lineup.isSealed()));
   }
 
-  void start(Choice choice) {
+  void start(Choice choice, boolean prompt) {
     List<Part> parts =
         choice.seals().stream()
             .map(held -> new Part(seats.get(held.cell()), held.source()))
             .toList();
     List<Bundle> sizes = sizesOf(choice.seals());
     Layout layout = lastLayout(parts).orElseGet(() -> Layouts.choose(query.getPlan(), sizes));
-    Lineup lineup = new Lineup(parts, layout);
+    Lineup lineup = new Lineup(parts, layout, prompt);
     lineup.choice = choice;
     lineups.add(lineup);
     run(lineup, 0);
@@ -163,7 +166,7 @@ final class Rounds implements Cancellable {
         .filter(_ -> listener.choose(seals).objection(query.getTerms()).isEmpty())
         .ifPresent(
             layout -> {
-              lineups.add(new Lineup(parts, layout));
+              lineups.add(new Lineup(parts, layout, true));
               run(lineups.getLast(), 0);
             });
   }
@@ -214,10 +217,10 @@ final class Rounds implements Cancellable {
     List<Part> parts = lineup.parts;
     int[] lost = IntStream.range(0, parts.size()).filter(at -> parts.get(at).isInDoubt()).toArray();
     if (lost.length == 1
-        && !lineup.hasDeputy
+        && lineup.hasDeputies
         && parts.get(lost[0]).sealed != null
-        && Deputies.cover(lineup.layout, parts.size(), lost[0])) {
-      lineup.hasDeputy = true;
+        && Deputies.cover(lineup.layout, lost[0])) {
+      lineup.hasDeputies = false;
       run(lineup, lost[0]);
     }
   }
@@ -227,6 +230,7 @@ final class Rounds implements Cancellable {
         Round.newBuilder()
             .setNumber(started++)
             .setLayout(lineup.layout)
+            .setDeputies(lineup.hasDeputies)
             .setLostPartition(lostPartition);
     lineup.parts.forEach(part -> round.addSources(part.source));
     var request = ReduceRequest.newBuilder().setAttempt(attempt).setRound(round);
