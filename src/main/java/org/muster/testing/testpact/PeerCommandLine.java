@@ -31,9 +31,11 @@ final class PeerCommandLine {
   /** They save a tenth of the CPU, but round each area of the JVM up to 2 MB. */
   private static final int SITES_WORTH_HUGE_PAGES = 5;
 
+  /** Writing an answer's rows is rare, and optimising it took a quarter of the compiler's time. */
   private static final String OPTIMISE_ONLY_ROW_LOOPS =
       """
-      [{match: ["org/muster/data/engine/rows/*.*", "org/muster/data/engine/memory/*.*"], c2: {Exclude: false}},
+      [{match: "org/muster/data/engine/rows/JsonRows.*", c2: {Exclude: true}},
+       {match: ["org/muster/data/engine/rows/*.*", "org/muster/data/engine/memory/*.*"], c2: {Exclude: false}},
        {match: "*.*", c2: {Exclude: true}}]
       """;
 
