@@ -88,3 +88,5 @@ merge takes 157 ms and its reduction 147; with any blocklist, 237 and 228. The p
 sorting, gathering and packing, about 0.1 microseconds for each row. What remains is to have fewer rows. Most
 sources are seen by one site and are dropped by the reducer, and over a third of the second flagship's rows are
 blocklists, which mostly repeat each other.
+
+[Halving the engine](halving-the-engine.md) takes this further.

@@ -5,18 +5,22 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
 import org.muster.core.schema.Schema;
 import org.muster.data.engine.rows.Combiner;
 import org.muster.data.engine.rows.Field;
+import org.muster.data.engine.rows.HeldRows;
 import org.muster.data.engine.rows.RowSource;
 import org.muster.data.engine.rows.Rows;
 import org.muster.data.engine.rows.Totals;
 
 /** An immutable copy of a table's later rows. Copies that follow one another share segments. */
 public final class RecentRows {
+  private static final int FEW_ROWS = 20_000;
+
   private final List<Type> types;
   private final List<Segment> segments;
   private final long bytes;
@@ -67,6 +71,20 @@ public final class RecentRows {
     Totals totals = combiner.totals(1);
     segments.forEach(segment -> adder.add(segment, null, tests, totals));
     return totals.finish(List.of());
+  }
+
+  /** The same with keys, which must be columns. Empty unless the selection finds few rows. */
+  public Optional<HeldRows> groupFew(Selection selection, Combiner combiner) {
+    Rows rows = emptyRows(fieldsOf(selection.columns()));
+    for (Iterator<Rows> pages = select(selection).read(); pages.hasNext(); ) {
+      rows.append(pages.next());
+      if (rows.size() > FEW_ROWS) {
+        return Optional.empty();
+      }
+    }
+    HeldRows groups = new HeldRows();
+    combiner.combine(rows, groups);
+    return Optional.of(groups);
   }
 
   /** Whether these begin with all the segments of the others but the last, which may fill up. */

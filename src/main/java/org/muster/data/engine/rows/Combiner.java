@@ -102,14 +102,10 @@ public final class Combiner {
       batches.ranges(firstColumn).forEachRemaining(range -> combine(range, radix, sink));
       return;
     }
-    Rows rows = emptyInput();
+    Rows rows = Rows.empty(fields);
     rows.vectors().forEach(vector -> vector.reserve((int) batches.count()));
     batches.read().forEachRemaining(rows::append);
     combine(rows, sink);
-  }
-
-  public Rows emptyInput() {
-    return Rows.empty(fields);
   }
 
   /** The same for rows in any order. */

@@ -32,8 +32,4 @@ public final class HeldRows implements RowSink, RowSource {
   public Iterator<Rows> read() {
     return runs.iterator();
   }
-
-  public long bytes() {
-    return runs.stream().mapToLong(Rows::bytes).sum();
-  }
 }

@@ -83,6 +83,11 @@ final class AfterExchange implements Place {
   }
 
   @Override
+  public Workspace workspace() {
+    return workspace;
+  }
+
+  @Override
   public int widthOf(int exchange) {
     return received.containsKey(exchange) ? plan.getExchanges(exchange).getTypesCount() : 0;
   }

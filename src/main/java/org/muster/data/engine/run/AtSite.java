@@ -16,6 +16,7 @@ import org.muster.core.schema.Schema;
 import org.muster.data.engine.duckdb.Execution;
 import org.muster.data.engine.duckdb.Interruption;
 import org.muster.data.engine.duckdb.Workspace;
+import org.muster.data.engine.memory.RecentRows;
 import org.muster.data.engine.memory.Selection;
 import org.muster.data.engine.memory.SlidingTotals;
 import org.muster.data.engine.memory.TableCopy;
@@ -33,8 +34,6 @@ import org.muster.data.store.Snapshot;
  * where its plan is kept. Any other runs in the site's.
  */
 record AtSite(Site site, Workspace workspace, Interruption interruption) implements Place {
-  private static final int MOST_ROWS_WITHOUT_INDEX = 20_000;
-
   private record OfBlocklist(SiteStore store, long version, Exchange exchange, Class<?> form) {}
 
   @Override
@@ -100,45 +99,34 @@ record AtSite(Site site, Workspace workspace, Interruption interruption) impleme
 
   private Optional<Relation> aggregated(ScanAggregate aggregate, Inputs inputs)
       throws SQLException {
-    Selection selection = aggregate.selection();
-    Combiner combiner = aggregate.combiner();
-    TableCopy copy = copyOf(selection.table());
-    TableCopy.Reader reader = readerOf(selection.table());
-    Head head = site.snapshot().head();
-    Optional<HeldRows> rows = Optional.empty();
-    if (aggregate.keys().isEmpty()) {
-      rows =
-          copy.covering(selection, head, reader)
-              .map(recent -> HeldRows.of(recent.total(selection, combiner)));
-    } else if (aggregate.isNarrow()) {
-      rows =
-          copy.covering(selection, head, reader)
-              .flatMap(recent -> grouped(recent.select(selection), combiner));
-    }
+    Optional<HeldRows> rows = withoutIndex(aggregate);
     if (rows.isEmpty() && !aggregate.keys().isEmpty()) {
-      rows =
-          copy.indexed(aggregate.keys(), selection, head, reader)
-              .filter(index -> workspace.reserveHeap(index.keyCount(), combiner.bytesPerGroup()))
-              .map(
-                  index ->
-                      HeldRows.of(
-                          new SlidingTotals(index, selection, combiner).compute(site.memory())));
+      rows = byIndex(aggregate);
     }
-    return rows.map(held -> inputs.add(combiner.resultTypes(), held));
+    return rows.map(held -> inputs.add(aggregate.combiner().resultTypes(), held));
   }
 
-  /** Empty if the rows are not few after all. */
-  private static Optional<HeldRows> grouped(RowSource selected, Combiner combiner) {
-    Rows rows = combiner.emptyInput();
-    for (Iterator<Rows> pages = selected.read(); pages.hasNext(); ) {
-      rows.append(pages.next());
-      if (rows.size() > MOST_ROWS_WITHOUT_INDEX) {
-        return Optional.empty();
-      }
+  private Optional<HeldRows> withoutIndex(ScanAggregate aggregate) throws SQLException {
+    if (!aggregate.keys().isEmpty() && !aggregate.isNarrow()) {
+      return Optional.empty();
     }
-    HeldRows groups = new HeldRows();
-    combiner.combine(rows, groups);
-    return Optional.of(groups);
+    Selection selection = aggregate.selection();
+    Optional<RecentRows> recent =
+        copyOf(selection.table())
+            .covering(selection, site.snapshot().head(), readerOf(selection.table()));
+    return aggregate.keys().isEmpty()
+        ? recent.map(rows -> HeldRows.of(rows.total(selection, aggregate.combiner())))
+        : recent.flatMap(rows -> rows.groupFew(selection, aggregate.combiner()));
+  }
+
+  private Optional<HeldRows> byIndex(ScanAggregate aggregate) throws SQLException {
+    Selection selection = aggregate.selection();
+    Combiner combiner = aggregate.combiner();
+    return copyOf(selection.table())
+        .indexed(aggregate.keys(), selection, site.snapshot().head(), readerOf(selection.table()))
+        .filter(index -> workspace.reserveHeap(index.keyCount(), combiner.bytesPerGroup()))
+        .map(index -> new SlidingTotals(index, selection, combiner).compute(site.memory()))
+        .map(HeldRows::of);
   }
 
   private TableCopy copyOf(Table table) {

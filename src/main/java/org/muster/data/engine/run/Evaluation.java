@@ -62,7 +62,7 @@ final class Evaluation {
   private Relation rewrite(Relation relation, Optional<JoinKeys> keys) throws SQLException {
     Optional<Relation> supplied = place.supply(relation, inputs).or(() -> sharedInput(relation));
     if (supplied.isPresent()) {
-      return keys.flatMap(wanted -> inputs.held(supplied.get()).flatMap(wanted::narrow))
+      return keys.flatMap(wanted -> inputs.held(supplied.get()).flatMap(rows -> wanted.narrow(rows, place)))
           .orElse(supplied.get());
     }
     checkPlan(!relation.hasReceive(), "a stage reads an exchange that it does not receive");
@@ -92,8 +92,8 @@ final class Evaluation {
     return switch (relation.getKindCase()) {
       case PROJECT ->
           held.getFirst().project(relation.getProject().getExpressionsList(), place.siteName());
-      case FILTER, SORT -> Optional.of(Sifting.apply(relation, held.getFirst()));
-      case UNION -> Reshaping.union(held);
+      case FILTER, SORT -> Sifting.apply(relation, held.getFirst(), place);
+      case UNION -> Reshaping.union(held, place);
       default -> Optional.empty();
     };
   }

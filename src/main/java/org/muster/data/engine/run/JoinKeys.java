@@ -60,7 +60,7 @@ record JoinKeys(int column, Reshaping keys, int keyColumn) {
   }
 
   /** The input with fewer rows, if that is worth the while. */
-  Optional<Relation> narrow(Reshaping input) {
+  Optional<Relation> narrow(Reshaping input, Place place) {
     Type.Kind kind = keys.types().get(keyColumn).getKind();
     // Equal decimals may be spelled differently.
     if (kind == Type.Kind.DECIMAL
@@ -70,10 +70,9 @@ record JoinKeys(int column, Reshaping keys, int keyColumn) {
     }
     int[] fields = Field.positions(input.types(), List.of(column));
     int[] keyFields = Field.positions(keys.types(), List.of(keyColumn));
-    return Optional.of(
-        input
-            .inputs()
-            .add(input.types(), Sieve.among(input.rows(), fields, keys.rows(), keyFields)));
+    return Optional.of(Sieve.among(input.rows(), fields, keys.rows(), keyFields))
+        .filter(rows -> place.hasRoomFor(rows, input.types()))
+        .map(rows -> input.inputs().add(input.types(), rows));
   }
 
   private JoinKeys on(int otherColumn) {

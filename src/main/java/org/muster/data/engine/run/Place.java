@@ -5,6 +5,10 @@ import java.util.List;
 import java.util.Optional;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Relation;
+import org.muster.core.plan.Type;
+import org.muster.data.engine.duckdb.Workspace;
+import org.muster.data.engine.rows.Field;
+import org.muster.data.engine.rows.HeldRows;
 
 /** Where a stage runs, which decides what rows are at hand and what may be kept. */
 sealed interface Place permits AtSite, AfterExchange {
@@ -14,6 +18,13 @@ sealed interface Place permits AtSite, AfterExchange {
 
   /** Runs one statement of relations that need no more rewriting. */
   void execute(Inputs inputs, List<Relation> shared, List<Target> targets) throws SQLException;
+
+  Workspace workspace();
+
+  /** Whether one more copy of some rows may stay on the heap. A plan can ask for any number. */
+  default boolean hasRoomFor(HeldRows rows, List<Type> types) {
+    return workspace().reserveHeap(rows.count(), Long.BYTES * Field.of(types).size());
+  }
 
   default Optional<String> siteName() {
     return Optional.empty();

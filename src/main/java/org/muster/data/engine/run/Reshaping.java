@@ -68,7 +68,7 @@ record Reshaping(Inputs inputs, List<Type> types, HeldRows rows) {
   }
 
   /** The rows of these inputs, one after another; empty unless their types are the same. */
-  static Optional<Relation> union(List<Reshaping> parts) {
+  static Optional<Relation> union(List<Reshaping> parts, Place place) {
     Reshaping first = parts.getFirst();
     List<Type> types = Inputs.withoutNullability(first.types);
     if (!parts.stream().allMatch(part -> Inputs.withoutNullability(part.types).equals(types))) {
@@ -78,7 +78,7 @@ record Reshaping(Inputs inputs, List<Type> types, HeldRows rows) {
     parts.forEach(part -> part.rows.read().forEachRemaining(all::accept));
     List<Type> nullable =
         types.stream().map(type -> type.toBuilder().setNullable(true).build()).toList();
-    return Optional.of(first.inputs.add(nullable, all));
+    return place.hasRoomFor(all, types) ? Optional.of(first.inputs.add(nullable, all)) : Optional.empty();
   }
 
   /** A count that is a sum of counts comes as COALESCE(sum, 0), though the sum is seldom NULL. */

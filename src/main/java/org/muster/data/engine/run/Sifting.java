@@ -3,6 +3,7 @@ package org.muster.data.engine.run;
 import com.google.common.collect.Iterators;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -42,15 +43,18 @@ final class Sifting {
     rows = input.rows();
   }
 
-  /** A relation that is equal to the filter or the sort, given its input. */
-  static Relation apply(Relation reader, Reshaping input) {
+  /** A relation that is equal to the filter or the sort, given its input, if there is room. */
+  static Optional<Relation> apply(Relation reader, Reshaping input, Place place) {
     Sifting sifting = new Sifting(input);
     boolean exact = reader.hasFilter() && sifting.require(reader.getFilter().getCondition());
     if (reader.hasSort()) {
       sifting.keepLeading(reader.getSort());
     }
+    if (sifting.rows.count() < input.rows().count() && !place.hasRoomFor(sifting.rows, input.types())) {
+      return Optional.empty();
+    }
     Relation sifted = input.inputs().add(input.types(), sifting.rows);
-    return exact ? sifted : Trees.withInputs(reader, List.of(sifted));
+    return Optional.of(exact ? sifted : Trees.withInputs(reader, List.of(sifted)));
   }
 
   /** Says whether all the rows that are left meet the condition. */

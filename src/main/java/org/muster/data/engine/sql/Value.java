@@ -2,7 +2,6 @@ package org.muster.data.engine.sql;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.muster.core.plan.Type;
 import org.muster.data.engine.rows.Field;
 import org.muster.data.engine.rows.QueryException;
@@ -89,9 +88,5 @@ record Value(Type type, List<String> parts) {
       parts.add("struct_extract(" + packed + ", 'p" + i + "')");
     }
     return new Value(type, parts);
-  }
-
-  Value map(UnaryOperator<String> change) {
-    return new Value(type, parts.stream().map(change).toList());
   }
 }
