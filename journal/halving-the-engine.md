@@ -1,29 +1,29 @@
 # Halving the engine's CPU
 
 The surge at 3,000 sites needs about 22 answers a second, and got 11. Once the thin links are relieved,
-CPU is the limit, and the engine is half of it. We aimed to halve the engine, and reached 0.55.
+CPU is the limit, and the engine is half of it. We aimed to halve the engine, and reached 0.53.
 
 All figures are CPU time with the JVM options of a full-size test peer. The machine was shared, with a
-load of 40 to 90 on 32 cores, so old and new ran at the same time. Runs differ by about 5%.
+load of 40 to 125 on 32 cores, so old and new ran at the same time. Runs differ by about 5%.
 
 ## Measuring the right input
 
 `EngineBenchmark` gave a reducer one cell's rows. A real one gets a sixty-fourth of every cell's, with other
 overlaps, other page sizes, and all 3,000 sites of a hot key. `ExchangeBenchmark` makes that input
-from 3,008 sites' logs. It found at once what the old benchmark could not: **the hot join took 2.3 s of CPU
+from 3,008 sites' logs. It found at once what the old benchmark could not: **the hot join took 2.2 s of CPU
 on one reducer.**
 
 | ms | before (`9829eda`) | after |
 | --- | --- | --- |
-| merge: flagship, any blocklist, top talkers | @MO | @MN |
-| reduce: the same | @RO | @RN |
-| reduce: hot join | @HO | @HN |
-| contribution, mean site: flagship, any blocklist, top talkers | @CO | @CN |
-| contribution: histogram, look-up, hot join | @DO | @DN |
-| **one answer of the mix, in s**: 3,000 contributions, 64 merges, 64 reducers | **@TO** | **@TN** |
+| merge: flagship, any blocklist, top talkers | 126, 203, 97 | 76, 128, 61 |
+| reduce: the same | 127, 219, 106 | 65, 100, 46 |
+| reduce: hot join | 2,236 | 31 |
+| contribution, mean site: flagship, any blocklist, top talkers | 4.7, 3.8, 2.8 | 2.6, 1.9, 1.7 |
+| contribution: histogram, look-up, hot join | 5.0, 2.1, 3.6 | 2.3, 0.9, 2.3 |
+| **one answer of the mix, in s**: 3,000 contributions, 64 merges, 64 reducers | **21.8** | **11.5** |
 
 Contributions are from `EngineBenchmark` with 8 sites. The last line is worked out from the others.
-Both benchmarks' answers and sizes are as before, to within 0.1% of the bytes that a site sends.
+The reducers' answers are the same as before, and no contribution grew.
 
 ## Work that is no longer done
 
@@ -31,7 +31,7 @@ Both benchmarks' answers and sizes are as before, to within 0.1% of the bytes th
 rows of its key, less those of its own site. `UnequalPairs` takes that difference wherever one side is
 partial counts and sums, for any column. Sites send what they did before. Spreading the key over 64
 reducers would have hidden the wait and kept the CPU, so we did not build it. The price is two more hash
-tables when no key is hot, which we did not measure. Extremes cannot be subtracted, and `<` is not covered.
+tables when no key is hot: with 8 sites, the later stages went from 4.8 to 8.2 ms. Extremes cannot be subtracted, and `<` is not covered.
 
 **Groups that HAVING or LIMIT will drop** (`fac4ea3`, `96ee812`). A reducer copied a million groups into DuckDB,
 which kept a few. `Sifting` drops them on the heap. `JoinKeys` then takes the few that pass to the
@@ -79,4 +79,4 @@ These were changes of a few lines, and were never committed.
   on the thin links. It was not built.
 
 `SharedWorkTest` demands equal bytes with and without sliding totals, while both edges move and batches come late.
-Moving an edge by a microsecond makes it fail. The SQL fuzzer found no difference in @FUZZ queries.
+Moving an edge by a microsecond makes it fail. The SQL fuzzer found no difference in 8,000 queries.

@@ -2,7 +2,6 @@ package org.muster.data.engine.run;
 
 import com.google.common.collect.Iterables;
 import java.sql.SQLException;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -22,10 +21,7 @@ import org.muster.data.engine.memory.SlidingTotals;
 import org.muster.data.engine.memory.TableCopy;
 import org.muster.data.engine.rows.Combiner;
 import org.muster.data.engine.rows.HeldRows;
-import org.muster.data.engine.rows.RowSource;
-import org.muster.data.engine.rows.Rows;
 import org.muster.data.engine.sql.Home;
-import org.muster.data.store.Head;
 import org.muster.data.store.SiteStore;
 import org.muster.data.store.Snapshot;
 

@@ -62,7 +62,8 @@ final class Evaluation {
   private Relation rewrite(Relation relation, Optional<JoinKeys> keys) throws SQLException {
     Optional<Relation> supplied = place.supply(relation, inputs).or(() -> sharedInput(relation));
     if (supplied.isPresent()) {
-      return keys.flatMap(wanted -> inputs.held(supplied.get()).flatMap(rows -> wanted.narrow(rows, place)))
+      return keys.flatMap(
+              wanted -> inputs.held(supplied.get()).flatMap(rows -> wanted.narrow(rows, place)))
           .orElse(supplied.get());
     }
     checkPlan(!relation.hasReceive(), "a stage reads an exchange that it does not receive");

@@ -78,7 +78,9 @@ record Reshaping(Inputs inputs, List<Type> types, HeldRows rows) {
     parts.forEach(part -> part.rows.read().forEachRemaining(all::accept));
     List<Type> nullable =
         types.stream().map(type -> type.toBuilder().setNullable(true).build()).toList();
-    return place.hasRoomFor(all, types) ? Optional.of(first.inputs.add(nullable, all)) : Optional.empty();
+    return place.hasRoomFor(all, types)
+        ? Optional.of(first.inputs.add(nullable, all))
+        : Optional.empty();
   }
 
   /** A count that is a sum of counts comes as COALESCE(sum, 0), though the sum is seldom NULL. */

@@ -50,7 +50,8 @@ final class Sifting {
     if (reader.hasSort()) {
       sifting.keepLeading(reader.getSort());
     }
-    if (sifting.rows.count() < input.rows().count() && !place.hasRoomFor(sifting.rows, input.types())) {
+    if (sifting.rows.count() < input.rows().count()
+        && !place.hasRoomFor(sifting.rows, input.types())) {
       return Optional.empty();
     }
     Relation sifted = input.inputs().add(input.types(), sifting.rows);
