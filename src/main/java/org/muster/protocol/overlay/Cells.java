@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.muster.core.roster.Bucket;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
@@ -95,7 +96,7 @@ public record Cells(Roster roster, int bits) {
         new Place(List.copyOf(roster.buckets().subList(first, first + spanned)), bits, cell);
     List<Member> owners = DEALS.getIfPresent(place);
     if (owners == null) {
-      owners = deal(members(cell));
+      owners = deal(seniors(fastest(members(cell))));
       DEALS.put(place, owners);
     }
     return owners.isEmpty() ? Optional.empty() : Optional.of(owners.get(track));
@@ -110,13 +111,23 @@ public record Cells(Roster roster, int bits) {
     List<Member> left = new ArrayList<>();
     while (owners.size() < MOST_TRACKS && !members.isEmpty()) {
       if (left.isEmpty()) {
-        left.addAll(fastest(members));
+        left.addAll(members);
       }
       int track = owners.size();
       owners.add(Collections.max(left, Comparator.comparingLong(member -> rank(track, member))));
       left.remove(owners.getLast());
     }
     return owners;
+  }
+
+  /**
+   * Enough members for a track each, and all who were admitted no later. So a newcomer, whose code
+   * is cold, takes no track unless it is needed, and its join costs no owner new links.
+   */
+  private List<Member> seniors(List<Member> members) {
+    ToLongFunction<Member> admission = member -> roster.generationOf(member.site());
+    long latest = members.stream().mapToLong(admission).sorted().limit(tracks()).max().orElse(0);
+    return members.stream().filter(member -> admission.applyAsLong(member) <= latest).toList();
   }
 
   private static List<Member> fastest(List<Member> members) {
@@ -132,7 +143,7 @@ public record Cells(Roster roster, int bits) {
     return (isFast(member) ? 1L << 62 : 0) | liking(track, member.id());
   }
 
-  /** A rendezvous hash, so that a site that joins or leaves moves few tracks. */
+  /** A rendezvous hash, so that a site that leaves moves few tracks. */
   private static long liking(int track, long id) {
     long hash = id + (track + 1) * 0x9e3779b97f4a7c15L;
     hash = (hash ^ (hash >>> 30)) * 0xbf58476d1ce4e5b9L;

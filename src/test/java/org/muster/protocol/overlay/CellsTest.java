@@ -54,6 +54,27 @@ class CellsTest {
   }
 
   @Test
+  void newcomersMoveNoTrackWhereTheirCellsHaveOwnersEnough() {
+    SeededPact pact = SeededPact.of(3_000);
+    Cells before = Cells.of(pact.roster());
+    Cells after =
+        Cells.of(
+            pact.roster()
+                .with(
+                    IntStream.range(3_000, 3_200)
+                        .mapToObj(index -> pact.admit(SeededPact.plainDetails(index)))
+                        .toList()));
+    for (int cell = 0; cell < before.count(); cell++) {
+      for (int track = 0;
+          track < before.tracks() && before.members(cell).size() >= before.tracks();
+          track++) {
+        assertThat(after.owner(track, cell, _ -> true))
+            .isEqualTo(before.owner(track, cell, _ -> true));
+      }
+    }
+  }
+
+  @Test
   void theNearestMembersAreThoseThatAFullSortGives() {
     Overlay overlay = overlay(SeededPact.siteName(0));
     for (long point : world.newRandom().longs(50).toArray()) {
