@@ -95,14 +95,15 @@ final class Ledger {
   }
 
   /** What one commit did. */
-  record Commit(Head head, long rows) {}
+  record Commit(Head head, long rows, HeldBatch held) {}
 
   /** After a {@link SQLException} the batch's fate is unknown until the database is opened anew. */
   Commit commit(Head before, LogBatch batch, long nowMillis) throws SQLException {
     database.execute("BEGIN");
     Commit commit;
     try (DuckDBAppender appender = connection.createAppender(Schema.name(batch.table()))) {
-      RowWriter writer = new RowWriter(appender, before.sequence() + 1);
+      HeldBatch held = new HeldBatch(batch.table(), before.sequence() + 1);
+      RowWriter writer = new RowWriter(appender, held);
       for (Row row : batch.rows()) {
         checkArgument(row.table() == batch.table(), "a row of another table");
         writer.write(row);
@@ -110,7 +111,7 @@ final class Ledger {
       // Closing flushes too, but would hide a failure.
       appender.flush();
       Head after = before.after(batch.table(), writer.contentHash(), writer.newestMillis());
-      commit = new Commit(after, writer.rows());
+      commit = new Commit(after, writer.rows(), held);
     } catch (RuntimeException | Error e) {
       database.execute("ROLLBACK");
       throw e;

@@ -22,14 +22,16 @@ final class RowWriter {
 
   private final DuckDBAppender appender;
   private final long sequence;
+  private final HeldBatch held;
   private final Hasher hasher = Hashing.sha256().newHasher();
   private final ByteBuffer unhashed = ByteBuffer.allocate(1024);
   private long rows;
   private long newestMillis = Head.NEVER;
 
-  RowWriter(DuckDBAppender appender, long sequence) {
+  RowWriter(DuckDBAppender appender, HeldBatch held) {
     this.appender = appender;
-    this.sequence = sequence;
+    this.sequence = held.sequence();
+    this.held = held;
   }
 
   void write(Row row) throws SQLException {
@@ -69,6 +71,7 @@ final class RowWriter {
       }
     }
     appender.append(sequence).endRow();
+    held.endRow();
     rows++;
   }
 
@@ -93,6 +96,7 @@ final class RowWriter {
 
   private void time(long millis) throws SQLException {
     appender.appendEpochMicros(millis * 1000);
+    held.addNumber(millis * 1000);
     hash(millis);
   }
 
@@ -104,6 +108,7 @@ final class RowWriter {
 
   private void tinyint(int value) throws SQLException {
     appender.append((byte) value);
+    held.addNumber(value);
     hash(value);
   }
 
@@ -112,12 +117,14 @@ final class RowWriter {
       absent();
     } else {
       appender.append(value.intValue());
+      held.addNumber(value);
       hash(value);
     }
   }
 
   private void bigint(long value) throws SQLException {
     appender.append(value);
+    held.addNumber(value);
     hash(value);
   }
 
@@ -128,6 +135,7 @@ final class RowWriter {
     }
     byte[] bytes = value.getBytes(UTF_8);
     appender.append(value);
+    held.addText(value);
     hash(bytes.length);
     drain();
     hasher.putBytes(bytes);
@@ -135,6 +143,7 @@ final class RowWriter {
 
   private void absent() throws SQLException {
     appender.appendNull();
+    held.addNull();
     hash(NULL);
   }
 

@@ -28,7 +28,7 @@ public final class SiteStore implements Closeable {
 
   private static final Logger LOG = LoggerFactory.getLogger(SiteStore.class);
 
-  private record Open(Database database, Ledger ledger) {}
+  private record Open(Database database, Ledger ledger, LatestBatches latest) {}
 
   private interface Work<T> {
     T run(Open open) throws SQLException, IOException;
@@ -90,6 +90,7 @@ public final class SiteStore implements Closeable {
           if (logIsNew) {
             folder.syncNames();
           }
+          open.latest.add(commit.held());
           pins.publish(commit.head());
           return new Receipt(commit.rows(), commit.head().sequence(), commit.head().snapshot());
         });
@@ -138,8 +139,9 @@ public final class SiteStore implements Closeable {
   }
 
   private Snapshot snapshot(Supplier<Head> pin) throws StoreException {
-    Open current = open;
-    Database database = (current != null ? current : ensureOpen()).database;
+    Open known = open;
+    Open current = known != null ? known : ensureOpen();
+    Database database = current.database;
     DuckDBConnection connection;
     try {
       connection = database.borrow();
@@ -151,6 +153,7 @@ public final class SiteStore implements Closeable {
         site,
         head,
         connection,
+        current.latest,
         () -> {
           database.giveBack(connection);
           pins.release(head);
@@ -265,7 +268,7 @@ public final class SiteStore implements Closeable {
       database = Database.open(folder, site, limits);
       Ledger ledger = new Ledger(database);
       pins.publish(ledger.lastHead().orElse(Head.empty(site)));
-      Open opened = new Open(database, ledger);
+      Open opened = new Open(database, ledger, new LatestBatches());
       open = opened;
       return opened;
     } catch (SQLException | IOException e) {

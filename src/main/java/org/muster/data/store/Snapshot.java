@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
+import java.util.Optional;
 import org.duckdb.DuckDBConnection;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
@@ -22,10 +24,13 @@ public final class Snapshot implements AutoCloseable {
   private final String site;
   private final Head head;
   private final DuckDBConnection connection;
+  private final LatestBatches latest;
   private final Runnable release;
   private boolean closed;
 
-  Snapshot(String site, Head head, DuckDBConnection connection, Runnable release) {
+  Snapshot(
+      String site, Head head, DuckDBConnection connection, LatestBatches latest, Runnable release) {
+    this.latest = latest;
     this.site = site;
     this.head = head;
     this.connection = connection;
@@ -63,6 +68,14 @@ public final class Snapshot implements AutoCloseable {
    */
   public DuckDBConnection connection() {
     return connection;
+  }
+
+  /**
+   * This snapshot's batches of log records after an earlier one, if all are still in memory. They
+   * include any records that retention hides.
+   */
+  public Optional<List<HeldBatch>> batchesAfter(Table table, long sequence) {
+    return latest.between(table, sequence, head.sequence());
   }
 
   /** A subquery in parentheses, with the table's stored columns and this snapshot's rows. */

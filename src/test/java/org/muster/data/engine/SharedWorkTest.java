@@ -47,11 +47,13 @@ import org.muster.core.plan.Type;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Query;
 import org.muster.core.schema.BlockedNetwork;
+import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 import org.muster.data.store.LogBatch;
 import org.muster.data.store.Retention;
+import org.muster.data.store.Snapshot;
 
 /** What a site keeps in memory must never show in an answer. */
 class SharedWorkTest {
@@ -129,6 +131,36 @@ class SharedWorkTest {
           assertThat(expected.hasRows()).isTrue();
           assertThat(sharing.contribute(0, query)).isEqualTo(expected);
         }
+      }
+    }
+  }
+
+  /** The store holds its last batches, but not many, nor large ones, nor any with odd text. */
+  @Test
+  void newBatchesAreTheSameFromTheStoresMemoryAsFromItsDatabase(@TempDir Path directory)
+      throws IOException {
+    List<Type> types = types(TIMESTAMP, INET, INET, INTEGER, INTEGER, INTEGER, TEXT, TEXT);
+    Relation recent =
+        filter(scan(Table.FIREWALL, 1, 2, 3, 4, 5, 6, 7, 8), since((START - MINUTE) * 1000));
+    Query query =
+        Query.newBuilder().setPlan(plan(receive(0), types, exchange(0, recent, types))).build();
+    try (LocalPact sharing = new LocalPact(directory.resolve("sharing"), 1);
+        LocalPact plain = new LocalPact(directory.resolve("plain"), 1, 0)) {
+      List<LocalPact> both = List.of(sharing, plain);
+      for (int round = 0; round < 8; round++) {
+        for (int batch = 0; batch < (round == 2 ? 20 : 2); batch++) {
+          append(
+              both, events(round == 4 ? 30_000 : batch * 70, round == 6 ? "r\u00e8gle" : "rule"));
+          append(both, flows(START, MINUTE, 10));
+        }
+        Contribution expected = plain.contribute(0, query);
+        assertThat(expected.getRows().getBundle().getBatches(0).getRows()).isPositive();
+        assertThat(sharing.contribute(0, query)).isEqualTo(expected);
+      }
+      try (Snapshot snapshot = sharing.store(0).pin()) {
+        long last = snapshot.head().sequence();
+        assertThat(snapshot.batchesAfter(Table.FIREWALL, last - 4).orElseThrow()).hasSize(2);
+        assertThat(snapshot.batchesAfter(Table.FIREWALL, last - 8)).isEmpty();
       }
     }
   }
@@ -336,6 +368,23 @@ class SharedWorkTest {
               null));
     }
     return LogBatch.of(Table.FLOWS, flows);
+  }
+
+  private LogBatch events(int count, String rule) {
+    List<FirewallEvent> events = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      events.add(
+          new FirewallEvent(
+              START - random.nextLong(30 * MINUTE) + 10 * MINUTE,
+              address(random.nextInt(300)),
+              address(random.nextInt(300)),
+              random.nextBoolean() ? null : random.nextInt(65_536),
+              random.nextInt(65_536),
+              random.nextInt(256),
+              random.nextBoolean() ? "deny" : "drop",
+              random.nextBoolean() ? null : rule + random.nextInt(5)));
+    }
+    return LogBatch.of(Table.FIREWALL, events);
   }
 
   private LogBatch blocklist() {

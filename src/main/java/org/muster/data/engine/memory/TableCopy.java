@@ -22,13 +22,22 @@ public final class TableCopy {
   /** Windows differ by seconds, and the next query should not have to read a little more. */
   private static final long SPAN_STEP_MICROS = 120_000_000;
 
+  private static final long SMALL_BYTES = 1 << 20;
+  private static final long SMALL_MARGIN_MICROS = 8 * SPAN_STEP_MICROS;
   private static final Duration TRIM_PERIOD = Duration.ofMinutes(5);
   private static final int MOST_INDEXES = 12;
   private static final long NOTHING = Long.MAX_VALUE;
 
-  /** Reads those of a snapshot's rows that also meet a condition on stored columns. */
+  /** Reads parts of a snapshot's rows. A time may be {@link Selection#ALWAYS}. */
   public interface Reader {
-    void read(String condition, RowSink sink) throws SQLException;
+    /** With no end if that is the greatest long. */
+    void readSpan(long fromMicros, long untilMicros, RowSink sink) throws SQLException;
+
+    void readBatchesAfter(long sequence, long fromMicros, RowSink sink) throws SQLException;
+  }
+
+  private interface Reading {
+    void into(RowSink sink) throws SQLException;
   }
 
   private static final class NoRoom extends RuntimeException {
@@ -84,13 +93,11 @@ public final class TableCopy {
     sequence = versionOf(head);
     retainedFromMillis = head.retainedFromMillis();
     if (wanted < fromMicros) {
-      if (!load(
-          reader,
-          (fromMicros == NOTHING ? "true" : "ts < " + timestamp(fromMicros)) + since(wanted))) {
+      if (!reachBackTo(wanted, reader)) {
         tooEarly = OptionalLong.of(wanted);
         return Optional.empty();
       }
-      fromMicros = wanted;
+      reachFurtherIfSmall(reader);
     }
     earliestWanted = Math.min(earliestWanted, wanted);
     return Optional.of(rows);
@@ -111,8 +118,9 @@ public final class TableCopy {
     if (indexes.size() > MOST_INDEXES) {
       indexes.pollFirstEntry();
     }
+    long before = bytes;
     measure();
-    if (room.getAsLong() < 0) {
+    if (bytes > before && room.getAsLong() < 0) {
       // Building it anew for every query would cost more than going without.
       indexes.put(keys, Optional.empty());
       measure();
@@ -162,15 +170,31 @@ public final class TableCopy {
   }
 
   private boolean loadNewBatches(Reader reader) throws SQLException {
-    return fromMicros == NOTHING || load(reader, "batch > " + sequence + since(fromMicros));
+    return fromMicros == NOTHING
+        || load(sink -> reader.readBatchesAfter(sequence, fromMicros, sink));
+  }
+
+  private boolean reachBackTo(long micros, Reader reader) throws SQLException {
+    boolean loaded = load(sink -> reader.readSpan(micros, fromMicros, sink));
+    fromMicros = loaded ? micros : fromMicros;
+    return loaded;
+  }
+
+  /**
+   * The first question with a longer window has every site of the pact read at the same moment, and
+   * where rows are few, that costs far more than holding them.
+   */
+  private void reachFurtherIfSmall(Reader reader) throws SQLException {
+    if (fromMicros > 0 && rows.bytes() < Math.min(SMALL_BYTES, room.getAsLong() / 64)) {
+      var _ = reachBackTo(fromMicros - SMALL_MARGIN_MICROS, reader);
+    }
   }
 
   /** Adds all the rows or none, and says whether there was room for them. */
-  private boolean load(Reader reader, String condition) throws SQLException {
+  private boolean load(Reading reading) throws SQLException {
     RecentRows outcome = rows;
     try {
-      reader.read(
-          condition,
+      reading.into(
           run -> {
             rows = rows.plus(run);
             measure();
@@ -192,13 +216,5 @@ public final class TableCopy {
     bytes =
         rows.bytes()
             + indexes.values().stream().flatMap(Optional::stream).mapToLong(KeyIndex::bytes).sum();
-  }
-
-  private static String since(long micros) {
-    return micros == Selection.ALWAYS ? "" : " AND ts >= " + timestamp(micros);
-  }
-
-  private static String timestamp(long micros) {
-    return "make_timestamp(CAST(" + micros + " AS BIGINT))";
   }
 }

@@ -4,14 +4,9 @@ import com.google.common.collect.Iterables;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
-import org.muster.core.plan.Column;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Relation;
-import org.muster.core.plan.Scan;
 import org.muster.core.plan.Table;
-import org.muster.core.plan.Type;
-import org.muster.core.schema.Schema;
 import org.muster.data.engine.duckdb.Execution;
 import org.muster.data.engine.duckdb.Interruption;
 import org.muster.data.engine.duckdb.Workspace;
@@ -23,7 +18,6 @@ import org.muster.data.engine.rows.Combiner;
 import org.muster.data.engine.rows.HeldRows;
 import org.muster.data.engine.sql.Home;
 import org.muster.data.store.SiteStore;
-import org.muster.data.store.Snapshot;
 
 /**
  * Stage 0. A statement whose scans can all be served from memory runs in the worker's own database,
@@ -130,27 +124,6 @@ record AtSite(Site site, Workspace workspace, Interruption interruption) impleme
   }
 
   private TableCopy.Reader readerOf(Table table) {
-    return (condition, sink) -> {
-      Snapshot snapshot = site.snapshot();
-      String rows =
-          "(SELECT * FROM "
-              + Schema.name(table)
-              + " WHERE "
-              + snapshot.condition(table)
-              + " AND "
-              + condition
-              + ")";
-      List<Type> types = Schema.ingestedColumns(table).stream().map(Column::getType).toList();
-      Scan.Builder scan = Scan.newBuilder().setTable(table);
-      IntStream.rangeClosed(1, types.size()).forEach(scan::addColumns);
-      List<Target> targets =
-          List.of(new Target(Relation.newBuilder().setScan(scan).build(), types, sink));
-      Inputs none = new Inputs();
-      String sql =
-          none.statement(List.of(), targets, new Home(site.kind(), site.region(), _ -> rows));
-      // The rows serve the next query even if this one is cancelled, so the read goes on.
-      Execution execution = none.execution(site.name(), targets, new Interruption());
-      snapshot.read(connection -> execution.run(connection, sql));
-    };
+    return new SnapshotReader(site, table);
   }
 }

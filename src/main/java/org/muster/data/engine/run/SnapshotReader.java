@@ -1,0 +1,108 @@
+package org.muster.data.engine.run;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.muster.core.plan.Column;
+import org.muster.core.plan.Relation;
+import org.muster.core.plan.Scan;
+import org.muster.core.plan.Table;
+import org.muster.core.plan.Type;
+import org.muster.core.schema.Schema;
+import org.muster.data.engine.duckdb.Execution;
+import org.muster.data.engine.duckdb.Interruption;
+import org.muster.data.engine.memory.Selection;
+import org.muster.data.engine.memory.TableCopy;
+import org.muster.data.engine.rows.Field;
+import org.muster.data.engine.rows.RowSink;
+import org.muster.data.engine.rows.Rows;
+import org.muster.data.engine.rows.Vector;
+import org.muster.data.engine.sql.Home;
+import org.muster.data.store.HeldBatch;
+import org.muster.data.store.Snapshot;
+
+/** Reads one table of a site's snapshot, for the copy in memory. */
+record SnapshotReader(Site site, Table table) implements TableCopy.Reader {
+  private static final int TIME_FIELD = 0;
+
+  @Override
+  public void readSpan(long fromMicros, long untilMicros, RowSink sink) throws SQLException {
+    String until = untilMicros == Long.MAX_VALUE ? "true" : "ts < " + timestamp(untilMicros);
+    read(until + since(fromMicros), sink);
+  }
+
+  /** A statement costs milliseconds however few rows it gives, and more as the history grows. */
+  @Override
+  public void readBatchesAfter(long sequence, long fromMicros, RowSink sink) throws SQLException {
+    Optional<List<HeldBatch>> held = site.snapshot().batchesAfter(table, sequence);
+    if (held.isEmpty()) {
+      read("batch > " + sequence + since(fromMicros), sink);
+      return;
+    }
+    long retainedFromMillis = site.snapshot().head().retainedFromMillis();
+    Rows rows = Rows.empty(Field.of(types()));
+    for (HeldBatch batch : held.get()) {
+      int[] picks =
+          IntStream.range(0, batch.rows())
+              .filter(
+                  row -> {
+                    long micros = batch.number(row, TIME_FIELD);
+                    return micros >= fromMicros
+                        && Math.floorDiv(micros, 1000) >= retainedFromMillis;
+                  })
+              .toArray();
+      for (int field = 0; field < rows.vectors().size(); field++) {
+        copy(batch, picks, field, rows.vector(field));
+      }
+    }
+    if (rows.size() > 0) {
+      sink.accept(rows);
+    }
+  }
+
+  private static void copy(HeldBatch batch, int[] picks, int field, Vector target) {
+    int next = target.grow(picks.length);
+    long[] values = target.values();
+    for (int row : picks) {
+      if (batch.isNull(row, field)) {
+        target.setNull(next);
+      } else if (target.field() == Field.VARCHAR) {
+        values[next] = target.intern(batch.text(row, field));
+      } else {
+        values[next] = batch.number(row, field);
+      }
+      next++;
+    }
+  }
+
+  private void read(String condition, RowSink sink) throws SQLException {
+    Snapshot snapshot = site.snapshot();
+    String rows =
+        "(SELECT * FROM %s WHERE %s AND %s)"
+            .formatted(Schema.name(table), snapshot.condition(table), condition);
+    List<Type> types = types();
+    Scan.Builder scan = Scan.newBuilder().setTable(table);
+    IntStream.rangeClosed(1, types.size()).forEach(scan::addColumns);
+    List<Target> targets =
+        List.of(new Target(Relation.newBuilder().setScan(scan).build(), types, sink));
+    Inputs none = new Inputs();
+    String sql =
+        none.statement(List.of(), targets, new Home(site.kind(), site.region(), _ -> rows));
+    // The rows serve the next query even if this one is cancelled, so the read goes on.
+    Execution execution = none.execution(site.name(), targets, new Interruption());
+    snapshot.read(connection -> execution.run(connection, sql));
+  }
+
+  private List<Type> types() {
+    return Schema.ingestedColumns(table).stream().map(Column::getType).toList();
+  }
+
+  private static String since(long micros) {
+    return micros == Selection.ALWAYS ? "" : " AND ts >= " + timestamp(micros);
+  }
+
+  private static String timestamp(long micros) {
+    return "make_timestamp(CAST(" + micros + " AS BIGINT))";
+  }
+}
