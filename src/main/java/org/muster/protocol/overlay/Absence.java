@@ -1,5 +1,7 @@
 package org.muster.protocol.overlay;
 
+import org.muster.core.transport.Transport;
+
 /**
  * What seems to have become of a suspected site, and so how it is tried again. A hundred neighbours
  * try every absent site, so each leaves out what cannot help.
@@ -20,6 +22,20 @@ enum Absence {
   private static final long STEP_MILLIS = 500;
   private static final long LONGEST_GAP_MILLIS = 4_000;
   private static final long GAP_WHEN_GONE_MILLIS = 20_000;
+
+  /** How long a silent link is kept because the machine at its other end still takes frames. */
+  private static final long LONGEST_STALL_MILLIS = 120_000;
+
+  static Absence of(Contact contact, long now, Transport transport, Neighbourhood neighbours) {
+    if (now - contact.suspectedAt < LONGEST_STALL_MILLIS
+        && transport.isAcknowledged(contact.site)) {
+      return STALLED;
+    }
+    // When many refuse at once, it is more likely a firewall that does, and that may end unheard.
+    return contact.refused && neighbours.has(contact.site) && neighbours.isMostlyLinked()
+        ? GONE
+        : UNEXPLAINED;
+  }
 
   /** The direct probe that went unanswered counts as the first try. */
   boolean triesDirectly(int retry) {

@@ -38,11 +38,18 @@ public final class Calls {
 
   private final Loop loop;
   private final Links links;
+  private final Runnable onSuspicion;
   private final IncomingCalls incoming;
   private final Map<String, OutgoingCalls> outgoing = new HashMap<>();
   private long lastNumber;
 
-  Calls(String self, Loop loop, Transport transport, Supplier<List<String>> neighbours) {
+  Calls(
+      String self,
+      Loop loop,
+      Transport transport,
+      Supplier<List<String>> neighbours,
+      Runnable onSuspicion) {
+    this.onSuspicion = onSuspicion;
     this.loop = loop;
     this.links = new Links(self, loop, transport, new Inbound(), neighbours);
     this.incoming = new IncomingCalls(loop, links);
@@ -123,6 +130,7 @@ public final class Calls {
     @Override
     public void suspected(String site) {
       withCallsTo(site, OutgoingCalls::suspected);
+      onSuspicion.run();
     }
 
     @Override

@@ -1,6 +1,5 @@
 package org.muster.protocol.overlay;
 
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,9 +19,6 @@ import org.muster.core.transport.Transport;
  * direct link is cut.
  */
 public final class Links {
-  /** How long a silent link is kept because the machine at its other end still takes frames. */
-  private static final long LONGEST_STALL_MILLIS = 120_000;
-
   /** TCP backs off for ever longer on a dead link, so a fresh dial sees a healed cut sooner. */
   private static final long REDIAL_AFTER_MILLIS = 6_000;
 
@@ -35,7 +31,6 @@ public final class Links {
   private static final long ABSENCE_MILLIS = 3_000;
 
   private static final long LATELY_MILLIS = 15_000;
-  private static final int DOUBTS_PER_SECOND = 4;
   private static final long UNTIMED = Long.MIN_VALUE;
 
   /** The layer above. */
@@ -52,14 +47,12 @@ public final class Links {
   private final Loop loop;
   private final Transport transport;
   private final Listener listener;
-  private final Supplier<List<String>> neighbours;
+  private final Neighbourhood neighbours;
   private final Inbound inbound = new Inbound();
   private final Router router;
   private final Patience patience = new Patience();
   private final Losses losses;
   private final Map<String, Contact> contacts = new LinkedHashMap<>();
-  private long doubtSecond;
-  private int doubtsThisSecond;
 
   Links(
       String self,
@@ -71,7 +64,7 @@ public final class Links {
     this.loop = loop;
     this.transport = transport;
     this.listener = listener;
-    this.neighbours = neighbours;
+    this.neighbours = new Neighbourhood(loop, neighbours, this::isLinked);
     this.router = new Router(self, loop, transport, inbound);
     this.losses = new Losses(loop);
   }
@@ -96,10 +89,19 @@ public final class Links {
     return contact != null && contact.linked && !contact.suspected;
   }
 
-  /** Drawn at random. Nearly always the first draw is linked, so the rest are not looked at. */
+  /** Drawn at random. */
   public Optional<String> anyLinkedNeighbour() {
-    List<String> all = neighbours.get();
-    return anyOf(all).filter(this::isLinked).or(() -> anyOf(linkedNeighbours()));
+    return neighbours.anyLinked();
+  }
+
+  boolean hasMostNeighbours() {
+    return neighbours.isMostlyLinked();
+  }
+
+  /** Whether the site is suspected, and was heard before that. */
+  boolean hasLost(String site) {
+    Contact contact = contacts.get(site);
+    return contact != null && contact.suspected && contact.heardAt != Contact.NEVER;
   }
 
   /** Whether the site is linked, and needs no relay. */
@@ -153,6 +155,12 @@ public final class Links {
       contact.onlookers.add(limit::cancel);
     }
     return contact.onlookers.add(over);
+  }
+
+  /** Links to a site that may still count on the absent one, and tells it to look. */
+  void standInFor(String absent, String site) {
+    check(site, Long.MAX_VALUE);
+    sendDoubt(absent, site);
   }
 
   void send(String site, Frame frame, long order, Runnable left) {
@@ -252,7 +260,8 @@ public final class Links {
               }
               suspect(contact);
               if (!contact.doubted) {
-                shareDoubt(contact.site);
+                // A stall closes no socket, so each neighbour would lose a query's time to it.
+                neighbours.audienceForDoubt().forEach(site -> sendDoubt(contact.site, site));
               }
             });
   }
@@ -272,7 +281,7 @@ public final class Links {
   }
 
   private void retry(Contact contact) {
-    Absence absence = absenceOf(contact);
+    Absence absence = Absence.of(contact, loop.now(), transport, neighbours);
     int retry = contact.retries++;
     if (absence != Absence.STALLED && loop.now() - contact.dialledAt > REDIAL_AFTER_MILLIS) {
       redial(contact);
@@ -281,25 +290,12 @@ public final class Links {
       sendProbe(Route.direct(contact.site), UNTIMED, List.of());
     }
     if (absence.triesRelay(retry)) {
-      probeThroughNeighbour(contact.site);
+      anyLinkedNeighbour()
+          .ifPresent(relay -> sendProbe(new Route(contact.site, relay), UNTIMED, List.of()));
     }
     long gap = absence.gapMillisAfter(retry);
     boolean recent = loop.now() - contact.suspectedAt < ABSENCE_MILLIS;
     contact.timer = loop.schedule(recent ? losses.shorten(gap) : gap, () -> retry(contact));
-  }
-
-  private Absence absenceOf(Contact contact) {
-    if (loop.now() - contact.suspectedAt < LONGEST_STALL_MILLIS
-        && transport.isAcknowledged(contact.site)) {
-      return Absence.STALLED;
-    }
-    // When many refuse at once, it is more likely a firewall that does, and that may end unheard.
-    List<String> all = neighbours.get();
-    return contact.refused
-            && all.contains(contact.site)
-            && 4 * all.stream().filter(this::isLinked).count() >= 3L * all.size()
-        ? Absence.GONE
-        : Absence.UNEXPLAINED;
   }
 
   private void redial(Contact contact) {
@@ -308,33 +304,8 @@ public final class Links {
     contact.dialledAt = loop.now();
   }
 
-  private void probeThroughNeighbour(String site) {
-    anyLinkedNeighbour().ifPresent(relay -> sendProbe(new Route(site, relay), UNTIMED, List.of()));
-  }
-
-  /** A stall closes no socket, so without this every neighbour would lose a query's time to it. */
-  private void shareDoubt(String site) {
-    long second = loop.now() / 1_000;
-    doubtsThisSecond = second == doubtSecond ? doubtsThisSecond + 1 : 1;
-    doubtSecond = second;
-    if (doubtsThisSecond <= DOUBTS_PER_SECOND) {
-      Frame doubt = Frame.newBuilder().setDoubt(site).build();
-      for (String neighbour : linkedNeighbours()) {
-        router.send(Route.direct(neighbour), doubt, Transport.URGENT, Router.IGNORE);
-      }
-    }
-  }
-
-  private Optional<String> anyOf(List<String> sites) {
-    return sites.isEmpty()
-        ? Optional.empty()
-        : Optional.of(sites.get(loop.random().nextInt(sites.size())));
-  }
-
-  private List<String> linkedNeighbours() {
-    List<String> linked = new ArrayList<>(neighbours.get());
-    linked.removeIf(site -> !isLinked(site));
-    return linked;
+  private void sendDoubt(String about, String listener) {
+    send(listener, Frame.newBuilder().setDoubt(about).build(), Transport.URGENT, Router.IGNORE);
   }
 
   private final class Inbound implements Transport.Receiver {

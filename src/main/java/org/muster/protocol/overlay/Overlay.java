@@ -34,7 +34,8 @@ public final class Overlay {
     this.self = self;
     this.loop = loop;
     this.roster = roster;
-    this.calls = new Calls(self, loop, transport, this::neighbours);
+    this.calls =
+        new Calls(self, loop, transport, this::neighbours, new Inheritance(this)::reviewSoon);
   }
 
   public void start() {

@@ -8,6 +8,7 @@ import org.muster.core.roster.Member;
 
 /** Hands a key's role in one cell to one owner after another, as they fail. */
 public final class Succession {
+  private static final int HEIRS_CONSIDERED = 3;
   private static final int MOST_SECOND_LOOKS = 3;
 
   private final Overlay overlay;
@@ -42,12 +43,25 @@ public final class Succession {
           .limit(1L << Math.min(2 * appointed.size() - 1, Cells.MOST_BITS))
           .forEach(site -> overlay.links().check(site, 0));
     }
+    Predicate<String> isFree = site -> isEligible(site) && !isBusy.test(site);
     return cells
-        .owner(track, cell, site -> isEligible(site) && !isBusy.test(site))
+        .owner(track, cell, _ -> true)
+        .filter(first -> isFree.test(first.site()))
+        .or(() -> linkedHeir(cells, isFree))
+        .or(() -> cells.owner(track, cell, isFree))
         // A thin link is worse than any queue.
         .filter(Cells::isFast)
         .or(() -> cells.owner(track, cell, this::isEligible))
         .map(owner -> appoint(owner.site()));
+  }
+
+  /** An heir that has dialled this peer knows better whether those before it are there. */
+  private Optional<Member> linkedHeir(Cells cells, Predicate<String> isFree) {
+    return cells.ranked(track, cell).stream()
+        .filter(member -> Cells.isFast(member) && isFree.test(member.site()))
+        .limit(HEIRS_CONSIDERED)
+        .filter(member -> overlay.links().isLinked(member.site()))
+        .findFirst();
   }
 
   /**

@@ -1,9 +1,12 @@
 package org.muster.protocol.overlay;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.muster.core.roster.Member;
@@ -71,6 +74,33 @@ class CellsTest {
         assertThat(after.owner(track, cell, _ -> true))
             .isEqualTo(before.owner(track, cell, _ -> true));
       }
+    }
+  }
+
+  @Test
+  void theHeirOfAStalledOwnerLinksToItsTrackAndTellsOfTheStall() {
+    Roster roster = SeededPact.of(200).roster();
+    Map<String, Host> hosts = new LinkedHashMap<>();
+    Map<String, Overlay> overlays = new LinkedHashMap<>();
+    for (Member member : roster.members()) {
+      Host host = world.addHost(member.site());
+      hosts.put(member.site(), host);
+      overlays.put(
+          member.site(), new Overlay(member.site(), host.loop(), host.transport(), () -> roster));
+    }
+    overlays.values().forEach(Overlay::start);
+    world.runFor(3_000);
+    Cells cells = Cells.of(roster);
+    String owner = cells.ranked(3, 0).get(0).site();
+    String heir = cells.ranked(3, 0).get(1).site();
+    requireNonNull(hosts.get(owner)).pause();
+    requireNonNull(overlays.get(heir)).links().check(owner, 0);
+    world.runFor(4_000);
+
+    for (int cell = 1; cell < cells.count(); cell++) {
+      Links links = requireNonNull(overlays.get(cells.ranked(3, cell).getFirst().site())).links();
+      assertThat(links.isLinked(heir)).isTrue();
+      assertThat(links.suspects(owner)).isTrue();
     }
   }
 

@@ -1,0 +1,56 @@
+package org.muster.protocol.overlay;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.muster.core.runtime.Loop;
+
+/** A peer's neighbours, and which of them it has links to just now. */
+final class Neighbourhood {
+  private static final int DOUBTS_PER_SECOND = 4;
+
+  private final Loop loop;
+  private final Supplier<List<String>> all;
+  private final Predicate<String> isLinked;
+  private long doubtSecond;
+  private int doubtsThisSecond;
+
+  Neighbourhood(Loop loop, Supplier<List<String>> all, Predicate<String> isLinked) {
+    this.loop = loop;
+    this.all = all;
+    this.isLinked = isLinked;
+  }
+
+  boolean has(String site) {
+    return all.get().contains(site);
+  }
+
+  /** If not, the trouble is more likely here, or in the network, than at the others. */
+  boolean isMostlyLinked() {
+    return 4 * linked().size() >= 3 * all.get().size();
+  }
+
+  /** Drawn at random. Nearly always the first draw is linked, so the rest are not looked at. */
+  Optional<String> anyLinked() {
+    return anyOf(all.get()).filter(isLinked).or(() -> anyOf(linked()));
+  }
+
+  /** Who is to hear of one more silent site: nobody, after a few in one second. */
+  List<String> audienceForDoubt() {
+    long second = loop.now() / 1_000;
+    doubtsThisSecond = second == doubtSecond ? doubtsThisSecond + 1 : 1;
+    doubtSecond = second;
+    return doubtsThisSecond <= DOUBTS_PER_SECOND ? linked() : List.of();
+  }
+
+  private List<String> linked() {
+    return all.get().stream().filter(isLinked).toList();
+  }
+
+  private Optional<String> anyOf(List<String> sites) {
+    return sites.isEmpty()
+        ? Optional.empty()
+        : Optional.of(sites.get(loop.random().nextInt(sites.size())));
+  }
+}
