@@ -71,6 +71,8 @@ The last run also had the steadiest machine, so how much of its gain is due to t
 pact of 3,000 a peer holds too few queries for turnover to count, and the queues decide alone. One risk is
 untested: a surge whose waits stay near 15 s could tip into the short queue, and stay there.
 
+This design failed again later, and was replaced: see [admission.md](admission.md).
+
 ## On twelve machines
 
 Run twice, at 7c9c2bb and 3bd9c07, with 36 sites under load: losses of power that drop unsynced writes

@@ -23,8 +23,27 @@ It failed on the first pair at 4, 7 and 12 sites, and went on failing until all 
 
 The insider stays online in `HostileMemberIT` again.
 
+## A mute root or custodian
+
+`MuteMemberTest` later asked questions too, with each of 12 sites in turn serving no call, or having an
+engine that takes work and finishes none. Nothing in the protocol would have replaced such a root or custodian.
+
+| who | how it shows | now |
+| --- | --- | --- |
+| A mute root | A working root asks the asking peer, its cell-mate, for a contribution | With no such request in a third of the time, the next root is tried |
+| A mute custodian, or one whose engine hangs | Its cell alone has no seal, halfway to the ceiling | It gets an understudy. If more than a sixteenth of the cells lag, the pact is only busy, and none does |
+| A root whose engine hangs | It gave a 429, going by its own backlog | It hands the query back |
+
+A second root after a fixed time would have been simpler, but would double the work of a slow pact.
+
 ## What is left
+
+**While a member is mute, every answer takes 15 s of a 20 s deadline.** It covers all the others. A custodian
+cannot tell that site from a large one at work, and waits for it until the ceiling. Not waiting for a site
+that has missed ceilings before would also leave out an honest site that is slow at one heavy question,
+so that was not built. The manifest names the site as `late`, and the remedy is to mend or expel it. A
+custodian that seals and then does not reduce is not replaced either.
 
 A restart beside a mute member is slow: the test allows two minutes. Counting such a member as suspected
 everywhere would be faster, but the overlay cannot tell it from a site with a long computation. I did not
-try that. A mute root or custodian was not tested, and a convener that lies about the tally is believed.
+try that. A convener that lies about the tally is believed.

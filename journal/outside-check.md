@@ -45,6 +45,13 @@ known, and seed 4's pass does not show that it is gone.** The check still allows
 Afterwards the 400 ms of grace for a root's refusal was moved to before the deadline, for deadlines of
 2 s or more. That would have covered this reply, which was 160 ms too late. A longer stall would still show.
 
+A later reading found that the reply did depend on things that queue. Both of its timers ran on the
+protocol's loop, behind every frame. And an answer that came just in time still waited, with no limit, for
+one of two threads to unpack it. Now one timer on the thread that writes the reply ends the question 100 ms
+after the loop should have. `PeerQuestionsTest` stops the loop for good, and still gets a reply. Whether
+the loop was what stalled in seed 3 is not known. A collection, or a process that gets no processor at all,
+still delays the reply.
+
 ## A review of changed tests
 
 | change | verdict | done |
@@ -55,11 +62,11 @@ Afterwards the 400 ms of grace for a root's refusal was moved to before the dead
 | The real overload drill floods again if it beat its best rate | Justified, and stricter on the rate. But slow misses in the earlier floods were forgotten | Every flood's misses count |
 | `IngestBenchmark` uses both compilers | The same assertion on an easier setup. Fair, as `muster peer` runs that way, and [the miss is recorded](real-logs.md) | Nothing |
 | The sole founder's test got the links' hello | Fair: real links have one, and no assertion changed | Nothing |
-| `HostileMemberIT` got a fourth site, and its insider went offline for a restart | The fourth site is needed. Going offline [hid a bug](mute-members.md) | Fixed; the insider stays online |
+| `HostileMemberIT` got a fourth site, and its insider went offline for a restart | The fourth site is needed. Going offline [hid a bug](mute-members.md) | Fixed; the insider stays online. A second reader found the test at least as strict as its first form: no assertion is gone, one looks in fewer places for the text that it demands, and there is now a time limit |
 | Two least durations in `NettyTransportTest` fell by 10 ms | Fair: the same commit let a burst run 15 ms ahead of the rate | Nothing |
 | The SQL fuzzer allows 1e-9 in a column of averages and the like, also where PostgreSQL gives a whole number | Fair: that is the promised tolerance, and counts and sums stay exact | Nothing |
 
 The real overload drill was then run once, on ee0b7f4, niced, on four cores that other work also used.
 **It failed**: 25.4 of 33.1 answers a second went on, and 384 of 4,341 misses were not a prompt 429.
 There was one flood, so the drill would have failed without the change too. All 2,833 answers were
-exact. This is not fixed.
+exact. The causes and the fix are in [admission.md](admission.md).

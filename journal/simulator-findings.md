@@ -71,9 +71,8 @@ another. One that complains twice is now dismissed itself.
 
 ## What is left
 
-- For a few seconds after a cut heals, the site can still be suspected, since retries back off to 4 s.
-  `fan-in-collapse` asks again after 1.5 s, so **some of its seeds fail** by leaving that site out. Seed
-  21 at 40 sites did. The answer is exact, and names the site.
+- For a few seconds after a cut heals, the site can still be suspected. If its custodian is the one that
+  suspects it, the answer leaves it out, by name.
 - A site that wakes from a pause just before a question can be left out of it, because its custodian
   still suspects it. The two cases that I traced had woken 32 and 49 ms earlier. In a pact of under
   1,000, that one site is more than 0.1%.
@@ -124,3 +123,16 @@ and 13% delayed as in that seed:
 
 Storms had hidden this, since heavy loss seldom lasts for a whole deadline in them. `BadLinksTest` now asks
 under such losses.
+
+## A cell was left out on an old suspicion
+
+`fan-in-collapse --sites 40 --seed 21` failed once, and passed later with no fix. At 8db909d, 5 seeds of 200
+failed in the same way: 54, 106, 123, 152 and 200. A site was left out 1.5 s after its cut had healed.
+
+In seed 54, it was in a cell of two, and the next blow killed the other. The root still suspected it, so
+the cell had no custodian. Retrying sooner, our first guess, would not have helped: the probes were
+queued on a connection that TCP had backed off to 3.2 s.
+
+Now a root that has nobody left for a cell dials up to three of its members afresh, if they fell silent in
+the last 15 s, and waits for that one attempt. Switched on at the failing question of each of the five
+runs, this covers the site, at a cost of about a second. `BadLinksTest` aims the same blow.

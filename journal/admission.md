@@ -1,0 +1,77 @@
+# Who gets a 429
+
+Two loads look alike from inside. In the **surge**, 200 analysts ask at once, and again with each answer.
+They wait 8 to 13 s, and a 429 is a miss. In a **flood**, questions come at three times what the pact can
+serve. Most must get a 429 within 2 s, and the rest must go on at 80% of the best rate.
+
+The first two designs are in [fault-runs.md](fault-runs.md#overload-on-real-processes). The second had
+failed once on starved cores, and later passed with no fix.
+
+## Every run of the drill
+
+All are `nice taskset -c 28-31 ./muster chaos overload`: 12 sites and the client on four cores of a shared
+machine, at loads of 25 to 90. From the third on, the peers' use of the cores was sampled.
+
+| build | in the flood, of the best (answers/s) | misses that were no prompt 429 | largest peer, before and after | verdict |
+| --- | --- | --- | --- | --- |
+| 8db909d, the old design | 12.2 of 13.7 | **81** of 1,690 | 638, 786 MB | failed |
+| the crowd is counted | **15.2 of 20.2** | 0 of 2,669 | 687, 863 MB | failed |
+| the same | **14.2 of 30.7** | 0 of 7,216 | **556, 1,161 MB** | failed |
+| 8a321b5, or just after | 31.2 of 32.0 | 0 of 6,228 | **679, 1,400 MB** | failed |
+| 788f7c1: old garbage is collected | 33.2 of 36.8 | 0 of 7,161 | 676, 837 MB | passed |
+LATER_RUNS
+
+The drill compares two rates taken a minute apart. In the third run the peers had 3.8 cores when the best
+was measured, and 2.0 to 2.8 in the last flood, because other work took the rest. No admission can pass
+that. The second run probably met the same, but its cores were not sampled. Other work was asked to keep
+off those cores from the fourth run on. In the fourth, one peer's heap was collected by hand, to see what was alive in it.
+
+## What was wrong
+
+**The 429 came from the root.** By then the question had been planned and signed, and had crossed two
+loops that were busy with admitted queries. Nearly all the slow misses were 429s of 2 to 4 s. Two thirds of
+all planning was spent on questions that were then turned away.
+
+**The root saw too little, too late.** It estimated the wait from its own custodies: a quarter of all
+queries at 12 sites, and none until it held 20. So 147 questions were let in during the flood's first 5 s,
+at 13 answers a second. Waits reached 20 s, and admissions swung between 9 and 109 in 5 s.
+
+## The crowd
+
+Every site is asked to contribute to every query, so every peer already sees them all begin. Now each
+custodian also tells its cell when one has ended. Any peer then has the pact's exact queue and rate
+(`dataflow.Crowd`), and the asking peer can say no by itself, before planning. The median 429 fell from
+300-2,800 ms to about 10 ms. In a flood the chance of getting in falls from all to none as the wait goes from
+20% to 40% of the deadline, which holds it near 7 s.
+
+That costs one small frame for each site and query, so it is done only up to about 500 sites. **A larger
+pact still has only the root's rule**, which goes by its neighbours' reports of backlog and lets waits rise to 75% of
+the deadline. It has not been flooded on real machines. Counting only while sites are behind would be cheap
+at any size, but a count that starts in the middle of a surge sees queries begin and none end, which looks
+like a flood. That was not built.
+
+## Telling a surge from a flood
+
+A limit on the wait cannot do it. It must be above 13 s for the surge, and a flood held there loses queries
+at any slowing. What differs is that the surge's queue stops growing.
+
+The first test was that arrivals in each of four seconds exceed the mean rate of ends. It took
+the surge for a flood: 32 429s in `simulate attack --sites 300`, and 64 among 192 real analysts. The burst
+straddled two of the seconds, and the other two had all the ends, whose replacements then beat the mean. The
+next change to the protocol hid this by shifting the seed, so the fix was tried on the build that had failed.
+
+Now the queue must reach a clearly higher peak in each of four steps of 1.25 s. A fixed number of analysts
+cannot do that, however their answers bunch. The limit: analysts who arrive over more than about 3 s, faster
+than they are served, are a flood while they do so. They then stay one, as their retries keep the queue full.
+
+## Two more findings
+
+**Memory.** A peer with about 100 MB alive held 1.4 GB. Queued queries outlive the young generation, and
+this JDK's serial collector grows the old one to the heap's limit before it collects it: a five-line
+program showed its first full collection at 1,024 of 1,048 MB. `OldGarbage` now asks for one sooner.
+
+**A short queue waits for the slowest site.** `simulate overload --sites 100 --seconds 60` failed at
+788f7c1, with 9.6 of 14.3 answers a second. The best rate came from a queue so long that slow sites were left
+out, while in the flood one saturated site set the pace. It was not spared its roles, since many others
+were a little behind too. With only the change that spares whoever is furthest behind (8dc3b3a), that
+build gives 12.0 of 13.4.

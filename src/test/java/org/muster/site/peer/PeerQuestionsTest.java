@@ -1,0 +1,75 @@
+package org.muster.site.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.query.Outcome;
+import org.muster.core.query.Terms;
+import org.muster.core.roster.Directory;
+import org.muster.core.roster.SeededPact;
+import org.muster.core.runtime.Loop;
+import org.muster.protocol.ProtocolStack;
+import org.muster.site.api.Questions.Question;
+import org.muster.site.api.Verdict;
+import org.muster.testing.simulation.model.ModelEngine;
+import org.muster.testing.simulation.model.ModelSite;
+import org.muster.testing.simulation.world.Host;
+import org.muster.testing.simulation.world.World;
+
+class PeerQuestionsTest {
+  private static final String SQL = "SELECT count(*) FROM flows";
+  private static final int MEMBERS = 5;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theReplyComesThoughTheLoopNeverRunsAgain(boolean beforePlanning, @TempDir Path folder)
+      throws Exception {
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    try (Commons commons = new Commons(1, folder)) {
+      commons.planner.plan(SQL, Instant.EPOCH);
+      Loop loop = commons.loops.newLoop();
+      if (beforePlanning) {
+        loop.execute(release::join);
+      }
+      Terms terms = Terms.newBuilder().setDeadlineMillis(500).build();
+
+      assertThat(
+              new PeerQuestions(loop, frozenStack(), commons)
+                  .ask(new Question("analyst", SQL, 0, terms)))
+          .succeedsWithin(Duration.ofMinutes(1))
+          .matches(
+              verdict ->
+                  verdict instanceof Verdict.Overloaded
+                      || (verdict instanceof Verdict.Refused(Outcome.Refusal refusal)
+                          && refusal.getMissingCount() == MEMBERS));
+      release.complete(true);
+    }
+  }
+
+  /** Its world never runs, so none of its timers fires. */
+  private static ProtocolStack frozenStack() throws IOException {
+    SeededPact pact = SeededPact.of(MEMBERS);
+    String name = SeededPact.siteName(0);
+    World world = new World(1);
+    Host host = world.addHost(name);
+    ModelSite site = new ModelSite(name, 1, 1, 1, world::now);
+    return new ProtocolStack(
+        host.loop(),
+        host.transport(),
+        new Directory(name, pact.roster()),
+        pact.key(name).notary(),
+        new ModelEngine(site, host.loop()),
+        new ProtocolStack.Storage(
+            host.disk().folder("roster"),
+            host.disk().folder("answers"),
+            host.disk().folder("recovery"),
+            site));
+  }
+}
