@@ -62,8 +62,8 @@ final class RollCalls {
   private final Gossip gossip;
   private final RosterFiles files;
   private final BooleanSupplier established;
-  private final Rounds<Waiter<Tally>> convened = new Rounds<>(this::callPact);
-  private final Map<Cell, Rounds<Waiter<Attendance>>> delegated = new HashMap<>();
+  private final SharedRounds<Waiter<Tally>> convened = new SharedRounds<>(this::callPact);
+  private final Map<Cell, SharedRounds<Waiter<Attendance>>> delegated = new HashMap<>();
 
   /** A site that keeps its link up and never replies is not suspected, but must not lead again. */
   private final Map<String, Long> overdueAt = new HashMap<>();
@@ -195,7 +195,8 @@ final class RollCalls {
       return;
     }
     delegated
-        .computeIfAbsent(cell, _ -> new Rounds<>((waiters, end) -> callCell(cell, waiters, end)))
+        .computeIfAbsent(
+            cell, _ -> new SharedRounds<>((waiters, end) -> callCell(cell, waiters, end)))
         .join(waiter);
   }
 

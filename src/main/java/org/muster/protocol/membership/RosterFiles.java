@@ -39,7 +39,7 @@ final class RosterFiles {
   private final Loop loop;
   private final Disk disk;
   private final Directory directory;
-  private final Rounds<Consumer<Boolean>> saves = new Rounds<>(this::save);
+  private final SharedRounds<Consumer<Boolean>> saves = new SharedRounds<>(this::save);
 
   /** The fingerprints in each bucket's file. */
   private final List<List<Long>> filed =

@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
@@ -46,12 +45,14 @@ final class QueryGenerator {
 
   private final Random random;
   private final Expressions expressions;
+  private final JoinConditions joinConditions;
   private final Map<String, List<Kind>> definitions = new LinkedHashMap<>();
   private int aliases;
 
   QueryGenerator(long seed) {
     random = new Random(new SplittableRandom(seed).nextLong());
     expressions = new Expressions(random);
+    joinConditions = new JoinConditions(expressions);
   }
 
   Generated generate() {
@@ -124,7 +125,7 @@ final class QueryGenerator {
     Source from = from(outer, depth);
     List<String> conditions = new ArrayList<>();
     if (!outer.isEmpty()) {
-      conditions.add(link(outer, from.columns, false));
+      conditions.add(joinConditions.between(outer, from.columns, false));
     }
     while (conditions.size() < 3 && chance(40)) {
       conditions.add(
@@ -267,7 +268,7 @@ final class QueryGenerator {
         .formatted(
             expressions.aggregate(kind, from.columns),
             from.sql,
-            outer.isEmpty() ? "" : " WHERE " + link(outer, from.columns, false));
+            outer.isEmpty() ? "" : " WHERE " + joinConditions.between(outer, from.columns, false));
   }
 
   /** A condition with a subquery. */
@@ -320,7 +321,9 @@ final class QueryGenerator {
               ? derived(query(kinds, from.columns, depth - 1), kinds)
               : source(List.of(), depth);
       String condition =
-          lateral ? "true" : link(from.columns, next.columns, kind.startsWith("FULL"));
+          lateral
+              ? "true"
+              : joinConditions.between(from.columns, next.columns, kind.startsWith("FULL"));
       from =
           new Source(
               "%s %s %s%s ON %s"
@@ -328,63 +331,6 @@ final class QueryGenerator {
               both(from.columns, next.columns));
     }
     return from;
-  }
-
-  /** A condition between two sets of columns. PostgreSQL wants an equality in a full join. */
-  private String link(List<Column> left, List<Column> right, boolean needsEquality) {
-    List<String> parts = new ArrayList<>();
-    pair(left, right, Kind.SITE, Kind.SITE)
-        .filter(_ -> chance(55))
-        .ifPresent(pair -> parts.add(pair.formatted(expressions.pick("=; =; =; <; <>"))));
-    pair(left, right, Kind.ADDRESS, Kind.NETWORK)
-        .filter(_ -> chance(70))
-        .ifPresent(pair -> parts.add(pair.formatted("<<=")));
-    pair(left, right, Kind.NETWORK, Kind.ADDRESS)
-        .filter(_ -> chance(70))
-        .ifPresent(pair -> parts.add(pair.formatted(">>=")));
-    pair(left, right, Kind.ADDRESS, Kind.ADDRESS)
-        .filter(_ -> chance(65))
-        .ifPresent(pair -> parts.add(pair.formatted("=")));
-    pair(left, right, Kind.TIME, Kind.TIME)
-        .filter(_ -> chance(15))
-        .ifPresent(pair -> parts.add(pair.formatted("< INTERVAL '1 minute' +")));
-    for (int attempt = 0; attempt < 4 && (parts.isEmpty() || chance(8)); attempt++) {
-      Kind kind = expressions.pick(right).kind();
-      pair(left, right, kind, kind)
-          .ifPresent(
-              pair ->
-                  parts.add(
-                      pair.formatted(expressions.pick("=; =; =; =; >=; IS NOT DISTINCT FROM"))));
-    }
-    if (needsEquality && parts.stream().noneMatch(part -> part.contains(" = "))) {
-      parts.add(
-          "length(%s::text) %% 3 = length(%s::text) %% 3"
-              .formatted(notNumeric(left), notNumeric(right)));
-    }
-    if (parts.isEmpty() || chance(15)) {
-      parts.add(expressions.of(Kind.BOOLEAN, both(left, right), 2));
-    }
-    return String.join(" AND ", parts);
-  }
-
-  /** The text of a numeric shows its scale, which PostgreSQL keeps for each value. */
-  private String notNumeric(List<Column> columns) {
-    Column column = expressions.pick(columns);
-    return column.kind() == Kind.NUMERIC ? "round(" + column.sql() + ")" : column.sql();
-  }
-
-  private Optional<String> pair(
-      List<Column> left, List<Column> right, Kind leftKind, Kind rightKind) {
-    List<Column> first = Column.only(leftKind, left);
-    List<Column> second = Column.only(rightKind, right);
-    if (first.isEmpty() || second.isEmpty()) {
-      return Optional.empty();
-    }
-    boolean leading = chance(70);
-    return Optional.of(
-        (leading ? first.getFirst() : expressions.pick(first)).sql()
-            + " %s "
-            + (leading ? second.getFirst() : expressions.pick(second)).sql());
   }
 
   private Source source(List<Column> outer, int depth) {

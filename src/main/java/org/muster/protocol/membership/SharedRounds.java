@@ -8,13 +8,13 @@ import java.util.function.BiConsumer;
  * Does one piece of work for all who are waiting. Whoever comes during a round waits for the next,
  * so each is served by work that began after it asked.
  */
-final class Rounds<W> {
+final class SharedRounds<W> {
   private final BiConsumer<List<W>, Runnable> work;
   private List<W> waiting = new ArrayList<>();
   private boolean running;
 
   /** The work gets the waiters, and something to run when it has served them. */
-  Rounds(BiConsumer<List<W>, Runnable> work) {
+  SharedRounds(BiConsumer<List<W>, Runnable> work) {
     this.work = work;
   }
 
