@@ -179,6 +179,11 @@ final class Admission {
     return 6 * alike <= sample().size();
   }
 
+  boolean areManyBehind() {
+    forgetOldReports();
+    return reports.size() > 1 && 6 * reports.size() > sample().size();
+  }
+
   /** For rows that wait for the line outside its queue. */
   void countAlso(LongSupplier millis) {
     waitForLine = millis;

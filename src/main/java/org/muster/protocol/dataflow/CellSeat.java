@@ -83,9 +83,13 @@ final class CellSeat implements Cancellable {
     }
   }
 
-  /** Has a second custodian collect the cell, if there is just one. */
+  /**
+   * Has a second custodian collect the cell, if there is just one. In a busy pact the first is most
+   * likely only slow, and a second would make it slower.
+   */
   void addUnderstudy() {
-    if (custodians.stream().filter(custodian -> custodian.live).count() == 1) {
+    if (!context.admission().areManyBehind()
+        && custodians.stream().filter(custodian -> custodian.live).count() == 1) {
       succession.next(context.admission()::isBehindOthers).ifPresent(this::appoint);
     }
   }
