@@ -67,6 +67,7 @@ final class Admission {
    */
   private static final int MOST_COUNTED_BITS = 4;
 
+  private static final long BUSY_MILLIS = 500;
   private static final long BEHIND_MILLIS = 1_000;
 
   private static final long HEAVY_ROLE_LIFETIME_MILLIS = 30_000;
@@ -152,6 +153,9 @@ final class Admission {
   void heard(Backlog backlog, Responder<Empty> sender) {
     long millis = Math.clamp(backlog.getMillis(), 0, Timetable.LONGEST_MILLIS);
     reports.put(sender.caller(), new Report(overlay.loop().now(), millis, backlog.getFromRoles()));
+    if (areManyBehind()) {
+      overlay.calls().relaxFor(REPORT_LIFETIME_MILLIS);
+    }
     sender.reply(Empty.getDefaultInstance());
   }
 
@@ -181,7 +185,9 @@ final class Admission {
 
   boolean areManyBehind() {
     forgetOldReports();
-    return reports.size() > 1 && 6 * reports.size() > sample().size();
+    long behind =
+        reports.values().stream().filter(report -> report.millis() >= BUSY_MILLIS).count();
+    return behind > 1 && 10 * behind > sample().size();
   }
 
   /** For rows that wait for the line outside its queue. */

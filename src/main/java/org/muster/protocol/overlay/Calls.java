@@ -92,6 +92,11 @@ public final class Calls {
         callee, ticket.getCaller(), Frame.newBuilder().setReply(body).build(), ticket.getOrder());
   }
 
+  /** Renews calls less often for a while, since their replies are known to be slow in coming. */
+  public void relaxFor(long millis) {
+    links.tempo().noteBusyFor(millis);
+  }
+
   /** How many calls of other peers are held here. */
   public int held() {
     return incoming.size();

@@ -51,7 +51,7 @@ public final class Links {
   private final Inbound inbound = new Inbound();
   private final Router router;
   private final Patience patience = new Patience();
-  private final Losses losses;
+  private final Tempo tempo;
   private final Map<String, Contact> contacts = new LinkedHashMap<>();
 
   Links(
@@ -66,7 +66,7 @@ public final class Links {
     this.listener = listener;
     this.neighbours = new Neighbourhood(loop, neighbours, this::isLinked);
     this.router = new Router(self, loop, transport, inbound);
-    this.losses = new Losses(loop);
+    this.tempo = new Tempo(loop);
   }
 
   void start() {
@@ -217,8 +217,8 @@ public final class Links {
     return contact == null ? 0 : patience.usualMillis(contact, loop.now());
   }
 
-  Losses losses() {
-    return losses;
+  Tempo tempo() {
+    return tempo;
   }
 
   void forgetIdle() {
@@ -295,7 +295,7 @@ public final class Links {
     }
     long gap = absence.gapMillisAfter(retry);
     boolean recent = loop.now() - contact.suspectedAt < ABSENCE_MILLIS;
-    contact.timer = loop.schedule(recent ? losses.shorten(gap) : gap, () -> retry(contact));
+    contact.timer = loop.schedule(recent ? tempo.quicken(gap) : gap, () -> retry(contact));
   }
 
   private void redial(Contact contact) {

@@ -40,7 +40,7 @@ final class OutgoingCalls {
     } else {
       call.send();
     }
-    renewWithin(procedure.vigilance().gapMillis(0, links.usualMillis(site)));
+    renewWithin(links.tempo().relax(procedure.vigilance().gapMillis(0, links.usualMillis(site))));
     return call;
   }
 
@@ -62,7 +62,7 @@ final class OutgoingCalls {
       }
     }
     if (lost) {
-      links.losses().note();
+      links.tempo().noteLoss();
       renewWithin(renewalDue - loop.now());
     }
   }
@@ -83,7 +83,7 @@ final class OutgoingCalls {
   }
 
   private void renewWithin(long usualGapMillis) {
-    long millis = links.losses().shorten(usualGapMillis);
+    long millis = links.tempo().quicken(usualGapMillis);
     if (loop.now() + millis < renewalDue) {
       renewal.cancel();
       renewalDue = loop.now() + millis;
@@ -119,7 +119,7 @@ final class OutgoingCalls {
             () -> watched.stream().filter(Call::isOpen).forEach(call -> call.listener.overdue()));
       }
     }
-    renewWithin(gap);
+    renewWithin(links.tempo().relax(gap));
   }
 
   private enum Stage {
