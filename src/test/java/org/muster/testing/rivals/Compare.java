@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -25,9 +26,6 @@ import picocli.CommandLine.Option;
 public final class Compare {
   private static final Path THIS_CHECKOUT = Path.of("");
   private static final int QUESTIONS_TIMED = 9;
-
-  /** Of the first 48 sites, this is the largest. */
-  private static final int DEEPEST_SITE = 4;
 
   private final Path folder;
   private final List<Contender> contenders = new CopyOnWriteArrayList<>();
@@ -126,33 +124,34 @@ public final class Compare {
     }
   }
 
-  @Command(description = "The flagship's wait as the largest site's history grows.")
+  @Command(description = "Waits in pacts that differ in their largest site's history, in turn.")
   void history(
       @Option(names = "--sites", defaultValue = "48") int sites,
       @Option(names = "--gigabytes", defaultValue = "1,50", split = ",") List<Double> sizes,
-      @Option(names = "--rounds", defaultValue = "3") int rounds)
+      @Option(names = "--rounds", defaultValue = "3") int rounds,
+      @Option(names = "--keep", description = "A folder in which the pacts stay for the next run.")
+          @Nullable Path keep)
       throws Exception {
-    Contest contest = Contest.live(sites, 1);
-    MusterPact pact = pact("muster", THIS_CHECKOUT, contest, 1);
-    pact.start();
+    Path home = keep == null ? folder : keep.toAbsolutePath();
+    String founded = Notes.kept(home.resolve("founded.txt"), Instant.now().toString());
+    Contest contest = Contest.live(Instant.parse(founded), sites, 1);
+    List<HistoryTrial> trials = new ArrayList<>();
     for (double size : sizes) {
-      pact.stop();
-      double reached =
-          OldHistory.growTo(size, pact.stateOf(Math.min(DEEPEST_SITE, sites - 1)), contest);
-      pact.start();
-      Heat.answersPerSecond(pact, 4, Duration.ofSeconds(20));
-      try (Session session = pact.open()) {
-        pact.checkAnswer();
-        List<String> waits = new ArrayList<>();
-        for (int round = 0; round < rounds; round++) {
-          waits.add("%.3f s".formatted(Heat.medianSeconds(session, QUESTIONS_TIMED)));
-        }
-        System.out.printf("%.1f GB at one of %d sites: %s%n", reached, sites, waits);
+      MusterPact pact =
+          new MusterPact("muster", THIS_CHECKOUT, contest, 1, home.resolve(size + "-GB"));
+      contenders.add(pact);
+      trials.add(new HistoryTrial(pact, contest, size));
+    }
+    System.out.printf("%d sites, on %d cores%n", sites, Runtime.getRuntime().availableProcessors());
+    for (int round = 1; round <= rounds; round++) {
+      for (HistoryTrial trial : trials) {
+        System.out.printf("round %d, %s%n", round, trial.takeTurn());
       }
     }
   }
 
-  private MusterPact pact(String name, Path checkout, Contest contest, int sitesPerProcess) {
+  private MusterPact pact(String name, Path checkout, Contest contest, int sitesPerProcess)
+      throws IOException {
     MusterPact pact =
         new MusterPact(name, checkout, contest, sitesPerProcess, folder.resolve(name));
     contenders.add(pact);

@@ -22,8 +22,8 @@ record Contest(int sites, Scenario scenario) {
   }
 
   /** For Muster alone. Its sites keep ingesting, so each question has to read their stores. */
-  static Contest live(int sites, double scale) {
-    return endingAt(Instant.now(), sites, scale);
+  static Contest live(Instant founded, int sites, double scale) {
+    return endingAt(founded, sites, scale);
   }
 
   private static Contest endingAt(Instant end, int sites, double scale) {

@@ -1,5 +1,7 @@
 package org.muster.testing.rivals;
 
+import static com.google.common.collect.MoreCollectors.onlyElement;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.muster.client.Answer;
 import org.muster.client.Question;
 import org.muster.core.roster.SeededPact;
@@ -30,12 +33,15 @@ final class MusterPact implements Contender {
   private final Fleet fleet;
   private final AtomicInteger asked = new AtomicInteger();
 
-  MusterPact(String name, Path checkout, Contest contest, int sitesPerProcess, Path folder) {
+  MusterPact(String name, Path checkout, Contest contest, int sitesPerProcess, Path folder)
+      throws IOException {
     this.name = name;
     this.launcher = checkout.toAbsolutePath().resolve("muster");
     this.contest = contest;
     this.folder = folder;
-    List<String> hosts = Hosts.loopback(Math.ceilDiv(contest.sites(), sitesPerProcess));
+    List<String> fresh = Hosts.loopback(Math.ceilDiv(contest.sites(), sitesPerProcess));
+    List<String> hosts =
+        Notes.kept(folder.resolve("hosts.txt"), String.join("\n", fresh)).lines().toList();
     fleet = new Fleet(contest.scenario().seed(), hosts, contest.sites(), sitesPerProcess, false);
   }
 
@@ -107,19 +113,31 @@ final class MusterPact implements Contender {
         / 1e3;
   }
 
-  Path stateOf(int site) {
-    return folder.resolve("state").resolve(SeededPact.siteName(site));
+  Path storeOf(int site) throws IOException {
+    Path state = folder.resolve("state").resolve(SeededPact.siteName(site));
+    try (Stream<Path> files = Files.walk(state)) {
+      return files.filter(path -> path.endsWith("logs.duckdb")).collect(onlyElement());
+    }
+  }
+
+  /** Throws unless every site is covered, so that leaving out a slow one cannot look fast. */
+  void askAllSites(String sql) throws IOException {
+    answer(0, sql, 1);
   }
 
   /** All sites but the one that may be stalled must be covered. */
   private Answer answer(int site, int windowSeconds) throws IOException {
     double allButOne = Math.max(0.5, (contest.sites() - 1.5) / contest.sites());
+    return answer(site, contest.flagship(windowSeconds).sql(), allButOne);
+  }
+
+  private Answer answer(int site, String sql, double minCoverage) throws IOException {
     return fleet
         .client(site)
         .ask(
-            Question.of(contest.flagship(windowSeconds).sql())
+            Question.of(sql)
                 .withAsOf(contest.asOf())
-                .withMinCoverage(allButOne)
+                .withMinCoverage(minCoverage)
                 .withDeadline(Duration.ofSeconds(30)));
   }
 

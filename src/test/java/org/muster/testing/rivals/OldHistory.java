@@ -1,6 +1,5 @@
 package org.muster.testing.rivals;
 
-import com.google.common.collect.MoreCollectors;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,7 +7,6 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.stream.Stream;
 
 /**
  * Swells a stopped site's store with copies of its flows, moved hours or days back. Ingesting tens
@@ -23,13 +21,8 @@ final class OldHistory {
   private OldHistory() {}
 
   /** Returns the size that the store has reached. */
-  static double growTo(double gigabytes, Path state, Contest contest)
+  static double growTo(double gigabytes, Path file, Contest contest)
       throws IOException, SQLException {
-    Path file;
-    try (Stream<Path> files = Files.walk(state)) {
-      file =
-          files.filter(path -> path.endsWith("logs.duckdb")).collect(MoreCollectors.onlyElement());
-    }
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:" + file);
         Statement statement = connection.createStatement()) {
       statement.execute(
