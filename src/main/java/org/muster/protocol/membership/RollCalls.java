@@ -35,6 +35,10 @@ final class RollCalls {
   private static final int DELEGATES_TRIED = 3;
 
   private static final int FAIR_SAMPLE = 16;
+
+  /** After a round that a large cell had to store, so that sites which join together share a few. */
+  private static final long CELL_REST_MILLIS = 2_000;
+
   private static final long HOPELESS_GAP_MILLIS = 30_000;
   private static final long PASSED_OVER_MILLIS = 600_000;
   private static final Patience CELL_PATIENCE = new Patience(1_500, 10_000);
@@ -209,7 +213,11 @@ final class RollCalls {
     Consumer<Attendance> report =
         attendance -> {
           waiters.forEach(waiter -> waiter.responder().reply(attendance));
-          finished.run();
+          if (parties.size() < FAIR_SAMPLE || summons.getRecordsCount() == 0) {
+            finished.run();
+          } else {
+            overlay.loop().schedule(CELL_REST_MILLIS, finished);
+          }
         };
     new Gathering(overlay, gossip, CALL_MEMBER, this::noteOverdue, report)
         .start(parties, CELL_PATIENCE);

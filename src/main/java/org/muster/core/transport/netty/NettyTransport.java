@@ -21,6 +21,8 @@ import org.muster.core.transport.Transport;
 
 /** One peer's links. Methods must be called on its loop unless they say otherwise. */
 public final class NettyTransport implements Transport, AutoCloseable {
+  private static final long REVIEW_GAP_MILLIS = 1_000;
+
   private final NettyLoop loop;
   private final Credentials credentials;
   private final LinkSettings settings;
@@ -36,6 +38,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final Listener listener;
   private @Nullable Receiver receiver;
   private boolean closed;
+  private boolean reviewIsDue;
+  private long reviewedAt = -REVIEW_GAP_MILLIS;
   private long dialsAccepted;
 
   private NettyTransport(NettyLoop loop, Tls tls, Credentials credentials, LinkSettings settings)
@@ -67,7 +71,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   @Override
   public void start(Receiver events) {
     receiver = events;
-    credentials.directory().onChange(() -> loop.execute(this::closeLinksOfDeparted));
+    credentials.directory().onChange(() -> loop.execute(this::reviewLinksSoon));
     listener.open();
     retireIdleLinks();
   }
@@ -208,8 +212,18 @@ public final class NettyTransport implements Transport, AutoCloseable {
     loop.run(() -> requireNonNull(receiver).heard(site));
   }
 
+  /** News of the roster comes in bursts, and each review looks at every link. */
+  private void reviewLinksSoon() {
+    if (!reviewIsDue) {
+      reviewIsDue = true;
+      loop.schedule(Math.max(0, reviewedAt + REVIEW_GAP_MILLIS - loop.now()), this::closeLinksOfDeparted);
+    }
+  }
+
   /** A replaced key counts as departed too: it may have been stolen. */
   private void closeLinksOfDeparted() {
+    reviewIsDue = false;
+    reviewedAt = loop.now();
     Roster roster = credentials.roster();
     for (Link link : List.copyOf(links.values())) {
       if (!roster.find(link.site()).map(link::wasProvedBy).orElse(false)) {
