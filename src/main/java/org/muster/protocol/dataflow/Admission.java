@@ -68,6 +68,8 @@ final class Admission {
   private static final int MOST_COUNTED_BITS = 4;
 
   private static final long BUSY_MILLIS = 500;
+  private static final long LONG_QUEUE_MILLIS = 8_000;
+  private static final int MOST_STRETCH = 5;
   private static final long BEHIND_MILLIS = 1_000;
 
   private static final long HEAVY_ROLE_LIFETIME_MILLIS = 30_000;
@@ -128,7 +130,8 @@ final class Admission {
    */
   private void reportBacklog() {
     Loop loop = overlay.loop();
-    if (loop.now() - reportedAt >= REPORT_GAP_MILLIS && backlogWorthReporting().isPresent()) {
+    if (loop.now() - reportedAt >= stretch(ownBacklogMillis()) * REPORT_GAP_MILLIS
+        && backlogWorthReporting().isPresent()) {
       reportedAt = loop.now();
       boolean small = overlay.roster().members().size() <= SMALL_PACT;
       loop.schedule(
@@ -234,9 +237,19 @@ final class Admission {
     return overlay.roster().members().size() > SMALL_PACT && 5 * alike > sample().size();
   }
 
+  /** In a large pact a very long queue is reported less often, or the reports would lengthen it. */
+  private long stretch(long backlogMillis) {
+    return overlay.roster().members().size() <= SMALL_PACT
+        ? 1
+        : Math.clamp(backlogMillis / LONG_QUEUE_MILLIS, 1, MOST_STRETCH);
+  }
+
   private void forgetOldReports() {
     long now = overlay.loop().now();
-    reports.values().removeIf(report -> now - report.heardAt() > REPORT_LIFETIME_MILLIS);
+    reports
+        .values()
+        .removeIf(
+            report -> now - report.heardAt() > stretch(report.millis()) * REPORT_LIFETIME_MILLIS);
   }
 
   private List<String> sample() {

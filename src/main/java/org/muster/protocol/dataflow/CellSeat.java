@@ -32,6 +32,9 @@ final class CellSeat implements Cancellable {
     void changed();
 
     void failed(String message);
+
+    /** Whether one more custodian that is merely overdue may be given an understudy. */
+    boolean mayHedge();
   }
 
   /** A seal, and where its rows are. */
@@ -88,10 +91,13 @@ final class CellSeat implements Cancellable {
    * likely only slow, and a second would make it slower.
    */
   void addUnderstudy() {
-    if (!context.admission().areManyBehind()
-        && custodians.stream().filter(custodian -> custodian.live).count() == 1) {
+    if (!context.admission().areManyBehind() && liveCustodians() == 1) {
       succession.next(context.admission()::isBehindOthers).ifPresent(this::appoint);
     }
+  }
+
+  long liveCustodians() {
+    return custodians.stream().filter(custodian -> custodian.live).count();
   }
 
   /** Whether a seal is still to come. */
@@ -250,7 +256,7 @@ final class CellSeat implements Cancellable {
     /** A needless successor costs one cell's work; a late one costs the whole query its time. */
     @Override
     public void overdue() {
-      if (live) {
+      if (live && listener.mayHedge()) {
         addUnderstudy();
         listener.changed();
       }

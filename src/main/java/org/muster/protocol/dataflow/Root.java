@@ -48,6 +48,7 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
    */
   private static final long PROMPT_MILLIS = 2_500;
 
+  private static final int LEAST_HEDGES = 4;
   private static final long SLOW_STORING_MILLIS = 1_000;
 
   private final Context context;
@@ -149,6 +150,13 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
         && (now >= timetable.coverBy() || choice.isHopeless(query.getTerms()))) {
       finish(choice.refusal(objection.get()));
     }
+  }
+
+  /** When many are overdue the pact is busy, and collecting their cells twice would not help. */
+  @Override
+  public boolean mayHedge() {
+    long hedged = seats.stream().filter(seat -> seat.liveCustodians() > 1).count();
+    return hedged < Math.max(LEAST_HEDGES, seats.size() / 10);
   }
 
   @Override

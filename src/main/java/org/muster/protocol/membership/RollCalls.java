@@ -36,7 +36,9 @@ final class RollCalls {
 
   private static final int FAIR_SAMPLE = 16;
 
-  /** After a round that a large cell had to store, so that sites which join together share a few. */
+  /**
+   * After a round that a large cell had to store, so that sites which join together share a few.
+   */
   private static final long CELL_REST_MILLIS = 2_000;
 
   private static final long HOPELESS_GAP_MILLIS = 30_000;

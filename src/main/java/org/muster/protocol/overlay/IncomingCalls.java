@@ -61,7 +61,7 @@ final class IncomingCalls {
   void probed(Route route, Frame.Probe probe) {
     var reply = Frame.ProbeReply.newBuilder().setProbeSentAt(probe.getSentAt());
     for (long number : probe.getCallsList()) {
-      Call<?> call = calls.renew(new Key(route.site(), number));
+      Call<?> call = calls.renew(new Key(route.site(), number), Vigilance::leaseMillis);
       if (call == null) {
         reply.addUnknownCalls(number);
       } else {

@@ -98,10 +98,13 @@ public final class Links {
     return neighbours.isMostlyLinked();
   }
 
-  /** Whether the site is suspected, and was heard before that. */
+  /** Whether the site was heard once, and is suspected now for a better reason than load. */
   boolean hasLost(String site) {
     Contact contact = contacts.get(site);
-    return contact != null && contact.suspected && contact.heardAt != Contact.NEVER;
+    return contact != null
+        && contact.suspected
+        && contact.heardAt != Contact.NEVER
+        && (contact.refused || patience.repliesArePrompt(loop.now()));
   }
 
   /** Whether the site is linked, and needs no relay. */
@@ -259,7 +262,7 @@ public final class Links {
                 return;
               }
               suspect(contact);
-              if (!contact.doubted) {
+              if (!contact.doubted && patience.repliesArePrompt(loop.now())) {
                 // A stall closes no socket, so each neighbour would lose a query's time to it.
                 neighbours.audienceForDoubt().forEach(site -> sendDoubt(contact.site, site));
               }

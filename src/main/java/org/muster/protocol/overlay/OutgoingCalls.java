@@ -98,9 +98,7 @@ final class OutgoingCalls {
     long gap = Long.MAX_VALUE;
     long usualMillis = links.usualMillis(site);
     for (Call<?> call : calls.values()) {
-      gap =
-          Math.min(
-              gap, call.procedure.vigilance().gapMillis(loop.now() - call.openedAt, usualMillis));
+      gap = Math.min(gap, call.gapMillis(usualMillis));
       // A probe would overtake a request that is still queued, and find it unknown.
       if (probing && call.stage == Stage.SENT) {
         call.probed = true;
@@ -135,6 +133,7 @@ final class OutgoingCalls {
     private final ReplyListener<R> listener;
     private final long openedAt = loop.now();
     private Stage stage = Stage.HELD_BACK;
+    private long sentAt;
     private boolean probed;
     private boolean silent;
 
@@ -152,6 +151,18 @@ final class OutgoingCalls {
       }
     }
 
+    private long gapMillis(long usualMillis) {
+      long held = stage == Stage.SENT ? loop.now() - sentAt : 0;
+      return Math.max(
+          procedure.vigilance().gapMillis(loop.now() - openedAt, usualMillis),
+          Vigilance.gapWhenOldMillis(held));
+    }
+
+    private void sent() {
+      stage = Stage.SENT;
+      sentAt = loop.now();
+    }
+
     private boolean isOpen() {
       return calls.containsKey(request.getCall());
     }
@@ -164,7 +175,7 @@ final class OutgoingCalls {
           Frame.newBuilder()
               .setRequest(age == 0 ? request : request.toBuilder().setAgeMillis(age).build())
               .build();
-      links.send(site, frame, orderOfRequest(), () -> stage = Stage.SENT);
+      links.send(site, frame, orderOfRequest(), this::sent);
     }
 
     private long orderOfRequest() {

@@ -44,6 +44,11 @@ final class Patience {
     return usualMillis(contact, now) + (contact.linked ? 0 : contact.longRoundTripMillis());
   }
 
+  /** If not, a silence is more likely to be a queue than a stall. */
+  boolean repliesArePrompt(long now) {
+    return lateness(now) < 2 * FLOOR_MILLIS;
+  }
+
   private double lateness(long now) {
     return latenessMillis * StrictMath.pow(0.5, (now - notedAt) / HALF_LIFE_MILLIS);
   }

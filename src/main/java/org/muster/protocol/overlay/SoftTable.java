@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Loop;
 
@@ -16,12 +17,14 @@ public final class SoftTable<K, V> {
 
   private static final class Entry<V> {
     final V value;
-    final long lifetimeMillis;
+    final long putAt;
+    long lifetimeMillis;
     long renewedAt;
 
     Entry(V value, long lifetimeMillis, long now) {
       this.value = value;
       this.lifetimeMillis = lifetimeMillis;
+      this.putAt = now;
       this.renewedAt = now;
     }
   }
@@ -48,13 +51,19 @@ public final class SoftTable<K, V> {
     return entry == null ? null : entry.value;
   }
 
-  /** Starts the entry's lifetime again. Null if it is gone, and has to be put anew. */
-  public @Nullable V renew(K key) {
+  /**
+   * Starts the entry's lifetime again. Null if it is gone, and has to be put anew.
+   *
+   * @param leastLifetime for an entry of a given age
+   */
+  public @Nullable V renew(K key, LongUnaryOperator leastLifetime) {
     Entry<V> entry = entries.get(key);
     if (entry == null) {
       return null;
     }
     entry.renewedAt = loop.now();
+    entry.lifetimeMillis =
+        Math.max(entry.lifetimeMillis, leastLifetime.applyAsLong(loop.now() - entry.putAt));
     return entry.value;
   }
 

@@ -13,6 +13,11 @@ public enum Vigilance {
   /** Someone else watches the callee, or nobody waits; renewals only repair lost frames. */
   PATIENT(1_500, 2, 4_000);
 
+  /** Only a query with an unusual deadline, in a pact that is far behind, has older calls. */
+  private static final long OLD_MILLIS = 20_000;
+
+  private static final long LONGEST_WHEN_OLD_MILLIS = 12_000;
+
   private final long shortestMillis;
   private final long ageDivisor;
   private final long longestMillis;
@@ -21,6 +26,15 @@ public enum Vigilance {
     this.shortestMillis = shortestMillis;
     this.ageDivisor = ageDivisor;
     this.longestMillis = longestMillis;
+  }
+
+  /** How long a callee must hold a call of this age, at least, to see some more renewals. */
+  static long leaseMillis(long ageMillis) {
+    return 3 * gapWhenOldMillis(ageMillis);
+  }
+
+  static long gapWhenOldMillis(long ageMillis) {
+    return ageMillis < OLD_MILLIS ? 0 : Math.min(ageMillis / 4, LONGEST_WHEN_OLD_MILLIS);
   }
 
   /** Probing before a prompt reply could have come would only triple the frames of a call. */

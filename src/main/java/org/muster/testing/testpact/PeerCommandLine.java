@@ -64,7 +64,7 @@ final class PeerCommandLine {
         // The usual size with both compilers. Filling a smaller one sets off full collections.
         "-XX:ReservedCodeCacheSize=240m",
         "-Xmn" + youngMegabytes + "m",
-        "-Xms" + 3 * youngMegabytes + "m",
+        "-Xms" + (3 * youngMegabytes + 5 * (sites - 1)) + "m",
         "-Xmx" + (1024 + 24 * sites) + "m");
   }
 

@@ -71,6 +71,21 @@ class CallsTest {
   }
 
   @Test
+  void aVeryOldCallIsRenewedRarelyAndStillHeld() {
+    workMillis = 180_000;
+    call(10);
+    world.runFor(60_000);
+    List<Frame> frames = new ArrayList<>();
+    world.network().observe((_, _, frame) -> frames.add(frame));
+    world.runFor(125_000);
+    assertThat(frames)
+        .filteredOn(frame -> frame.getProbe().getCallsCount() > 0)
+        .hasSizeBetween(5, 11);
+    assertThat(events).containsExactly("replied");
+    assertThat(handled).isOne();
+  }
+
+  @Test
   void aCallIsPutAgainAtARestartedCallee() {
     workMillis = 2_000;
     call(10);

@@ -216,7 +216,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private void reviewLinksSoon() {
     if (!reviewIsDue) {
       reviewIsDue = true;
-      loop.schedule(Math.max(0, reviewedAt + REVIEW_GAP_MILLIS - loop.now()), this::closeLinksOfDeparted);
+      loop.schedule(
+          Math.max(0, reviewedAt + REVIEW_GAP_MILLIS - loop.now()), this::closeLinksOfDeparted);
     }
   }
 
