@@ -52,6 +52,8 @@ public final class Recovery {
 
   private Note lastNoted = Note.getDefaultInstance();
   private long lastNotedAt;
+  private Note lastFollowedUp = Note.getDefaultInstance();
+  private long lastFollowedUpAt;
   private @Nullable Announcement lastAnnouncement;
 
   /**
@@ -225,14 +227,18 @@ public final class Recovery {
     loop.schedule(ANNOUNCE_EVERY_MILLIS, this::announceRegularly);
   }
 
-  /** A note that is lost on the way is made up for by the next, or by the repetition. */
+  /** A note that is lost on the way is made up for by the next. If none comes, it is confirmed. */
   private boolean followUp(Note note) {
+    if (note.equals(lastFollowedUp)) {
+      return loop.now() - lastFollowedUpAt < 2 * ANNOUNCE_EVERY_MILLIS;
+    }
     boolean sent =
         standing == Standing.INTACT
             && lastAnnouncement != null
             && lastAnnouncement.followUp(overlay, note);
     if (sent) {
-      lastNoted = note;
+      lastFollowedUp = note;
+      lastFollowedUpAt = loop.now();
     }
     return sent;
   }

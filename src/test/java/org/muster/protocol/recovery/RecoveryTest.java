@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SeededPact;
 import org.muster.protocol.overlay.Overlay;
+import org.muster.testing.simulation.world.Flakiness;
 import org.muster.testing.simulation.world.Host;
 import org.muster.testing.simulation.world.SimulatedDisk;
 import org.muster.testing.simulation.world.World;
@@ -130,6 +131,20 @@ class RecoveryTest {
       world.runFor(Recovery.ANNOUNCE_EVERY_MILLIS + 500);
     }
     assertThat(replies[0]).isEqualTo(Witnesses.COUNT);
+    site.batches.removeLast();
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void aNoteThatWasLostIsMadeUpForThoughNoBatchFollows() {
+    Site site = startPact();
+    site.ingest();
+    world.network().setFlakiness(new Flakiness(1, 0, 0, 0));
+    site.batches.add(++contents);
+    world.runFor(Recovery.ANNOUNCE_EVERY_MILLIS);
+    world.network().heal();
+    world.runFor(2 * Recovery.ANNOUNCE_EVERY_MILLIS);
+
     site.batches.removeLast();
     assertThat(site.restart()).isEqualTo(RECOVERING);
   }
