@@ -64,6 +64,10 @@ final class Rounds implements Cancellable {
   private static final class Lineup {
     final List<Part> parts;
     final Layout layout;
+
+    /** As of the start: a round that began on a promise fetches its rows, however few they are. */
+    final boolean rowsAreHere;
+
     @Nullable Choice choice;
     @Nullable ReduceReply result;
 
@@ -74,6 +78,10 @@ final class Rounds implements Cancellable {
       this.hasDeputies = prompt && Layouts.isFull(layout, parts.size());
       this.parts = parts;
       this.layout = layout;
+      this.rowsAreHere =
+          layout.getPartitions() == 1
+              && parts.stream()
+                  .allMatch(part -> part.sealed != null && part.sealed.seal().getWhole());
     }
 
     boolean isSealed() {
@@ -84,15 +92,9 @@ final class Rounds implements Cancellable {
       return parts.stream().flatMap(part -> Optional.ofNullable(part.sealed).stream()).toList();
     }
 
-    boolean rowsAreHere() {
-      return layout.getPartitions() == 1
-          && isSealed()
-          && seals().stream().allMatch(held -> held.seal().getWhole());
-    }
-
     /** The parts whose custodians it cannot finish without. */
     List<Part> needed() {
-      return rowsAreHere() ? parts.subList(0, 1) : parts;
+      return rowsAreHere ? parts.subList(0, 1) : parts;
     }
 
     boolean canFinish() {
@@ -234,7 +236,7 @@ final class Rounds implements Cancellable {
             .setLostPartition(lostPartition);
     lineup.parts.forEach(part -> round.addSources(part.source));
     var request = ReduceRequest.newBuilder().setAttempt(attempt).setRound(round);
-    if (lineup.rowsAreHere()) {
+    if (lineup.rowsAreHere) {
       request.addAllSlices(sizesOf(lineup.seals()));
     }
     context.counters().add(Counter.ROUNDS, 1);
