@@ -39,6 +39,22 @@ final class PeerCommandLine {
        {match: "*.*", c2: {Exclude: true}}]
       """;
 
+  /** A third of the compiling, for loops that run nearly as fast. */
+  private static final List<String> OPTIMISE_LIGHTLY =
+      List.of(
+          "-XX:PerMethodTrapLimit=0",
+          "-XX:PerBytecodeTrapLimit=0",
+          "-XX:FreqInlineSize=70",
+          "-XX:InlineSmallCode=600",
+          "-XX:MaxInlineLevel=5",
+          "-XX:LoopMaxUnroll=1",
+          "-XX:LoopOptsCount=8",
+          "-XX:-UseSuperWord",
+          "-XX:-DoEscapeAnalysis",
+          "-XX:-SplitIfBlocks",
+          "-XX:-LoopUnswitching",
+          "-XX:-PartialPeelLoop");
+
   private PeerCommandLine() {}
 
   /** It names this very build, so a later one changes nothing for a pact that is running. */
@@ -49,6 +65,9 @@ final class PeerCommandLine {
     command.addAll(fullSize ? forFullSize(configurations, sites) : forLittleData(sites));
     if (fullSize || sites >= SITES_WORTH_HUGE_PAGES) {
       command.add("-XX:+UseTransparentHugePages");
+    }
+    if (fullSize) {
+      command.addAll(OPTIMISE_LIGHTLY);
     }
     command.addAll(StartupCache.options());
     command.addAll(design.javaOptions());
