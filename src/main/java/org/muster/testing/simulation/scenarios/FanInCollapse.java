@@ -3,7 +3,9 @@ package org.muster.testing.simulation.scenarios;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Cancellable;
@@ -129,18 +131,24 @@ final class FanInCollapse {
     private final Step step;
     private final Blow blow;
     private final Multiset<String> seen = LinkedHashMultiset.create();
+    private final long askedAt;
+    private final Set<Long> calls = new HashSet<>();
     private @Nullable Site victim;
     private String appointer = "";
     private boolean struck;
 
     Ambush(Site asker, Step step, Blow blow) {
       this.asker = asker;
+      this.askedAt = asker.host().loop().wallClock();
       this.step = step;
       this.blow = blow;
     }
 
     @Override
     public void delivering(String from, String to, String purpose, Frame frame) {
+      if (!isOfThisQuery(frame)) {
+        return;
+      }
       if (victim == null && purpose.equals(role.appointment) && !to.equals(asker.name())) {
         victim = trial.pact.site(to);
         appointer = from;
@@ -153,6 +161,15 @@ final class FanInCollapse {
       } else if (from.equals(victim.name())) {
         count(victim, "has sent " + purpose);
       }
+    }
+
+    /** A cut that has just healed lets through frames of the last query, which are no steps. */
+    private boolean isOfThisQuery(Frame frame) {
+      if (frame.hasRequest() && frame.getRequest().getOrder() >= askedAt) {
+        calls.add(frame.getRequest().getCall());
+        return true;
+      }
+      return frame.hasReply() && calls.contains(frame.getReply().getCall());
     }
 
     private void count(Site site, String kind) {
