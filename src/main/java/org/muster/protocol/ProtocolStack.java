@@ -63,6 +63,7 @@ public final class ProtocolStack {
             gated,
             answers::store,
             () -> membership.isReady() && overlay.isSettled());
+    dataflow.countBacklog(answers::backlogMillis);
   }
 
   /**

@@ -56,6 +56,11 @@ public final class Answers {
     return shelves.size();
   }
 
+  /** About how long a copy would wait for this peer's disk. */
+  public long backlogMillis() {
+    return shelves.backlogMillis();
+  }
+
   /** Calls back once enough copies are on disk, and keeps trying until then or until cancelled. */
   public Cancellable store(
       Query query, Manifest manifest, ByteString rows, Consumer<PackedAnswer> stored) {
@@ -128,10 +133,11 @@ public final class Answers {
 
   private void keep(Copy copy, Responder<Kept> responder) {
     if (AnswerCodec.isLocator(copy.getLocator()) && !copy.getCiphertext().isEmpty()) {
-      shelves.write(
+      Cancellable write = shelves.write(
           copy.getLocator(),
           copy.getCiphertext(),
           stored -> responder.reply(Kept.newBuilder().setStored(stored).build()));
+      responder.onAbandoned(write::cancel);
     } else {
       responder.reply(Kept.getDefaultInstance());
     }

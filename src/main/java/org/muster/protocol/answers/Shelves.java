@@ -6,7 +6,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.SequencedMap;
+import org.muster.core.runtime.Cancellable;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -28,11 +32,19 @@ final class Shelves {
   private static final ByteString VERSION = ByteString.copyFromUtf8("muster-answer-1\n");
   private static final int HEADER_BYTES = VERSION.size() + Integer.BYTES;
 
+  private static final int MOST_WRITES = 4;
+
+  private record Waiting(ByteString ciphertext, long since) {}
+
   private final Loop loop;
   private final Disk disk;
   private final NavigableSet<String> locators = new TreeSet<>();
   private final SortedMap<Integer, Long> digests = new TreeMap<>();
   private final Map<String, List<Consumer<Boolean>>> writing = new HashMap<>();
+
+  /** Those of {@link #writing} that have not been handed to the disk yet. */
+  private final SequencedMap<String, Waiting> waiting = new LinkedHashMap<>();
+
   private String lastScrubbed = "";
   private boolean failing;
 
@@ -66,17 +78,32 @@ final class Shelves {
     return locators.subSet(prefix, true, prefix + "g", false);
   }
 
-  /** Says true only once the copy is on disk. A copy that is there already is never replaced. */
-  void write(String locator, ByteString ciphertext, Consumer<Boolean> done) {
+  /** How long the first of the copies that wait for the disk has waited. */
+  long backlogMillis() {
+    return waiting.isEmpty() ? 0 : loop.now() - waiting.firstEntry().getValue().since();
+  }
+
+  /**
+   * Says true only once the copy is on disk. A copy that is there already is never replaced. One
+   * that nobody wants any more is not written, or a slow disk would never catch up.
+   */
+  Cancellable write(String locator, ByteString ciphertext, Consumer<Boolean> done) {
     if (holds(locator)) {
       done.accept(true);
-      return;
+      return Cancellable.NOTHING;
     }
+    boolean isNew = !writing.containsKey(locator);
     List<Consumer<Boolean>> waiters = writing.computeIfAbsent(locator, _ -> new ArrayList<>());
     waiters.add(done);
-    if (waiters.size() == 1) {
-      loop.offload(() -> writeFile(locator, ciphertext), trouble -> written(locator, trouble));
+    if (isNew) {
+      waiting.put(locator, new Waiting(ciphertext, loop.now()));
+      writeNext();
     }
+    return () -> {
+      if (waiters.remove(done) && waiters.isEmpty() && waiting.remove(locator) != null) {
+        writing.remove(locator);
+      }
+    };
   }
 
   void read(String locator, Consumer<Optional<ByteString>> done) {
@@ -104,6 +131,15 @@ final class Shelves {
     }
   }
 
+  private void writeNext() {
+    if (!waiting.isEmpty() && writing.size() - waiting.size() < MOST_WRITES) {
+      Map.Entry<String, Waiting> next = waiting.pollFirstEntry();
+      String locator = next.getKey();
+      ByteString ciphertext = next.getValue().ciphertext();
+      loop.offload(() -> writeFile(locator, ciphertext), trouble -> written(locator, trouble));
+    }
+  }
+
   private void written(String locator, Optional<IOException> trouble) {
     if (trouble.isEmpty()) {
       toggle(locator);
@@ -111,9 +147,9 @@ final class Shelves {
       LOG.warn("Answers cannot be stored here: {}", trouble.get().getMessage());
     }
     failing = trouble.isPresent();
-    Optional.ofNullable(writing.remove(locator))
-        .orElseThrow()
-        .forEach(waiter -> waiter.accept(trouble.isEmpty()));
+    List<Consumer<Boolean>> waiters = List.copyOf(Objects.requireNonNull(writing.remove(locator)));
+    writeNext();
+    waiters.forEach(waiter -> waiter.accept(trouble.isEmpty()));
   }
 
   /** Notes a copy that was not held, or forgets one that was. */

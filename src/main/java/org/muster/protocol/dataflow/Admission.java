@@ -1,6 +1,7 @@
 package org.muster.protocol.dataflow;
 
 import com.google.protobuf.Empty;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +80,7 @@ final class Admission {
   private final Overlay overlay;
   private final Engine engine;
   private final Map<String, Report> reports = new LinkedHashMap<>();
-  private LongSupplier waitForLine = () -> 0;
+  private final List<LongSupplier> otherQueues = new ArrayList<>();
   private final Crowd crowd;
   private long heavyRoleAt = Long.MIN_VALUE / 2;
   private double excessRefusals;
@@ -100,19 +101,29 @@ final class Admission {
     }
   }
 
-  void custodyEnded(Query query) {
+  /** For the root, since only it knows when the answer has been stored. */
+  void tellOfEnd(Query query, boolean answered) {
     if (isCounted(query)) {
-      Ended ended = Ended.newBuilder().setKey(query.getKey()).build();
       Cells cells = new Cells(overlay.roster(), query.getCellBits());
-      for (Member member : cells.members(cells.cellOf(overlay.self()))) {
-        overlay.calls().notice(member.site(), Procedures.ENDED, ended);
+      Ended ended =
+          Ended.newBuilder().setKey(query.getKey()).setAnswered(answered).setPassOn(true).build();
+      for (int cell = 0; cell < cells.count(); cell++) {
+        cells
+            .owner(cells.trackOf(query.getKey()), cell, site -> !overlay.links().suspects(site))
+            .ifPresent(owner -> overlay.calls().notice(owner.site(), Procedures.ENDED, ended));
       }
     }
   }
 
   void heardOfEnd(Ended ended, Responder<Empty> sender) {
-    crowd.ended(ended.getKey());
     sender.reply(Empty.getDefaultInstance());
+    if (crowd.ended(ended.getKey(), ended.getAnswered()) && ended.getPassOn()) {
+      Ended passed = ended.toBuilder().clearPassOn().build();
+      Cells cells = Cells.of(overlay.roster());
+      for (Member member : cells.members(cells.cellOf(overlay.self()))) {
+        overlay.calls().notice(member.site(), Procedures.ENDED, passed);
+      }
+    }
   }
 
   /** For the asking peer, which can say no before it has spent anything on the question. */
@@ -193,9 +204,9 @@ final class Admission {
     return behind > 1 && 10 * behind > sample().size();
   }
 
-  /** For rows that wait for the line outside its queue. */
+  /** For what waits outside the engine's queue and the line's, such as convoys and copies. */
   void countAlso(LongSupplier millis) {
-    waitForLine = millis;
+    otherQueues.add(millis);
   }
 
   void tookHeavyRole() {
@@ -261,6 +272,6 @@ final class Admission {
 
   private long ownBacklogMillis() {
     return Math.max(
-        engine.backlogMillis(), overlay.links().backlogMillis() + waitForLine.getAsLong());
+        engine.backlogMillis(), overlay.links().backlogMillis() + otherQueues.stream().mapToLong(LongSupplier::getAsLong).sum());
   }
 }

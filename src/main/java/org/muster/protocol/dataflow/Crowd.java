@@ -10,7 +10,7 @@ import org.muster.core.runtime.Loop;
 /**
  * The queries that are open in the whole pact, and whether they are a flood.
  *
- * <p>Every site is asked to contribute to every query, and its custodian says when that has ended.
+ * <p>Every site is asked to contribute to every query, and its root says when that has ended.
  * So each peer can count them all, and by Little's law knows how long a new one would take: those
  * that are open over the rate at which they end. That counts every step, wherever it runs.
  *
@@ -77,10 +77,13 @@ final class Crowd {
     }
   }
 
-  void ended(long key) {
-    if (openByKey.remove(key) != null) {
+  /** Says whether it was open. Only answers count towards the rate. */
+  boolean ended(long key, boolean answered) {
+    boolean wasOpen = openByKey.remove(key) != null;
+    if (wasOpen && answered) {
       endedAt.add(loop.now());
     }
+    return wasOpen;
   }
 
   boolean hasRoom(long remainingMillis) {

@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.muster.core.identity.Notary;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Progress;
@@ -92,6 +93,11 @@ public final class Dataflow {
     calls.serve(Procedures.ENDED, context.admission()::heardOfEnd);
   }
 
+  /** For a queue outside the dataflow that queries wait in. */
+  public void countBacklog(LongSupplier millis) {
+    context.admission().countAlso(millis);
+  }
+
   /** The keeper is given the sites' signatures behind each seal that this peer makes. */
   public void keepReceiptsWith(BiConsumer<Query, List<Receipt>> keeper) {
     context.attestations().keepReceiptsWith(keeper);
@@ -167,6 +173,9 @@ public final class Dataflow {
               request,
               outcome -> {
                 rootsByKey.remove(key);
+                if (!outcome.getRefusal().getResigned()) {
+                  context.admission().tellOfEnd(query, outcome.hasAnswer());
+                }
                 if (outcomes.size() < MOST_ROOTS) {
                   outcomes.put(signature, outcome, OUTCOME_KEPT_MILLIS);
                 }
@@ -177,6 +186,7 @@ public final class Dataflow {
           () -> {
             rootsByKey.remove(key);
             root.cancel();
+            context.admission().tellOfEnd(query, false);
           });
       root.start();
     }
@@ -204,17 +214,12 @@ public final class Dataflow {
                         query,
                         responder.caller(),
                         attempt,
-                        () -> custodyEnded(attempt, query));
+                        () -> custodiesByAttempt.remove(attempt));
                 custodiesByAttempt.put(attempt, custody);
                 custody.collect(request, responder);
                 custody.start(aged(request, responder.ageMillis()));
               });
     }
-  }
-
-  private void custodyEnded(long attempt, Query query) {
-    custodiesByAttempt.remove(attempt);
-    context.admission().custodyEnded(query);
   }
 
   private void promised(Promise promise, Responder<Empty> sender) {

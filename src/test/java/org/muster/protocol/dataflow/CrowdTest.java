@@ -99,7 +99,7 @@ class CrowdTest {
           for (int served = 0; served < atATime && !queue.isEmpty(); served++) {
             Waiting done = queue.remove();
             waits.accept(world.now() - done.since());
-            crowd.ended(done.key());
+            crowd.ended(done.key(), true);
             afterEach.run();
           }
           serve(perSecond, atATime, afterEach);
