@@ -133,10 +133,11 @@ public final class Answers {
 
   private void keep(Copy copy, Responder<Kept> responder) {
     if (AnswerCodec.isLocator(copy.getLocator()) && !copy.getCiphertext().isEmpty()) {
-      Cancellable write = shelves.write(
-          copy.getLocator(),
-          copy.getCiphertext(),
-          stored -> responder.reply(Kept.newBuilder().setStored(stored).build()));
+      Cancellable write =
+          shelves.write(
+              copy.getLocator(),
+              copy.getCiphertext(),
+              stored -> responder.reply(Kept.newBuilder().setStored(stored).build()));
       responder.onAbandoned(write::cancel);
     } else {
       responder.reply(Kept.getDefaultInstance());

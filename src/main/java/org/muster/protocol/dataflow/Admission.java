@@ -272,6 +272,8 @@ final class Admission {
 
   private long ownBacklogMillis() {
     return Math.max(
-        engine.backlogMillis(), overlay.links().backlogMillis() + otherQueues.stream().mapToLong(LongSupplier::getAsLong).sum());
+        engine.backlogMillis(),
+        overlay.links().backlogMillis()
+            + otherQueues.stream().mapToLong(LongSupplier::getAsLong).sum());
   }
 }

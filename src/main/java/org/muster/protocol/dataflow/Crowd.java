@@ -10,9 +10,9 @@ import org.muster.core.runtime.Loop;
 /**
  * The queries that are open in the whole pact, and whether they are a flood.
  *
- * <p>Every site is asked to contribute to every query, and its root says when that has ended.
- * So each peer can count them all, and by Little's law knows how long a new one would take: those
- * that are open over the rate at which they end. That counts every step, wherever it runs.
+ * <p>Every site is asked to contribute to every query, and its root says when that has ended. So
+ * each peer can count them all, and by Little's law knows how long a new one would take: those that
+ * are open over the rate at which they end. That counts every step, wherever it runs.
  *
  * <p>A long queue alone is no flood. Analysts who all ask at once, and again with each answer, make
  * one that does not grow, and are best left to wait. In a flood the queue is kept short, since a
@@ -71,7 +71,7 @@ final class Crowd {
       double share = expectedMillis() / usualDeadline;
       if ((flooded && share > SHORT_SHARE_OF_DEADLINE)
           || (share > LONG_SHARE_OF_DEADLINE && keepsGrowing())
-          || Math.min(share, (now - oldest()) / usualDeadline) > FULL_SHARE_OF_DEADLINE) {
+          || Math.min(share, longWaitMillis() / usualDeadline) > FULL_SHARE_OF_DEADLINE) {
         floodedUntil = now + MEMORY_MILLIS;
       }
     }
@@ -119,6 +119,12 @@ final class Crowd {
       peak = next;
     }
     return true;
+  }
+
+  /** Not the longest: that may be of a query whose end this peer did not hear of. */
+  private long longWaitMillis() {
+    return loop.now()
+        - openByKey.values().stream().skip(LEAST_OPEN - 1).findFirst().orElseThrow().since();
   }
 
   private long oldest() {

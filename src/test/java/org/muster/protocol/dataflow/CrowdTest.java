@@ -63,6 +63,18 @@ class CrowdTest {
   }
 
   @Test
+  void anEndThatWasNotHeardDoesNotMakeAFloodOfTheNextBurst() {
+    ask();
+    world.runFor(18_500);
+    queue.clear();
+    for (int analyst = 0; analyst < 200; analyst++) {
+      world.schedule(5L * analyst, this::ask);
+    }
+    world.runFor(2_000);
+    assertThat(turnedAway).isZero();
+  }
+
+  @Test
   void questionsThatPileUpBehindACutAreNoFlood() {
     sitesAreBehind = false;
     flood(10);
