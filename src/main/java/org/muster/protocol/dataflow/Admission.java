@@ -83,6 +83,7 @@ final class Admission {
   private final List<LongSupplier> otherQueues = new ArrayList<>();
   private final Crowd crowd;
   private long heavyRoleAt = Long.MIN_VALUE / 2;
+  private long behindSince = Long.MAX_VALUE;
   private double excessRefusals;
   private long decidedAt = Long.MIN_VALUE / 2;
   private long reportedAt = Long.MIN_VALUE / 2;
@@ -270,10 +271,15 @@ final class Admission {
         : members.stream().map(Member::site).filter(site -> !site.equals(overlay.self())).toList();
   }
 
+  /**
+   * A burst's first jobs run on a crowded machine, and make the rest look far longer than they are.
+   * So an estimate counts only as far as a fivefold flood could have brought this site by now.
+   */
   private long ownBacklogMillis() {
-    return Math.max(
-        engine.backlogMillis(),
-        overlay.links().backlogMillis()
-            + otherQueues.stream().mapToLong(LongSupplier::getAsLong).sum());
+    long now = overlay.loop().now();
+    long otherMillis = otherQueues.stream().mapToLong(LongSupplier::getAsLong).sum();
+    long estimate = Math.max(engine.backlogMillis(), overlay.links().backlogMillis() + otherMillis);
+    behindSince = estimate < BEHIND_MILLIS ? Long.MAX_VALUE : Math.min(behindSince, now);
+    return Math.min(estimate, WORTH_REPORTING_MILLIS + 4 * (now - Math.min(behindSince, now)));
   }
 }
