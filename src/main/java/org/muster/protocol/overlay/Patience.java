@@ -5,7 +5,8 @@ package org.muster.protocol.overlay;
  *
  * <p>Too short, and a healthy site is left out of an answer; too long, and every stalled site holds
  * up a query. So it is short while replies are prompt, and stretches for all contacts at once when
- * some come late, which is what a busy machine or a congested link looks like from here.
+ * those of two or more come late, which is what a busy machine or a congested link looks like from
+ * here. One site's short stall stretches it for that site alone.
  */
 final class Patience {
   private static final long FLOOR_MILLIS = 400;
@@ -18,25 +19,42 @@ final class Patience {
 
   private static final double HALF_LIFE_MILLIS = 5_000;
 
-  private double latenessMillis;
+  /** The contact whose replies have lately been the latest, and by how much. */
+  private String slowest = "";
+
+  private double slowestMillis;
+
+  /** The most by which any other's have. */
+  private double othersMillis;
+
   private long notedAt;
 
   void replied(Contact contact, long roundTripMillis, long now) {
     if (roundTripMillis >= 0 && roundTripMillis < STALL_MILLIS) {
-      latenessMillis = Math.max(lateness(now), contact.sampleRoundTrip(roundTripMillis));
+      double millis = contact.sampleRoundTrip(roundTripMillis);
+      slowestMillis *= fading(now);
+      othersMillis *= fading(now);
       notedAt = now;
+      if (!contact.site.equals(slowest)) {
+        othersMillis = Math.max(othersMillis, Math.min(millis, slowestMillis));
+      }
+      if (millis > slowestMillis) {
+        slowest = contact.site;
+        slowestMillis = millis;
+      }
     }
   }
 
   long millis(Contact contact, long now) {
-    long slack = Math.max(FLOOR_MILLIS, (long) (1.5 * lateness(now)));
+    long slack = Math.max(FLOOR_MILLIS, (long) (1.5 * lateness(contact, now)));
     long dialling = contact.linked && contact.route.relay() == null ? 0 : DIALLING_MILLIS;
     return contact.longRoundTripMillis() + slack + dialling;
   }
 
   /** Long enough for nearly every reply, but too short to leave a site out for. */
   long usualMillis(Contact contact, long now) {
-    return contact.longRoundTripMillis() + Math.max(FLOOR_MILLIS / 5, (long) lateness(now));
+    return contact.longRoundTripMillis()
+        + Math.max(FLOOR_MILLIS / 5, (long) lateness(contact, now));
   }
 
   /** The same for any sign of life. A dial gives one after two round trips. */
@@ -46,10 +64,14 @@ final class Patience {
 
   /** If not, a silence is more likely to be a queue than a stall. */
   boolean repliesArePrompt(long now) {
-    return lateness(now) < 2 * FLOOR_MILLIS;
+    return othersMillis * fading(now) < 2 * FLOOR_MILLIS;
   }
 
-  private double lateness(long now) {
-    return latenessMillis * StrictMath.pow(0.5, (now - notedAt) / HALF_LIFE_MILLIS);
+  private double lateness(Contact contact, long now) {
+    return (contact.site.equals(slowest) ? slowestMillis : othersMillis) * fading(now);
+  }
+
+  private double fading(long now) {
+    return StrictMath.pow(0.5, (now - notedAt) / HALF_LIFE_MILLIS);
   }
 }

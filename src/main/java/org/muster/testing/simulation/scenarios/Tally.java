@@ -92,11 +92,6 @@ final class Tally implements Auditor {
     return worstAnswer;
   }
 
-  /** Over the answers alone; misses are counted apart. */
-  long waitMillis(double quantile) {
-    return quantile(waits, quantile);
-  }
-
   void report(String phase) {
     trial.find(
         "%s: %d answers, %d misses %s; %s",
