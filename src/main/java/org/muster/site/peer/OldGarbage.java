@@ -8,11 +8,13 @@ import java.time.Duration;
  *
  * <p>A query that waits in a queue outlives the young generation. The serial collector would rather
  * grow the old one to its limit than collect it, so a busy peer that needs 100 MB would come to
- * hold a quarter of its machine's memory. A calm peer gets there too, by a megabyte a minute.
+ * hold a quarter of its machine's memory. A calm peer gets there too, by megabytes a minute.
  */
 final class OldGarbage implements Runnable {
   private static final long LEAST_SLACK_BYTES = 256 << 20;
-  private static final Duration CALM_GAP = Duration.ofMinutes(10);
+
+  /** A larger heap takes longer to collect, so it may creep for longer. */
+  private static final Duration GAP_PER_MEGABYTE = Duration.ofSeconds(2);
 
   private final Runtime runtime = Runtime.getRuntime();
 
@@ -26,8 +28,9 @@ final class OldGarbage implements Runnable {
   /** To be run every few seconds. */
   @Override
   public void run() {
+    Duration gap = GAP_PER_MEGABYTE.multipliedBy(heapBytes >> 20);
     boolean creeping =
-        runtime.totalMemory() > heapBytes && sinceCollection.elapsed().compareTo(CALM_GAP) > 0;
+        runtime.totalMemory() > heapBytes && sinceCollection.elapsed().compareTo(gap) > 0;
     if (creeping || usedBytes() > slackBytes + 2 * aliveBytes) {
       runtime.gc();
       aliveBytes = usedBytes();
