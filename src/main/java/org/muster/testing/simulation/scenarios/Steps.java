@@ -113,16 +113,16 @@ final class Steps implements Auditor {
   private void tell(Told one) {
     long start = one.question().sentAt();
     Story story = one.story();
-    List<Long> seals = since(start, story.firstSeals);
+    List<Long> seals = since(one, story.firstSeals);
     trial.find(
         "    %d %s: last appointed %s; lost %s; half sealed %d, last %s; rounds %s; rows %d",
         one.waitMillis(),
         one.question().sql(),
-        last(since(start, story.appointments)),
+        last(since(one, story.appointments)),
         losses(one),
         Tally.quantile(seals, 0.5),
         last(seals),
-        since(start, story.rounds),
+        since(one, story.rounds),
         story.lettingGoAt - start);
   }
 
@@ -143,8 +143,9 @@ final class Steps implements Auditor {
     return losses;
   }
 
-  private static List<Long> since(long start, Map<?, Long> times) {
-    return times.values().stream().map(time -> time - start).sorted().toList();
+  /** Without what a stalled peer sent long after the answer. */
+  private static List<Long> since(Told one, Map<?, Long> times) {
+    return times.values().stream().map(time -> time - one.question().sentAt()).filter(after -> after <= one.waitMillis()).sorted().toList();
   }
 
   private static List<Long> last(List<Long> times) {
