@@ -15,6 +15,7 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [tracks.md](tracks.md): making every hop direct
 - [failover.md](failover.md): twins, hedging, and who gets a role
 - [admission.md](admission.md): who gets a 429, and telling a surge from a flood
+- [growth.md](growth.md): the tail from 300 to 10,000 sites: rounds that start ahead, and deputies
 - [hot-keys.md](hot-keys.md): a join whose rows crowd on a few keys
 - [keeping-answers.md](keeping-answers.md): IDs, keepers and repair
 - [convoys.md](convoys.md): getting a surge through thin links

@@ -145,7 +145,11 @@ final class Steps implements Auditor {
 
   /** Without what a stalled peer sent long after the answer. */
   private static List<Long> since(Told one, Map<?, Long> times) {
-    return times.values().stream().map(time -> time - one.question().sentAt()).filter(after -> after <= one.waitMillis()).sorted().toList();
+    return times.values().stream()
+        .map(time -> time - one.question().sentAt())
+        .filter(after -> after <= one.waitMillis())
+        .sorted()
+        .toList();
   }
 
   private static List<Long> last(List<Long> times) {
