@@ -37,6 +37,7 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [site-rules.md](site-rules.md): policy, audit and signatures
 - [analyst-tools.md](analyst-tools.md), [postgres-protocol.md](postgres-protocol.md): the clients
 - [peer-footprint.md](peer-footprint.md): what a peer's JVM costs
+- [many-peers-one-machine.md](many-peers-one-machine.md): the cost of a frame, an idle peer and a fault, with 3,000 peers on one machine
 - [long-runs.md](long-runs.md): what grew in a long run, and what still does
 
 **Testing, and what it found**
