@@ -10,7 +10,7 @@ failed once on starved cores, and later passed with no fix.
 ## Every run of the drill
 
 All are `nice taskset -c 28-31 ./muster chaos overload`: 12 sites and the client on four cores of a shared
-machine, at loads of 25 to 90. From the third on, the peers' use of the cores was sampled.
+machine, at loads of 25 to 240. From the third on, the peers' use of the cores was sampled.
 
 | build | in the flood, of the best (answers/s) | misses that were no prompt 429 | largest peer, before and after | verdict |
 | --- | --- | --- | --- | --- |
@@ -19,7 +19,10 @@ machine, at loads of 25 to 90. From the third on, the peers' use of the cores wa
 | the same | **14.2 of 30.7** | 0 of 7,216 | **556, 1,161 MB** | failed |
 | 8a321b5, or just after | 31.2 of 32.0 | 0 of 6,228 | **679, 1,400 MB** | failed |
 | 788f7c1: old garbage is collected | 33.2 of 36.8 | 0 of 7,161 | 676, 837 MB | passed |
-LATER_RUNS
+| 0add40b, while other work loaded the disk | **0.6 of 19.3** | **3,487** of 4,847 | 698, 813 MB | failed |
+| 0add40b, each sync of a copy slowed by 100 ms, on other cores | **6.0 of 13.3** | **1,652** of 1,897 | 436, 557 MB | failed |
+| storing is counted, syncs slowed alike | 14.7 of 14.3 | 0 of 1,644 | 658, 680 MB | passed |
+| about 680f47e | 30.7 of 35.0 | 0 of 4,294 | 703, 841 MB | passed |
 
 The drill compares two rates taken a minute apart. In the third run the peers had 3.8 cores when the best
 was measured, and 2.0 to 2.8 in the last flood, because other work took the rest. No admission can pass
@@ -38,8 +41,8 @@ at 13 answers a second. Waits reached 20 s, and admissions swung between 9 and 1
 
 ## The crowd
 
-Every site is asked to contribute to every query, so every peer already sees them all begin. Now each
-custodian also tells its cell when one has ended. Any peer then has the pact's exact queue and rate
+Every site is asked to contribute to every query, so every peer already sees them all begin. Now the
+root also tells them all, through one member of each cell, when one has ended. Any peer then has the pact's exact queue and rate
 (`dataflow.Crowd`), and the asking peer can say no by itself, before planning. The median 429 fell from
 300-2,800 ms to about 10 ms. In a flood the chance of getting in falls from all to none as the wait goes from
 20% to 40% of the deadline, which holds it near 7 s.
@@ -64,7 +67,22 @@ Now the queue must reach a clearly higher peak in each of four steps of 1.25 s. 
 cannot do that, however their answers bunch. The limit: analysts who arrive over more than about 3 s, faster
 than they are served, are a flood while they do so. They then stay one, as their retries keep the queue full.
 
-## Two more findings
+A second false flood came from one query whose end a peer had not heard. It was 18 s old when the surge
+began, and passed for a long wait. The eighth oldest query is now taken instead.
+
+## A slow disk
+
+At first the custodians told of the end, and they are let go before the answer is stored. When the disk
+became the limit, the queue moved to where nobody counted it, and everything was let in. Keepers then wrote
+copies in the order of arrival, also of queries long refused, so no new copy was ever in time. Slowing only the
+syncs of copies gave the same collapse. Now a query counts until it is stored, the wait for the disk is part
+of a site's backlog, and a copy that nobody waits for is not written.
+
+## More findings
+
+**A burst's backlog is overestimated.** In `wide`, 7 of 200 questions sent at once got a 429 with a deadline
+of 120 s, though all the rest were done in 44 s. So some site must have reckoned with over 90 s. An estimate is now capped at 2 s plus
+four times how long the site has been behind. That cause is inferred, and the case was not reproduced.
 
 **Memory.** A peer with about 100 MB alive held 1.4 GB. Queued queries outlive the young generation, and
 this JDK's serial collector grows the old one to the heap's limit before it collects it: a five-line

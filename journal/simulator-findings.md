@@ -98,7 +98,7 @@ the blame at first, wrongly. For 18 s its links lost a quarter of all frames, an
 3. The request still said that 20 s remained, so the root set its ceilings 7.5 s too late. Now every copy
    of a request says how old it is.
 4. Under all of it, only a renewal repairs a loss, and renewals thin out to 4 s as a call ages. Now a peer
-   that has had to put two calls again within 10 s renews every 200 ms (`overlay.Losses`).
+   that has had to put two calls again within 10 s renews every 200 ms (`overlay.Tempo`).
 
 Any change shifts the seeds, so a pass proves nothing. Each fix was therefore switched on in the middle of
 the failing run, whose narration up to that moment stayed the same, line for line.
@@ -136,3 +136,7 @@ queued on a connection that TCP had backed off to 3.2 s.
 Now a root that has nobody left for a cell dials up to three of its members afresh, if they fell silent in
 the last 15 s, and waits for that one attempt. Switched on at the failing question of each of the five
 runs, this covers the site, at a cost of about a second. `BadLinksTest` aims the same blow.
+
+Sweeping that scenario also showed a flaw in it. In seed 37 at 0add40b, a healed cut let the last query's
+frames into a rehearsal, which then listed a step that the question does not have. The run ended with
+"never came to". Blows now fall only on frames of the question that is being asked (74b7ad2).
