@@ -14,6 +14,7 @@ The machine was shared, at loads of 30 to 100.
 | 2 | 8761b95 | 1,781 | passed |
 | 3 | ee0b7f4, with the fix of the graces below | 1,650 | **failed**: one refusal 1.16 s after its deadline. All answers exact |
 | 4 | de7b6fa, logging the JVM's pauses | 1,699 | passed |
+| 3 | 1ef7bd7, with the deadline's timer off the loop | 1,203 | passed |
 
 Seeds 1 and 2 starved the peers only by confining them to two cores. Seeds 3 and 4 added twelve busy
 loops on those cores.
