@@ -37,14 +37,14 @@ eight minutes to found and warm up, and then gives about 30 waits a minute.
 | A root that stands in for an absent owner | It dials every cell, and learns of each dead owner by a dial's timeout. At 3,000 sites, 4 of the 16 slowest |
 | A stalled site | Nearly every question: the last seal comes half a second after the rest. This sets the median, not the tail |
 | Merging and reducing, which grow as √N | A typical flagship's cell seals at 0.6 s at 300 sites, and at 0.9 s at 10,000 |
-| Storing the answer | 0.25 to 0.35 s at every size |
+| Storing the answer | 0.25 to 0.4 s at every size |
 
 We had expected two heavy questions on one track, and the manifest's size, to matter. We saw neither
 in the slowest, though these stories would not show a short queue.
 
 ## What was tried, at 3,000 sites
 
-Each line adds to the one above it, down to the rule.
+Each of the first five lines adds to the one above it. The bold ones were kept.
 
 | design | commit | p50 s | p99 s | slowest 5%, mean s | frames a question |
 | --- | --- | --- | --- | --- | --- |
@@ -53,7 +53,7 @@ Each line adds to the one above it, down to the rule.
 | **Hedge on a slow dial; no custody for a peer that is still dialling** | 25b32f2 | 1.93 | 3.66 | | 20,900 |
 | **A key whose root is fit; heirs doubt their predecessor; deputies at the first doubt** | cabaddd | 1.87 | 3.19 | 3.09 | 20,800 |
 | Start ahead on a sixteenth of the seals | 1afe036 | 1.82 | 3.29 | 3.06 | 21,000 |
-| The line above, with 128 cells for 64 | | 1.77 | 3.88 | 3.56 | 51,100 |
+| The fifth line, with 128 cells for 64 | | 1.77 | 3.88 | 3.56 | 51,100 |
 | The same with 32 cells | | 2.69 | 5.65 | 5.24 | 16,100 |
 
 These were measured before the commits were rebased. The code that was kept, with the other changes of
@@ -103,6 +103,12 @@ Light questions make no promises and have no deputies.
 
 A round that began on a promise could end up with only small seals, and the root then stopped watching
 custodians that it still needed. That could cost an answer, though not make a wrong one. Fixed in 71a2142.
+
+## What is left
+
+At 10,000 sites the p99 fell from 6.4 to 4.6 s, and at 300 from 2.5 to 2.1. Of the 24 slowest questions in
+the two last runs, six lost no custodian that we could see, and yet had a cell that took two to three
+seconds. We did not find out why. Two heavy questions on one track are the next thing to look at.
 
 ## Why 1.5 is out of reach this way
 
