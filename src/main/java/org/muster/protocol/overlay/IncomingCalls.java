@@ -65,7 +65,7 @@ final class IncomingCalls {
       if (call == null) {
         reply.addUnknownCalls(number);
       } else {
-        call.route = route;
+        call.renewedBy(route);
       }
     }
     Frame frame = Frame.newBuilder().setProbeReply(reply).build();
@@ -152,6 +152,18 @@ final class IncomingCalls {
     @Override
     public void onAbandoned(Runnable action) {
       onAbandoned = action;
+    }
+
+    /**
+     * A reply could wait for a minute on a link that has been cut. So when the caller comes by
+     * another route, the call is forgotten, found unknown, and put again.
+     */
+    private void renewedBy(Route newRoute) {
+      if (ended && !newRoute.equals(route)) {
+        queuedReply.cancel();
+        calls.remove(key, this);
+      }
+      route = newRoute;
     }
 
     private void abandon() {

@@ -180,6 +180,17 @@ class CallsTest {
   }
 
   @Test
+  void aLargeReplyThatIsStuckOnACutLinkIsSentAgainThroughANeighbour() {
+    workMillis = 1_000;
+    call(1 << 20);
+    world.runUntil(5_000, () -> handled > 0);
+    world.runFor(900);
+    world.network().cutPair(caller, callee);
+    world.runFor(8_000);
+    assertThat(events).endsWith("replied");
+  }
+
+  @Test
   void workIsDroppedWhenItsCallerCancelsOrDies() {
     workMillis = 100_000;
     Cancellable first = call(10);
