@@ -47,6 +47,7 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [fresh-machine.md](fresh-machine.md): the README's commands, for a new user on two cores
 - [snapshot-race.md](snapshot-race.md): the one bug that gave wrong answers under load
 - [mute-members.md](mute-members.md): a member that is linked and says nothing
+- [reviewing-the-fast-paths.md](reviewing-the-fast-paths.md): a second reader on the work for the surge
 
 **What is missing.** Some choices were argued and never measured against another. Their entries say so:
 sealed cells (whose figures come from an earlier timing model), tracks, keeping answers, the roster's
