@@ -20,7 +20,8 @@ One test peer among twelve, in MB, from its memory map, the JVM's own accounts a
 
 Direct buffers stayed under 5 MB. The last row swung between 33 and 88 MB over the peers and readings,
 and hides anything slow. So each suspect was run far faster than life: one site at about 80 questions a
-second, and one store with nothing but batches. Two things really grew.
+second, and one store with nothing but batches. Two things grew there, and the first full hour
+showed a third.
 
 ## The store kept every block that it had written
 
@@ -60,6 +61,17 @@ clear a queue when it is long. But there are several queues in each worker's dat
 core, and I never saw the real mix level off. So a worker now replaces its database after 4,000 statements
 (`7415318`). The store's database is not replaced. It runs few such statements, and relies on DuckDB's bound.
 
+## Garbage in the old generation
+
+I had ruled the heap out, because the table above shows it flat. But each of my histograms had forced a full
+collection. Left alone, the serial collector grows the old generation rather than collect it. In the first
+full hour it went from 70 MB to between 109 and 158 MB, with about 22 MB alive.
+
+`OldGarbage` now collects when the heap has grown, unless it did so lately. Ten minutes for "lately" was too
+long: in a trial from a smaller heap, resident memory rose by 67 MB in 16 minutes, and I stopped it. It is now
+2 s for each megabyte of heap (`8f74ca7`). The heaps of four peers then stayed at 102 to 104 MB for the 14
+minutes that I watched.
+
 ## What still grows
 
 - A peer remembers each question for an hour, to keep [budgets and to tell replays](site-rules.md). That is
@@ -76,5 +88,20 @@ core, and I never saw the real mix level off. So a worker now replaces its datab
 that of the 20 before by 2 threads, 4 descriptors, 2 files and 10 MB outside the store. The live heap may
 gain 1 MB, and 400 bytes a question. The store must stay under 64 MB.
 
-An hour is a blunt instrument. **It would most likely have passed both faults above**, which come to a few
+**The first full hour failed**, on a build with the first two cures. All 20,749 answers were exact.
+
+| | middle third | last third | |
+| --- | --- | --- | --- |
+| threads | 34 | 35 | holds |
+| files | 9 | 9 | holds |
+| live heap | 19.1 MB | 21.4 MB | holds |
+| the store | 12 MB | 18 MB at most | holds |
+| resident | 346 MB | 402 MB | **broken**: the old generation, above |
+| descriptors | 84 | 97 | **broken** |
+
+The descriptors rose in one step, in the 34th minute, when other work had the machine's load at 450. They were
+connections from the drill's own client, which it opened for slow replies and then kept in use. Three questions
+were refused in the same minute, which broke a third check. Nothing was changed for either.
+
+An hour is also a blunt instrument. **It would most likely have passed the first two faults**, which come to a few
 megabytes in 20 minutes at its load. The store's is guarded by `RetentionTest`; the other has no test.
