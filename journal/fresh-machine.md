@@ -9,7 +9,7 @@ that the machine had 8 GB. The Debian packages of `.ci/run` were there already.
 | --- | --- | --- | --- |
 | `./muster demo`, with the first build, 48 sites | 2 min 33 s | 6.1 GiB | worked |
 | `./test`, at 8db909d | 17 min 36 s | 2.6 GiB | **2 of 1,079 failed** |
-| both again, at 2852f76 | 2 min 11 s, and 20 min 12 s | 6.3 and 2.8 GiB | worked; all 1,173 tests passed |
+| both again, at 2852f76 | 2 min 11 s, and 20 min 12 s | 6.3 and 3.0 GiB | worked; all 1,173 tests passed |
 
 One failure was the trial's own: the new user lacked the setting by which npm finds its certificates.
 

@@ -103,5 +103,7 @@ The descriptors rose in one step, in the 34th minute, when other work had the ma
 connections from the drill's own client, which it opened for slow replies and then kept in use. Three questions
 were refused in the same minute, which broke a third check. Nothing was changed for either.
 
+With the third cure, a run of 990 s at `8f74ca7` passed all 15 checks: resident memory was 365 MB, then 367.
+
 An hour is also a blunt instrument. **It would most likely have passed the first two faults**, which come to a few
 megabytes in 20 minutes at its load. The store's is guarded by `RetentionTest`; the other has no test.
