@@ -71,3 +71,54 @@ with a median of 8.8 s. That is still far from the goal of 3 s, and the loops st
 machine. **The attack load has been run since only at 240 sites** (steady p99 2.4 s). The changes make a stall slower to
 notice. The test that a stall is noticed within 1.1 s failed on them, so the wait before a first probe
 was cut again, from 1.5 usual replies to 1.25; `wide` was measured with 1.5.
+
+## The surge, a second time
+
+240 full-size sites on the same ten machines, one run for each line. The machines share their hosts: a
+fixed loop took 0.17 to 0.43 s on them at the start, and up to 0.6 s later, so **the lines differ by the
+machines' mood as well as by the build**. Answers a second include the start and the draining.
+
+| build | what changed | surge, answers a second | missed | healthy covered | CPU s an answer |
+| --- | --- | --- | --- | --- | --- |
+| convoys alone | [convoys.md](convoys.md) | 10.9 | 184 of 1,004 | 99.64% | 4.1 |
+| with fac4ea3 | faster merges; the furthest behind are spared | 13.7 | 141 of 1,192 | 99.64% | 3.5 |
+| with a8b9d82, c199699 | sliding totals; new admission | 18.1 | 22 of 1,308 | 99.63% | 2.8 |
+| e975061 | quicker restarts, second chances; another seed | 16.3 | 24 of 1,089 | 99.74% | 3.2 |
+| d447078 | fewer probes when busy; the machines at their slowest | 14.2 | 184 of 1,116 | 99.54% | 3.7 |
+| 191d44b | light optimising; six machines on options that lost | 18.6 | 9 of 941 | 99.91% | 2.9 |
+
+**We had blamed the links alone, because the mean site used half its CPU.** With the links out of the way
+nothing moved: the slowest machine was 99% busy, and others 56%. A mean hides the one machine that every
+query waits for. Its CPU went to the engine (49%), the loop (34%) and the compilers (15%).
+
+- **The engine** was nearly halved: [halving-the-engine.md](halving-the-engine.md).
+- **Sparing** a custodian was switched off whenever many were behind, which is always so in a surge. It is
+  now relative: at most a sixth may be half as far behind. That at once gave roles to thin links, which a
+  test with crashes showed as 22 refusals. An heir must now be on a fast link.
+- **Probes** were about two fifths of the frames in a surge. While a tenth of its neighbours are behind, a
+  peer now renews once a second at most, and appoints no understudies. Frames for each query fell from
+  2,060 to 1,730. Successions did not fall (2.2 for each query), and we did not find out why.
+- **Restarts** took 10 to 20 s on a full machine, and the benchmark counts a site as healthy after 15. A site
+  with logs now rehearses in the background. A custodian asks a site that was still starting again, and gives
+  a newcomer half as long again as its cell took.
+
+### What the compilers cost
+
+24 JVMs on a machine each compile the same code. Options were compared within one run, two or three
+machines each. Since machines differ, the figures are relative to the CPU of the same peers' loops, which
+these options do not touch. 1,050 questions from the start:
+
+| options for the optimising compiler | its own time | the engine's |
+| --- | --- | --- |
+| the usual, for row loops only | 0.56, 0.60 | 0.75, 0.81 |
+| no speculation | 0.49, 0.57 | 0.86, 0.89 |
+| and less inlining | 0.26, 0.30 | 0.87, 0.96 |
+| **and few loop optimisations** | **0.16, 0.20** | **0.82, 0.84** |
+| and no replacing of running loops | 0.10, 0.11 | 1.28, 1.37 |
+
+In other runs, the quick compiler alone made the engine 1.8 times slower. Letting the optimiser at Netty
+doubled its time, and at everything made it five times as much; the loops gained less than that cost.
+We guessed that code which is barred from the optimiser stays in its slow, counting form, and that lower
+thresholds would help the loops. They made no difference that we could see.
+
+All this is the price of a test that lasts minutes. `./muster peer` keeps the JVM's own settings.
