@@ -72,7 +72,7 @@ final class Peer implements Closeable {
       Bookkeeper books = SiteRules.openBooks(configuration, loop);
       closer.register(books::close);
       logs = closer.register(new PeerLogs(configuration, store, commons));
-      commons.questionThreads.execute(() -> WarmUp.begin(commons.planner, loop, engine));
+      WarmUp.run(commons.planner, loop, engine);
       NettyTransport transport = listenToPeers(identity);
       ProtocolStack stack = protocol(identity, transport, books);
       stack.keepReceiptsWith(books::sealed);

@@ -72,8 +72,10 @@ public final class PeerProcess implements Closeable {
     for (int index = 0; index < sites.size(); index++) {
       feedSyntheticLogs(sites.get(index), stores.get(index));
     }
-    // A site with logs is wanted back at once, and on a busy machine a rehearsal takes long.
-    if (!isMissed) {
+    // On a busy machine a rehearsal takes long, and a site with logs is wanted back soon.
+    if (isMissed) {
+      Uninterruptibles.joinUninterruptibly(rehearsal, REHEARSAL_TIME.dividedBy(2));
+    } else {
       Uninterruptibles.joinUninterruptibly(rehearsal);
     }
     for (int index = 0; index < sites.size(); index++) {

@@ -1,6 +1,9 @@
 package org.muster.site.peer;
 
 import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.muster.core.query.Contribution;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Loop;
 import org.muster.data.sql.Planner;
@@ -14,12 +17,17 @@ import org.muster.protocol.dataflow.Engine;
  * it. Nothing leaves the site.
  */
 final class WarmUp {
+  private static final long LONGEST_SECONDS = 5;
+
   private WarmUp() {}
 
-  /** It runs while the site finds its peers. */
-  static void begin(Planner planner, Loop loop, Engine engine) {
+  static void run(Planner planner, Loop loop, Engine engine) {
     Query query = query(planner, new Flagship(900, 40, false, 100), Instant.now());
-    loop.execute(() -> engine.contribute(query, _ -> {}));
+    CompletableFuture<Contribution> done = new CompletableFuture<>();
+    loop.execute(() -> engine.contribute(query, done::complete));
+    var _ =
+        done.completeOnTimeout(Contribution.getDefaultInstance(), LONGEST_SECONDS, TimeUnit.SECONDS)
+            .join();
   }
 
   static Query query(Planner planner, Question question, Instant now) {

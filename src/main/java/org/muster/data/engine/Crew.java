@@ -1,0 +1,153 @@
+package org.muster.data.engine;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Query;
+import org.muster.core.runtime.Cancellable;
+import org.muster.data.engine.Workers.Work;
+import org.muster.data.engine.duckdb.Interruption;
+import org.muster.data.engine.duckdb.Workspace;
+import org.muster.data.engine.memory.Memory;
+
+/** Threads of one priority. They take work in the order of its query's issue time and key. */
+final class Crew {
+  private static final int MAX_WAITING = 50_000;
+  private static final long TIDY_MILLIS = 30_000;
+
+  private record Job(long issuedAt, long key, long number, Work work, Interruption interruption) {}
+
+  private final String name;
+  private final int niceness;
+  private final Memory memory;
+  private final Semaphore heapKilobytes;
+  private final int maxThreads;
+  private final Path spillDirectory;
+  private final List<Thread> threads = new ArrayList<>();
+  private final NavigableSet<Job> waiting =
+      new TreeSet<>(
+          Comparator.comparingLong(Job::issuedAt)
+              .thenComparingLong(Job::key)
+              .thenComparingLong(Job::number));
+  private final Set<Job> running = new LinkedHashSet<>();
+  private long submitted;
+  private double typicalNanos;
+  private volatile boolean closed;
+
+  Crew(
+      String name,
+      int maxThreads,
+      int niceness,
+      Path spillDirectory,
+      Memory memory,
+      Semaphore heapKilobytes) {
+    this.name = name;
+    this.maxThreads = maxThreads;
+    this.niceness = niceness;
+    this.spillDirectory = spillDirectory;
+    this.memory = memory;
+    this.heapKilobytes = heapKilobytes;
+  }
+
+  synchronized Cancellable submit(Query query, Work work) {
+    Job job =
+        new Job(query.getIssuedAtMillis(), query.getKey(), submitted++, work, new Interruption());
+    waiting.add(job);
+    if (closed || waiting.size() > MAX_WAITING) {
+      waiting.removeLast().work.shed();
+    } else if (threads.size() < Math.min(maxThreads, waiting.size() + running.size())) {
+      // Threads start only when needed, since each comes with a database.
+      Path own = spillDirectory.resolve(name + "-" + threads.size());
+      threads.add(
+          Thread.ofPlatform()
+              .name(own.getFileName().toString())
+              .daemon()
+              .stackSize(8 << 20)
+              .start(() -> serve(own)));
+    }
+    notify();
+    return () -> cancel(job);
+  }
+
+  synchronized long backlogMillis() {
+    return TimeUnit.NANOSECONDS.toMillis((long) (waiting.size() * typicalNanos / maxThreads));
+  }
+
+  void close() {
+    List<Thread> started;
+    synchronized (this) {
+      closed = true;
+      waiting.clear();
+      running.forEach(job -> job.interruption.request());
+      started = List.copyOf(threads);
+      notifyAll();
+    }
+    started.forEach(thread -> Uninterruptibles.joinUninterruptibly(thread, Duration.ofSeconds(1)));
+  }
+
+  private void cancel(Job job) {
+    synchronized (this) {
+      if (waiting.remove(job) || !running.contains(job)) {
+        return;
+      }
+    }
+    Thread.startVirtualThread(
+        () -> {
+          while (isRunning(job)) {
+            job.interruption.request();
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+          }
+        });
+  }
+
+  private synchronized boolean isRunning(Job job) {
+    return running.contains(job);
+  }
+
+  private void serve(Path ownSpillDirectory) {
+    ThreadPriority.lowerBy(niceness);
+    try (Workspace workspace = new Workspace(ownSpillDirectory, heapKilobytes)) {
+      while (!closed) {
+        Job job = take();
+        if (job == null) {
+          memory.tidy();
+        } else {
+          long start = System.nanoTime();
+          job.work.run(workspace, job.interruption);
+          finished(job, System.nanoTime() - start);
+        }
+        workspace.tidy();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Null if there was nothing to do for a while. */
+  @SuppressWarnings("WaitNotInLoop")
+  private synchronized @Nullable Job take() throws InterruptedException {
+    if (waiting.isEmpty() && !closed) {
+      wait(TIDY_MILLIS);
+    }
+    Job job = waiting.pollFirst();
+    if (job != null) {
+      running.add(job);
+    }
+    return job;
+  }
+
+  private synchronized void finished(Job job, long nanos) {
+    running.remove(job);
+    typicalNanos += (nanos - typicalNanos) / 64;
+  }
+}
