@@ -20,8 +20,8 @@ import org.muster.data.engine.memory.Memory;
  * where several share a machine. Both give way to the network's.
  */
 public final class Workers implements AutoCloseable {
-  private static final int SCAN_NICENESS = 12;
-  private static final int ROLE_NICENESS = 3;
+  private static final int SCAN_NICENESS = 6;
+  private static final int ROLE_NICENESS = 2;
 
   /** Exactly one of the methods is called, unless the work is cancelled first. Neither throws. */
   interface Work {

@@ -25,7 +25,7 @@ import org.muster.protocol.overlay.Responder;
  * convoy, the contribution can be sent again.
  */
 final class Convoys {
-  static final int MOST_LOADS = 32;
+  static final int MOST_LOADS = 16;
 
   private static final int MOST_BYTES = 16 << 20;
   private static final long MOST_WAITING_BYTES = 64 << 20;
@@ -41,6 +41,9 @@ final class Convoys {
 
   /** Beyond the time that the line needs. A carrier may answer probes and still do nothing. */
   private static final long CARRIER_MILLIS = 2_500;
+
+  /** Restoring is rare work, so it runs as cold code, often on a full machine. */
+  private static final long MILLIS_PER_LOAD = 200;
 
   /** For a reply that has left the carrier to overtake its custodian's next renewal. */
   private static final long HANDOVER_MILLIS = 1_000;
@@ -213,7 +216,8 @@ final class Convoys {
       context.counters().add(Counter.CONVOYS, 1);
       context.counters().add(Counter.CONVOYED_CONTRIBUTIONS, loads.size());
       scope.add(context.calls().call(carrier, Procedures.CARRY, convoy, orderOf(loads), this));
-      scope.add(context.loop().schedule(lineMillis() + CARRIER_MILLIS, this::silent));
+      long patience = lineMillis() + CARRIER_MILLIS + MILLIS_PER_LOAD * loads.size();
+      scope.add(context.loop().schedule(patience, this::silent));
     }
 
     /** A custodian that still lacks its reply will find its call gone, and ask again. */
