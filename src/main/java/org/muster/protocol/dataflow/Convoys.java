@@ -25,7 +25,7 @@ import org.muster.protocol.overlay.Responder;
  * convoy, the contribution can be sent again.
  */
 final class Convoys {
-  static final int MOST_LOADS = 16;
+  static final int MOST_LOADS = 24;
 
   private static final int MOST_BYTES = 16 << 20;
   private static final long MOST_WAITING_BYTES = 64 << 20;
@@ -36,8 +36,7 @@ final class Convoys {
   /** A shorter wait for the line costs less than the carrier's extra hop. */
   private static final long BUSY_LINE_MILLIS = 200;
 
-  /** A convoy is made up when the line has about as much left to send as making it takes. */
-  private static final long NEARLY_FREE_MILLIS = 100;
+  private static final long LEAST_SHRINKING_MILLIS = 100;
 
   /** Beyond the time that the line needs. A carrier may answer probes and still do nothing. */
   private static final long CARRIER_MILLIS = 2_500;
@@ -46,7 +45,7 @@ final class Convoys {
   private static final long MILLIS_PER_LOAD = 200;
 
   /** For a reply that has left the carrier to overtake its custodian's next renewal. */
-  private static final long HANDOVER_MILLIS = 1_000;
+  private static final long HANDOVER_MILLIS = 3_000;
 
   private static final class Load {
     final Query query;
@@ -74,6 +73,9 @@ final class Convoys {
   private final Context context;
   private final List<Load> waiting = new ArrayList<>();
   private boolean departureIsDue;
+
+  /** A convoy is made up when the line has as much left to send as making the last one took. */
+  private long shrinkingMillis = LEAST_SHRINKING_MILLIS;
 
   Convoys(Context context) {
     this.context = context;
@@ -115,7 +117,7 @@ final class Convoys {
   private void departWhenLineIsFree() {
     departureIsDue = !waiting.isEmpty();
     if (departureIsDue) {
-      context.loop().schedule(Math.max(0, lineMillis() - NEARLY_FREE_MILLIS), this::depart);
+      context.loop().schedule(Math.max(0, lineMillis() - shrinkingMillis), this::depart);
     }
   }
 
@@ -145,12 +147,15 @@ final class Convoys {
         cargoes.add(Cargo.newBuilder().addAllTypes(types).setBatch(batch).build());
       }
     }
+    long startedAt = context.loop().now();
     var _ =
         context
             .engine()
             .shrink(
                 cargoes,
                 computed -> {
+                  shrinkingMillis =
+                      Math.max(LEAST_SHRINKING_MILLIS, context.loop().now() - startedAt);
                   Optional<String> carrier = carrierFor(loads);
                   if (computed instanceof Computed.Value(List<Cargo> shrunk)
                       && carrier.isPresent()) {
