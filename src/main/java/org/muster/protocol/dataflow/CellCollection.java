@@ -65,7 +65,7 @@ final class CellCollection {
 
   private final Set<String> warmingUp = new HashSet<>();
   private final Scope calls = new Scope();
-  private final List<Cancellable> secondChances = new ArrayList<>();
+  private final Scope secondChances = new Scope();
   private final long startedAt;
   private long rowsIn;
   private boolean timeIsUp;
@@ -113,6 +113,7 @@ final class CellCollection {
    * is behind spend its link on this query rather than the next, and this peer merge it all again.
    */
   void roundHasBegun() {
+    secondChances.cancel();
     if (timeIsUp) {
       calls.cancel();
     }
@@ -156,7 +157,6 @@ final class CellCollection {
     }
     merging = true;
     news = false;
-    secondChances.forEach(Cancellable::cancel);
 
     Seal.Builder seal =
         job.context().attestations().seal(job.query(), covered).addAllOtherMembers(otherMembers);
@@ -196,7 +196,7 @@ final class CellCollection {
     @Override
     public void replied(ContributeReply reply) {
       Contribution contribution = reply.getContribution();
-      news = true;
+      news |= contribution.hasRows() || contribution.getAbsent() != missing.get(name);
       switch (contribution.getKindCase()) {
         case ROWS -> accept(reply);
         case ABSENT -> {
@@ -232,9 +232,11 @@ final class CellCollection {
       sealIfComplete();
     }
 
-    /** A site that was still starting may be ready before its cell-mates are done. */
+    /**
+     * A site that was still starting may be ready before its cell-mates, or before the deadline.
+     */
     private void askAgain() {
-      if (missing.containsValue(Reason.LATE) && !timeIsUp) {
+      if (!secondChances.isCancelled()) {
         secondChances.add(new Site(name, request, false).ask());
       }
     }

@@ -75,7 +75,11 @@ record Choice(List<Sealed> seals, Manifest manifest) {
   boolean isHopeless(Terms terms) {
     return objection(
             terms,
-            site -> site.getReason() == Reason.UNREACHABLE || site.getReason() == Reason.LATE)
+            site ->
+                site.getReason() == Reason.UNREACHABLE
+                    || site.getReason() == Reason.LATE
+                    // A site says so also while it is merely starting.
+                    || site.getReason() == Reason.RECOVERING)
         .isPresent();
   }
 

@@ -20,8 +20,8 @@ record Timetable(long sealBy, long chooseBy, long coverBy, long replyBy) {
     long total = Math.clamp(remainingMillis, 0, LONGEST_MILLIS);
     long deadline = now + total;
     return new Timetable(
-        deadline - Math.min(total * 40 / 100, 4_000),
-        deadline - Math.min(total * 25 / 100, 2_800),
+        deadline - Math.min(total * 40 / 100, 5_000),
+        deadline - Math.min(total * 25 / 100, 3_500),
         deadline - Math.min(total * 10 / 100, 1_000),
         deadline);
   }

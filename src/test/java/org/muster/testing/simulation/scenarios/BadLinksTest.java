@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.muster.core.query.MissingSite;
+import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
 import org.muster.testing.simulation.model.Shape;
 import org.muster.testing.simulation.pact.Answer;
@@ -16,6 +18,17 @@ import org.muster.testing.simulation.world.Flakiness;
 /** Aimed blows at what random storms found only once in thousands of seeds. */
 class BadLinksTest {
   private final Trial trial = new Run(Setup.of(1), _ -> {}, false).found(40, 0.05);
+
+  @Test
+  void aRequiredSiteThatIsStillStartingIsAwaited() {
+    Site starting = trial.pact.sites().getLast();
+    trial.faults.repairAfter(4_000, trial.faults.keepOut(starting, MissingSite.Reason.RECOVERING));
+    List<Reply> replies = new ArrayList<>();
+    Terms terms = Trial.TERMS.toBuilder().addRequireSites(starting.name()).build();
+    trial.clients.ask(trial.pact.sites().getFirst(), Shape.FLAGSHIP, terms, replies::add);
+    trial.awaitReplies();
+    assertThat(replies).singleElement().isInstanceOf(Reply.Answered.class);
+  }
 
   @Test
   void everyQuestionIsAnsweredThoughAQuarterOfAllFramesIsLost() {
