@@ -9,11 +9,9 @@ from random import Random
 
 import logs
 import questions
+from loads import LARGE_SITES
 
 ANALYSTS = 10
-LARGE_SITES = ("site-0001", "site-0002", "site-0003")
-# Its records are all two hours old, so max_lag_ms must leave it out.
-LAGGING_SITE = "site-0004"
 
 
 def now():
@@ -21,9 +19,10 @@ def now():
 
 
 class Clients:
-    def __init__(self, recorder, seed):
+    def __init__(self, recorder, seed, load):
         self.recorder = recorder
         self.seed = seed
+        self.load = load
         self.ending = threading.Event()
         self.threads = ThreadPoolExecutor(100)
         self.tasks = []
@@ -38,7 +37,7 @@ class Clients:
     def open_site(self, site):
         random = Random(f"{self.seed} {site}")
         self.kept[site] = []
-        self.write(site, random, "flows", 50_000 if site in LARGE_SITES else 2000, spread=18 * logs.MINUTE)
+        self.write(site, random, "flows", self.load.more_flows.get(site, self.load.flows), spread=18 * logs.MINUTE)
         self.write(site, random, "firewall", 1000, spread=18 * logs.MINUTE)
         self.turns[site] = [threading.Lock(), threading.Lock()]
         for writer in (0, 1):
@@ -75,8 +74,8 @@ class Clients:
                     self.write(site, random, "flows" if draw < 0.85 else "firewall", random.choice((1, 10, 30, 100)))
 
     def write(self, site, random, table, size, spread=2000):
-        clock = now() - (120 * logs.MINUTE if site == LAGGING_SITE else 0)
-        batch = table, logs.batch(random, table, size, clock, spread), f"{random.getrandbits(64):x}"
+        clock = now() - (120 * logs.MINUTE if site == self.load.lagging_site else 0)
+        batch = table, logs.batch(random, table, size, clock, spread, self.load.scattered), f"{random.getrandbits(64):x}"
         # Sometimes the same key is in flight twice.
         twin = self.threads.submit(self.send, site, *batch) if random.random() < 0.1 else None
         self.send(site, *batch)
@@ -94,12 +93,11 @@ class Clients:
             time.sleep(0.3)
 
     def keep_asking(self, random, analyst):
-        names = list(questions.QUESTIONS)
-        weights = [0.1 if name == "every_flow" else 2 if name.startswith("flagship") else 1 for name in names]
+        names, weights = zip(*self.load.weights.items())
         while not self.ending.wait(random.uniform(0, 0.4)):
             sites = sorted(self.recorder.pact.sites)
             terms = {"min_coverage": random.choice((0.1, 0.5, 0.5, 0.7, 0.7, 0.9, 1)),
-                     "deadline_ms": random.choice((1, 40, 300, 1500, 3000, 3000, 6000, 6000, 6000))}
+                     "deadline_ms": random.choice(self.load.deadlines)}
             draw = random.random()
             if draw < 0.15:
                 terms["require_sites"] = random.sample(sites, 2)

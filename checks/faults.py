@@ -8,21 +8,25 @@ import time
 from contextlib import contextmanager
 from itertools import product
 
-from clients import LARGE_SITES
+from loads import LARGE_SITES, THIN_SITES
 
 
 class Faults:
     def __init__(self, pact, recorder, clients, random):
         self.pact, self.recorder, self.clients, self.random = pact, recorder, clients, random
 
-    def inject_all(self):
-        faults = [self.kill, self.leave, self.pause, self.partition, self.tangle, self.starve,
-                  self.wipe, self.roll_back_past_a_join, self.kill_all]
+    def kinds(self):
+        return [self.kill, self.leave, self.pause, self.partition, self.tangle, self.starve,
+                self.wipe, self.roll_back_past_a_join, self.kill_all]
+
+    def inject_all(self, after_each=lambda: None):
+        faults = self.kinds()
         for fault in self.random.sample(faults, len(faults)):
             time.sleep(3)
             print(f"  {fault.__name__}", flush=True)
             self.recorder.note("fault", name=fault.__name__)
             fault()
+            after_each()
 
     def victims(self, count):
         """The first is a large site."""
@@ -73,13 +77,15 @@ class Faults:
 
     def pause(self):
         for seconds in (0.5, 1.5, 5):
-            sites = self.victims(3)
-            with self.out_of_service(sites):
-                for site in sites:
-                    os.kill(self.pact.pid(site), signal.SIGSTOP)
-                time.sleep(seconds)
-                for site in sites:
-                    os.kill(self.pact.pid(site), signal.SIGCONT)
+            self.pause_for(seconds, self.victims(3))
+
+    def pause_for(self, seconds, sites):
+        with self.out_of_service(sites):
+            for site in sites:
+                os.kill(self.pact.pid(site), signal.SIGSTOP)
+            time.sleep(seconds)
+            for site in sites:
+                os.kill(self.pact.pid(site), signal.SIGCONT)
 
     def cut_for(self, seconds, pairs):
         self.pact.cut(pairs)
@@ -143,3 +149,31 @@ class Faults:
         time.sleep(3)
         self.recorder.call("accept", site, "POST", "/v1/recovery/accept")
         self.await_status([site], lambda status: not status["recovering"])
+
+
+class HeavyFaults(Faults):
+    """Also strikes the peers that hold others' rows just then. They are the reducers and the carriers too."""
+
+    def kinds(self):
+        return super().kinds() + [self.pause_custodians, self.kill_custodians] * 2 + [self.strike_thin_sites]
+
+    def custodian(self):
+        sites = list(self.pact.sites)
+        return self.random.choices(sites, [0.01 + self.pact.metrics(site).get("custodies_held", 0) for site in sites])[0]
+
+    def pause_custodians(self):
+        for seconds in (0.7, 1.5, 2, 3, 4):
+            self.pause_for(seconds, [self.custodian()])
+            time.sleep(2)
+
+    def kill_custodians(self):
+        for _ in range(3):
+            with self.stopped([self.custodian()]):
+                pass
+            time.sleep(2)
+
+    def strike_thin_sites(self):
+        paused, killed = self.random.sample(THIN_SITES, 2)
+        self.pause_for(3, [paused])
+        with self.stopped([killed]):
+            pass

@@ -47,6 +47,13 @@ def source(random):
     return f"{(10, 130, 223)[number % 3]}.{number % 7}.{number // 21 % 40}.{number // 840}"
 
 
+def scattered_source(random):
+    number = random.randrange(500_000)
+    if number % 29 == 3:
+        return f"2001:db8:{number % 900 + 1:x}::{number // 900 + 1:x}"
+    return f"{(10, 130, 223)[number % 3]}.{number % 7}.{number // 21 % 200}.{number // 4200}"
+
+
 def moment(random, now, spread):
     """Mostly within the spread; but also late, early, and on or beside the edge of a minute."""
     draw = random.random()
@@ -59,10 +66,10 @@ def moment(random, now, spread):
     return now - random.randrange(spread)
 
 
-def batch(random, table, size, now, spread=2000):
+def batch(random, table, size, now, spread=2000, scattered=0):
     lines = [COLUMNS[table]]
     for _ in range(size):
-        address = source(random)
+        address = scattered_source(random) if scattered and random.random() < scattered else source(random)
         if table == "blocklist":
             network = subnet(address.removeprefix("::ffff:"), random.choice((21, 24, 24, 32, 32)), random.choice((48, 128)))
             lines.append(f"{network},{random.choice(('', 'scan', 'spam'))},")

@@ -2,11 +2,13 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
 import time
 from pathlib import Path
+from urllib.request import urlopen
 
 MUSTER = Path(__file__).resolve().parent.parent / "muster"
 
@@ -17,8 +19,8 @@ class Pact:
         self.sites = {}
         self.firewall_table = f"muster_check_{os.getpid()}"
 
-    def up(self, size):
-        self._cluster("up", "--sites", str(size), "--empty", "--address-per-site")
+    def up(self, size, *options):
+        self._cluster("up", "--sites", str(size), "--empty", "--address-per-site", *options)
 
     def add(self):
         self._cluster("add")
@@ -49,6 +51,19 @@ class Pact:
             process = subprocess.Popen(self.sites[name]["command"], stdout=log, stderr=log, start_new_session=True)
         # The peer writes this too, but a fault may need it sooner.
         Path(self.sites[name]["pid_file"]).write_text(str(process.pid))
+
+    def metrics(self, name):
+        """Empty if the peer does not reply."""
+        try:
+            with urlopen(f"{self.sites[name]['url']}/metrics", timeout=5) as reply:
+                return {key: float(value) for key, value in re.findall(r"^muster_(\w+) (\S+)$", reply.read().decode(), re.M)}
+        except OSError:
+            return {}
+
+    def limit_uplink(self, name, megabits):
+        """From its next start."""
+        path = Path(self.sites[name]["pid_file"]).with_name(f"{name}.toml")
+        path.write_text(re.sub(r"(?m)^(# )?uplink_megabits =.*$", f"uplink_megabits = {megabits}", path.read_text()))
 
     def copy_disk(self, name):
         shutil.copytree(self.sites[name]["state_dir"], self.folder / f"{name}.copy")

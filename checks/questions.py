@@ -83,6 +83,29 @@ def top_talkers(data):
     return sorted(rows, key=lambda row: (-row[1], address_order(row[0])))[:300]
 
 
+def total_duration(rows):
+    times = [row.duration_ms for row in rows if row.duration_ms is not None]
+    return sum(times) if times else None
+
+
+@question
+def quiet_talkers(data):
+    """SELECT src_ip, count(*), count(duration_ms), sum(duration_ms), sum(bytes) FROM flows WHERE {window}
+    GROUP BY src_ip HAVING count(*) >= 2 AND 20 > sum(packets)"""
+    return [[address, len(group), sum(row.duration_ms is not None for row in group), total_duration(group), total(group)]
+            for address, group in groups(data.flows, lambda row: row.src_ip)
+            if len(group) >= 2 and sum(row.packets for row in group) < 20]
+
+
+@question
+def briefest_talkers(data):
+    """SELECT src_ip, sum(duration_ms) AS busy, count(*) FROM flows WHERE {window}
+    GROUP BY src_ip ORDER BY busy, src_ip DESC LIMIT 200 OFFSET 30"""
+    rows = [[address, total_duration(group), len(group)] for address, group in groups(data.flows, lambda row: row.src_ip)]
+    rows.sort(key=lambda row: address_order(row[0]), reverse=True)
+    return sorted(rows, key=lambda row: (row[1] is None, row[1] or 0))[30:230]
+
+
 @question
 def ports(data):
     """SELECT dst_port, proto, count(*), sum(packets), max(bytes), min(duration_ms), avg(duration_ms)
