@@ -15,6 +15,10 @@ The machine was shared, at loads of 30 to 100.
 | 3 | ee0b7f4, with the fix of the graces below | 1,650 | **failed**: one refusal 1.16 s after its deadline. All answers exact |
 | 4 | de7b6fa, logging the JVM's pauses | 1,699 | passed |
 | 3 | 1ef7bd7, with the deadline's timer off the loop | 1,203 | passed |
+| 101, heavy | f53fd96 | 923 | passed, but see [the early refusals](#refusals-that-came-too-soon) |
+| 7, heavy | 5078f2e | 1,014 | passed |
+| 5 | 5078f2e | 1,427 | passed |
+| 6 | 5078f2e | 1,380 | passed |
 
 Seeds 1 and 2 starved the peers only by confining them to two cores. Seeds 3 and 4 added twelve busy
 loops on those cores.
@@ -32,6 +36,46 @@ planted in a copy of the sources.
 
 Those three runs made the starvation harder. Two cores alone still gave 13 answers a second. Busy loops
 changed little until each had its own session, since Linux shares a core out by session.
+
+## The heavy mode
+
+Convoys, rounds on promised seals, deputies and sliding totals begin only with many rows or a busy line.
+The first load had too few rows and no thin link. `--heavy` was added for them by a reader who had written
+none of them. Peers count convoys but not the others, and the program was not to change for the check. So
+the JVM's flight recorder counts calls of a few methods. Each figure is a lower bound.
+
+| | seed 101 | seed 7 |
+| --- | --- | --- |
+| convoys | 235 | 207 |
+| contributions in them | 788 | 708 |
+| convoys given up on | 3 | 7 |
+| rounds | 948 | 958 |
+| rounds on promised seals | 243 | 209 |
+| deputies' rounds | 59 | 46 |
+| custodians replaced | 380 | 345 |
+| segments slid out of totals | 861 | 783 |
+| siftings, for a HAVING and for a LIMIT | 2,424 and 974 | 2,550 and 987 |
+
+A path that was taken need not have given the answer. So three bugs were planted in copies of f53fd96, the
+first in one run and the other two in another.
+
+| bug | wrong answers caught |
+| --- | --- |
+| A deputy leaves out the lost reducer's own slice | 14 of 894 |
+| Sifting for an ascending LIMIT drops the rows that tie for last place | 19 of 920, in the one question that sorts that way |
+| Sliding totals take the window's old edge a microsecond late | 15 of 920, in other questions |
+
+None was planted in convoys or in promised seals. Convoys here hold three or four contributions on average,
+far from the 24 that a surge may bring.
+
+## Refusals that came too soon
+
+Reading seed 101's refusals by hand showed what the judge does not look for. A site that is merely starting
+says `recovering`, and the root took that for a final no. A question that needed the site was refused after
+a second or two, although it would have waited had the site still been dead. In 36 such cases a later
+question was answered over all members before the refused one's deadline. A few of those followed a real
+loss of a disk. Since 5078f2e the site is asked again until time runs out. The price is that a question which
+needs a site with a lost disk is now refused late.
 
 ## Late replies under starvation
 
@@ -66,6 +110,8 @@ still delays the reply.
 | `HostileMemberIT` got a fourth site, and its insider went offline for a restart | The fourth site is needed. Going offline [hid a bug](mute-members.md) | Fixed; the insider stays online. A second reader found the test at least as strict as its first form: no assertion is gone, one looks in fewer places for the text that it demands, and there is now a time limit |
 | Two least durations in `NettyTransportTest` fell by 10 ms | Fair: the same commit let a burst run 15 ms ahead of the rate | Nothing |
 | The SQL fuzzer allows 1e-9 in a column of averages and the like, also where PostgreSQL gives a whole number | Fair: that is the promised tolerance, and counts and sums stay exact | Nothing |
+| `FanInCollapse` strikes only at frames of the question being asked (74b7ad2) | As strict. No assertion or limit changed, and a stale frame can no longer use up a blow. At 100 sites, seeds 1 and 3, both forms list the same kinds of step, 86 steps in all; seed 1 has the same trace. Neither form strikes at a promise, a convoy or a relayed frame | Nothing |
+| The soak's rule, `Gauge`, after its first hour failed | Not loosened. Since its first commit one gauge has been renamed, and no limit, load or measurement has changed | Nothing |
 
 The real overload drill was then run once, on ee0b7f4, niced, on four cores that other work also used.
 **It failed**: 25.4 of 33.1 answers a second went on, and 384 of 4,341 misses were not a prompt 429.
