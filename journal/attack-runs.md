@@ -122,3 +122,29 @@ We guessed that code which is barred from the optimiser stays in its slow, count
 thresholds would help the loops. They made no difference that we could see.
 
 All this is the price of a test that lasts minutes. `./muster peer` keeps the JVM's own settings.
+
+### At 3,000 sites, and where a slow question waits
+
+At 191d44b the full size still missed: 13.0 answers a second, and 111 of 1,384 refused, though 99.94% of
+the healthy sites were now covered. The steady p99 was 4.9 s. Small questions waited 10 s in the surge and
+large ones 16, so we guessed that merges were waiting for CPU behind other processes' scans, and gave them
+threads of their own (`Workers`).
+
+**The guess was mostly wrong**, which we learned only by logging the time of every step on 240 sites. For
+large questions that took over 15 s, the medians were, in seconds from the asking:
+
+| niceness of scans, of merges | the typical site has scanned | the last has | last cell collected | answered |
+| --- | --- | --- | --- | --- |
+| 12, 3 | 1.8 | 14.9 | 15.4 | 17.7 |
+| 2, 1 | 1.8 | 11.4 | 16.1 | 18.6 |
+| **6, 2**, and shorter convoys | 0.7 | 12.2 | 14.7 | 17.3 |
+
+The queue is at the largest sites on the slowest machines. They need several times the mean site's CPU, and
+at a low priority got only what their neighbours left over. At a high one, the wait moved to the loops and
+the convoys. We kept the middle. **These runs do not show that two sets of threads help**: each is one
+run, none had the single set beside it, and the machines were up to 2.3 times apart.
+
+The same logs showed two faults in the convoys, which are in [their entry](convoys.md#on-real-machines).
+Sealing a second later, to cover more sites, gave more refusals instead, and was taken back (5078f2e).
+So was starting to listen before the site had read its recent logs: we suspect it of adding 0.4 s to the median small
+question at 3,000 sites, where some site is always starting.

@@ -61,5 +61,18 @@ shrinking and restoring go ahead of other work, since a carrier is a custodian a
 **Waiting until the line is free** would have meant waiting for rows to a stalled site, which stay queued
 for seconds. A convoy now waits for the time that the queue should take, and does not look again.
 
+## On real machines
+
+The simulator's carrier is quick. A real one runs cold code on a full machine, and a log of one site's
+convoys showed what that does:
+
+- **Shrinking and sending took turns.** Shrinking 16 took 0.5 s rather than 0.13, and the line stood idle
+  for over half the time. A convoy is now made up as far ahead as the last one took.
+- **It sent about twice as many contributions as there were questions.** Some went to second custodians.
+  We put the rest down to the site forgetting a call one second after the carrier's word, before the rows
+  had arrived. It now waits three, and gives a carrier time for each load.
+
+We could not measure either gain apart from the machines' noise.
+
 **A wrong guess.** We expected the surge on real machines to follow the simulator. With convoys alone it
 did not move: see [attack-runs.md](attack-runs.md). The slowest machine's CPU had been just behind the links.
