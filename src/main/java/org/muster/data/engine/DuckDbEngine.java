@@ -76,7 +76,6 @@ public final class DuckDbEngine implements Engine {
   /** The same, and calls {@code started} on a worker's thread when the work leaves the queue. */
   public Cancellable contribute(Query query, Runnable started, Consumer<Contribution> done) {
     return submit(
-        workers.scans(),
         query,
         computation -> {
           started.run();
@@ -105,19 +104,19 @@ public final class DuckDbEngine implements Engine {
             return rows(snapshot, computation);
           }
         };
-    var _ = submit(workers.scans(), query, step, done);
+    var _ = submit(query, step, done);
   }
 
   @Override
   public Cancellable merge(Query query, List<Bundle> bundles, Consumer<Computed<Bundle>> done) {
     List<Bundle> copy = List.copyOf(bundles);
-    return submit(workers.roles(), query, computation -> computation.merge(copy), done);
+    return submit(query, computation -> computation.merge(copy), done);
   }
 
   @Override
   public Cancellable split(
       Query query, Bundle merged, Layout layout, Consumer<Computed<List<Bundle>>> done) {
-    return submit(workers.roles(), query, computation -> computation.split(merged, layout), done);
+    return submit(query, computation -> computation.split(merged, layout), done);
   }
 
   @Override
@@ -128,24 +127,23 @@ public final class DuckDbEngine implements Engine {
       Layout layout,
       Consumer<Computed<List<Bundle>>> done) {
     List<Bundle> copy = List.copyOf(slices);
-    return submit(
-        workers.roles(), query, computation -> computation.reduce(stage, copy, layout), done);
+    return submit(query, computation -> computation.reduce(stage, copy, layout), done);
   }
 
   @Override
   public Cancellable finish(Query query, List<Bundle> slices, Consumer<Computed<ByteString>> done) {
     List<Bundle> copy = List.copyOf(slices);
-    return submit(workers.roles(), query, computation -> computation.finish(copy), done);
+    return submit(query, computation -> computation.finish(copy), done);
   }
 
   @Override
   public Cancellable shrink(List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done) {
-    return queue(workers.roles(), AHEAD_OF_ALL, (_, _) -> Differences.shrink(cargoes), done);
+    return queue(AHEAD_OF_ALL, (_, _) -> Differences.shrink(cargoes), done);
   }
 
   @Override
   public Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
-    return queue(workers.roles(), AHEAD_OF_ALL, (_, _) -> Restoration.restore(cargoes), done);
+    return queue(AHEAD_OF_ALL, (_, _) -> Restoration.restore(cargoes), done);
   }
 
   @Override
@@ -199,9 +197,8 @@ public final class DuckDbEngine implements Engine {
     return Contribution.newBuilder().setAbsent(reason).build();
   }
 
-  private <T> Cancellable submit(Crew crew, Query query, Step<T> step, Consumer<Computed<T>> done) {
+  private <T> Cancellable submit(Query query, Step<T> step, Consumer<Computed<T>> done) {
     return queue(
-        crew,
         query,
         (workspace, interruption) ->
             step.compute(new Computation(query.getPlan(), workspace, interruption)),
@@ -209,9 +206,9 @@ public final class DuckDbEngine implements Engine {
   }
 
   private <T> Cancellable queue(
-      Crew crew, Query query, Calculation<T> calculation, Consumer<Computed<T>> done) {
+      Query query, Calculation<T> calculation, Consumer<Computed<T>> done) {
     Task<T> task = new Task<>(calculation, done);
-    Cancellable queued = crew.submit(query, task);
+    Cancellable queued = workers.submit(query, task);
     return () -> {
       task.cancelled = true;
       queued.cancel();

@@ -8,12 +8,13 @@ import org.slf4j.LoggerFactory;
 
 /** A peer that is busy computing must still answer probes, or others would take it for dead. */
 final class ThreadPriority {
+  private static final int NICER_BY = 10;
 
   private ThreadPriority() {}
 
   /** Java's own priorities do nothing on Linux, where {@code nice} acts on the calling thread. */
   @SuppressWarnings("ThreadPriorityCheck")
-  static void lowerBy(int niceness) {
+  static void lower() {
     if (!"Linux".equals(System.getProperty("os.name"))) {
       Thread.currentThread().setPriority(Thread.MIN_PRIORITY);
       return;
@@ -23,7 +24,7 @@ final class ThreadPriority {
       linker
           .downcallHandle(
               linker.defaultLookup().findOrThrow("nice"), FunctionDescriptor.ofVoid(JAVA_INT))
-          .invokeExact(niceness);
+          .invokeExact(NICER_BY);
     } catch (Throwable e) {
       LoggerFactory.getLogger(ThreadPriority.class).debug("Could not lower a priority", e);
     }

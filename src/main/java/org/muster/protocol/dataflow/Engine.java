@@ -16,7 +16,7 @@ import org.muster.core.runtime.Cancellable;
  *
  * <p>Methods are called on the peer's loop and return at once; callbacks run on it later. Waiting
  * work is taken in the order of (issue time, key), the same at every peer, so that under load all
- * peers work on the same queries. Contributions may wait for all other work.
+ * peers work on the same queries.
  */
 public interface Engine {
   /** No bundle is larger: a query that would need one fails. */

@@ -34,20 +34,18 @@ class WorkersTest {
   }
 
   private static Cancellable submit(Workers workers, long issuedAt, long key, Runnable body) {
-    return workers
-        .scans()
-        .submit(
-            Query.newBuilder().setIssuedAtMillis(issuedAt).setKey(key).build(),
-            new Workers.Work() {
-              @Override
-              public void run(Workspace workspace, Interruption interruption) {
-                body.run();
-              }
+    return workers.submit(
+        Query.newBuilder().setIssuedAtMillis(issuedAt).setKey(key).build(),
+        new Workers.Work() {
+          @Override
+          public void run(Workspace workspace, Interruption interruption) {
+            body.run();
+          }
 
-              @Override
-              public void shed() {
-                throw new AssertionError();
-              }
-            });
+          @Override
+          public void shed() {
+            throw new AssertionError();
+          }
+        });
   }
 }
