@@ -11,7 +11,6 @@ import io.netty.channel.socket.SocketChannel;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -60,10 +59,6 @@ final class Listener {
       throw failure;
     }
     port = bound.channel();
-  }
-
-  InetSocketAddress address() {
-    return (InetSocketAddress) port.localAddress();
   }
 
   void open() {

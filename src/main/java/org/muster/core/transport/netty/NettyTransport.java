@@ -3,7 +3,6 @@ package org.muster.core.transport.netty;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,11 +60,6 @@ public final class NettyTransport implements Transport, AutoCloseable {
   public static NettyTransport listen(
       NettyLoop loop, Tls tls, Credentials credentials, LinkSettings settings) throws IOException {
     return new NettyTransport(loop, tls, credentials, settings);
-  }
-
-  /** From any thread. */
-  public InetSocketAddress address() {
-    return listener.address();
   }
 
   @Override
