@@ -80,7 +80,7 @@ under overload.
 with all the logs 0.26 to 0.27 s. That is 1.33 to 1.47 times, against a target of 2 at 48 sites.
 
 `bench/compare history --sites 4 --gigabytes 1,12`: the flagship waits 0.096 to 0.103 s with 1.2 GB at one
-site, and 0.068 to 0.074 s with 12.3 GB. The difference is the machine's load. We had no disk for 50 GB.
+site, and 0.068 to 0.074 s with 12.3 GB. The difference is the machine's load. [Later](long-history.md) we went to 50 GB.
 
 A contribution is now the smaller part. In a pact of four full-size sites, it was 37% of the engine's time.
 Merging, splitting and reducing were 54%.
