@@ -6,7 +6,7 @@ a few lines of Python for each question. [promises.md](../docs/promises.md) says
 
 ## Every run
 
-The machine was shared, at loads of 30 to 100.
+The machine was shared, at loads of 30 to 100. During seeds 8 and 9 the load fell from about 60 to 10.
 
 | seed | build | answers, all checked | outcome |
 | --- | --- | --- | --- |
@@ -19,6 +19,8 @@ The machine was shared, at loads of 30 to 100.
 | 7, heavy | 5078f2e | 1,014 | passed |
 | 5 | 5078f2e | 1,427 | passed |
 | 6 | 5078f2e | 1,380 | passed |
+| 8, heavy | b3c404b | 1,143 | passed, but see [two needless refusals](#two-needless-refusals) |
+| 9 | b3c404b, side by side with seed 8 | 1,520 | passed |
 
 Seeds 1 and 2 starved the peers only by confining them to two cores. Seeds 3 and 4 added twelve busy
 loops on those cores.
@@ -76,6 +78,17 @@ a second or two, although it would have waited had the site still been dead. In 
 question was answered over all members before the refused one's deadline. A few of those followed a real
 loss of a disk. Since 5078f2e the site is asked again until time runs out. The price is that a question which
 needs a site with a lost disk is now refused late.
+
+## Two needless refusals
+
+Seed 8's record has no such early refusal. But two questions with deadlines of 20 s waited them out and were
+refused, while later ones at the same peer were answered. The judge allows this. **The causes are not
+known, and neither is fixed.**
+
+- One was asked just as every peer was starting again, with `min_coverage` 0.9. After 19.5 s it had reached
+  0 of 14 sites. A question asked at the same peer 4.3 s after it covered all 14.
+- One was asked as a new site was joining, with `min_coverage` 1. After 18.9 s it called the newcomer
+  unreachable. A question asked at the same peer 0.9 s after it covered all 14.
 
 ## Late replies under starvation
 
