@@ -141,10 +141,26 @@ large questions that took over 15 s, the medians were, in seconds from the askin
 
 The queue is at the largest sites on the slowest machines. They need several times the mean site's CPU, and
 at a low priority got only what their neighbours left over. At a high one, the wait moved to the loops and
-the convoys. We kept the middle. **These runs do not show that two sets of threads help**: each is one
-run, none had the single set beside it, and the machines were up to 2.3 times apart.
+the convoys. **These runs do not show that two sets of threads help**: each is one run, none had the single
+set beside it, and the machines were up to 2.3 times apart. We kept the middle all the same (a193f23,
+7ab4f80), which was a mistake. It made [the overload drill fail](admission.md#two-sets-of-engine-threads), and 174b423 took it out.
 
 The same logs showed two faults in the convoys, which are in [their entry](convoys.md#on-real-machines).
 Sealing a second later, to cover more sites, gave more refusals instead, and was taken back (5078f2e).
 So was starting to listen before the site had read its recent logs: we suspect it of adding 0.4 s to the median small
 question at 3,000 sites, where some site is always starting.
+
+### The last run at 3,000 sites
+
+At 5078f2e, which still had the two sets of threads, the steady p99 was 4.25 s. **The surge was missed
+again**: 200 of 1,511 questions, all but one of them large. After the first 30 s the pact gave 15 to 17
+answers a second, against 11 before the convoys, and covered 99.94% of the healthy sites. But over half of the
+misses were among the questions of the first 20 s, and the share of misses is no better than at 2c93b53.
+
+Few sites were late, and small questions waited 8 s, so the large ones lose their time after the sites
+have answered. We did not log their steps at this size. Two things were near their limits: the median
+machine used 6.8 of its 8 cores, and each sent about 600 Mbit/s through a tunnel that had carried 440 in a
+test. An answer moved 590 MB, against 450 when the pact is calm.
+
+Convoys shorten only the thin first hop. What would help next is fewer rows at the custodians, which is what
+[the filter pass](filter-pass.md) does, and fewer cells collected twice.

@@ -80,6 +80,9 @@ Run twice, at 7c9c2bb and 3bd9c07, with 36 sites under load: losses of power tha
 a destroyed machine, and clocks ten minutes ahead and behind. All six checks held both times, over
 2,570 and 15,651 answers, and 12,956 and 7,839 acknowledged batches.
 
+A third run, at 5078f2e, had one clock ten minutes ahead and the other faults as before, with a loss of
+power on all machines at once. All six checks held, over 4,688 answers and 11,505 batches.
+
 A different run on such machines found a plain bug. Test pacts took their ports from below 32,768,
 assuming Linux's usual range for outgoing connections. These machines' range began at 16,384, and peers
 found their ports taken. `Ports` now reads the range.

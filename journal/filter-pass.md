@@ -108,6 +108,9 @@ model has no keys, so it would not notice a wrong filter. Only the real runs, wh
 
 ## Recommendation
 
+Written before [convoys](convoys.md), which relieved the thin links in a simpler way. The filter is still
+the only design here that also lightens the custodians.
+
 Leave it out as it stands, and never run it on a calm pact: it adds 0.7 to 1.2 s to the steady p99.
 
 It is the best lead we have for the surge, where it gave 22 to 35% more answers to the whole mix, and
