@@ -63,6 +63,7 @@ final class CellCollection {
   /** The rows of all in {@link #covered}, but for those that are being merged just now. */
   private final List<Bundle> bundles = new ArrayList<>();
 
+  private final Set<String> asked = new HashSet<>();
   private final Set<String> warmingUp = new HashSet<>();
   private final Scope calls = new Scope();
   private final Scope secondChances = new Scope();
@@ -90,9 +91,11 @@ final class CellCollection {
             .addAllRosterSummary(request.getRosterSummaryList())
             .build();
     for (Member member : cells.members(cell)) {
+      asked.add(member.site());
       missing.put(member.site(), Reason.LATE);
       calls.add(new Site(member.site(), contribute, true).ask());
     }
+    job.schedule(SECOND_CHANCE_MILLIS, () -> askNewcomers(cell, contribute));
     // If many are new, it is this peer that has arrived, or the whole pact. Looking twice as far
     // back keeps the last of them from standing out.
     long arrivals =
@@ -117,6 +120,20 @@ final class CellCollection {
     if (timeIsUp) {
       calls.cancel();
     }
+  }
+
+  /** The root may know of a member that this peer had not heard of, and be waiting for it. */
+  private void askNewcomers(int cell, ContributeRequest request) {
+    if (secondChances.isCancelled()) {
+      return;
+    }
+    Cells cells = new Cells(job.context().overlay().roster(), job.query().getCellBits());
+    for (Member member : cells.members(cell)) {
+      if (asked.add(member.site())) {
+        secondChances.add(new Site(member.site(), request, false).ask());
+      }
+    }
+    job.schedule(SECOND_CHANCE_MILLIS, () -> askNewcomers(cell, request));
   }
 
   private void sealWithoutStragglers() {

@@ -27,6 +27,8 @@ import org.muster.protocol.overlay.Succession;
  * back before its successor is done.
  */
 final class CellSeat implements Cancellable {
+  private static final long ASK_AGAIN_MILLIS = 1_000;
+
   /** The root. */
   interface Listener {
     void changed();
@@ -78,6 +80,12 @@ final class CellSeat implements Cancellable {
   void fill() {
     if (!isFilled()) {
       succession.next(context.admission()::isBehindOthers).ifPresent(this::appoint);
+    }
+    if (!isFilled()) {
+      custodians.stream()
+          .filter(Custodian::mayBeAskedAgain)
+          .findFirst()
+          .ifPresent(Custodian::askAgain);
     }
     if (!isFilled() && !lookedAgain) {
       // A whole cell is too much to leave out on a suspicion that may be seconds old.
@@ -215,6 +223,7 @@ final class CellSeat implements Cancellable {
     private boolean live = true;
     private boolean dismissed;
     private boolean wasSilent;
+    private long resignedAt = Long.MAX_VALUE;
     private Round.@Nullable Source promise;
     private @Nullable Seal seal;
     private Cancellable call = Cancellable.NOTHING;
@@ -237,7 +246,10 @@ final class CellSeat implements Cancellable {
           listener.changed();
         }
         case FAILURE -> listener.failed(reply.getFailure());
-        case RESIGNED, KIND_NOT_SET -> lose();
+        case RESIGNED, KIND_NOT_SET -> {
+          resignedAt = context.loop().now();
+          lose();
+        }
       }
     }
 
@@ -245,6 +257,20 @@ final class CellSeat implements Cancellable {
     public void silent() {
       wasSilent = true;
       lose();
+    }
+
+    /** A peer also resigns while it is starting, and a whole cell may start at once. */
+    private boolean mayBeAskedAgain() {
+      return seal == null
+          && !dismissed
+          && resignedAt <= context.loop().now() - ASK_AGAIN_MILLIS
+          && !context.overlay().links().suspects(site);
+    }
+
+    private void askAgain() {
+      resignedAt = Long.MAX_VALUE;
+      live = true;
+      askForNextSeal();
     }
 
     private void lose() {

@@ -17,7 +17,40 @@ import org.muster.testing.simulation.world.Flakiness;
 
 /** Aimed blows at what random storms found only once in thousands of seeds. */
 class BadLinksTest {
+  private static final Terms EVERYONE = Trial.TERMS.toBuilder().setMinCoverage(1).build();
+
   private final Trial trial = new Run(Setup.of(1), _ -> {}, false).found(40, 0.05);
+
+  @Test
+  void aQuestionThatNeedsEveryoneIsAnsweredWhileASiteJoins() {
+    List<Reply> replies = new ArrayList<>();
+    for (int joiner = 0; joiner < 4; joiner++) {
+      trial.pact.admit();
+      for (int question = 0; question < 20; question++) {
+        trial.clients.ask(
+            trial.pact.sites().get(question), Shape.HISTOGRAM, EVERYONE, replies::add);
+        trial.world.runFor(100);
+      }
+      trial.awaitReplies();
+    }
+    assertThat(replies).hasSize(80).allMatch(Reply.Answered.class::isInstance);
+  }
+
+  @Test
+  void aQuestionIsAnsweredThoughEveryCustodianWasStillStarting() {
+    List<Site> others = trial.pact.sites().subList(1, 40);
+    List<Cancellable> crashes =
+        others.stream().map(site -> trial.faults.strike(site, Outage.CRASH)).toList();
+    trial.world.runFor(3_000);
+    List<Reply> replies = new ArrayList<>();
+    for (Cancellable crash : crashes) {
+      crash.cancel();
+      trial.clients.ask(trial.pact.sites().getFirst(), Shape.HISTOGRAM, EVERYONE, replies::add);
+      trial.world.runFor(50);
+    }
+    trial.awaitReplies();
+    assertThat(replies).hasSize(39).allMatch(Reply.Answered.class::isInstance);
+  }
 
   @Test
   void aRequiredSiteThatIsStillStartingIsAwaited() {
