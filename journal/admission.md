@@ -93,3 +93,20 @@ program showed its first full collection at 1,024 of 1,048 MB. `OldGarbage` now 
 out, while in the flood one saturated site set the pace. It was not spared its roles, since many others
 were a little behind too. With only the change that spares whoever is furthest behind (8dc3b3a), that
 build gives 12.0 of 13.4.
+
+## Two sets of engine threads
+
+For a while merges had threads of their own, and all engine threads ran nearer the network's priority
+([attack-runs.md](attack-runs.md)). `chaos overload` then failed, with 929 slow misses: the queue crept up to
+the deadline before the first 429. It was run again with and without that change, on eight idle machines at
+once, each held to four cores, and then on the commit that took the change out.
+
+| build | runs | answers a second in the flood, of the best | failed |
+| --- | --- | --- | --- |
+| with (5078f2e) | 5 | 26.1 of 27.7, 25.7 of 26.2, 32.6 of 31.1, 30.1 of 31.2, 30.4 of 29.3 | **4**: 929, 1, 800 and 1 misses were not a prompt 429 |
+| without | 4 | 29.3 of 25.7, 37.6 of 34.2, 38.0 of 39.4, 29.2 of 27.2 | 0 |
+| without (b3c404b) | 4 | 24.2 of 23.5, 25.4 of 25.4, 30.8 of 31.0, **26.6 of 44.3** | **1**: under 80% of the best rate |
+
+**That last failure is not explained.** Its 429s were prompt. The same machine had had a best rate of 31 a few
+minutes earlier, so it may have been lent more CPU for a minute. But its speed was not sampled, and the cost
+of turning away 105 questions a second may be the cause. The drill should record the CPU that it really gets.
