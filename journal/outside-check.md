@@ -82,8 +82,9 @@ needs a site with a lost disk is now refused late.
 ## Two needless refusals
 
 Seed 8's record has no such early refusal. But two questions with deadlines of 20 s waited them out and were
-refused, while later ones at the same peer were answered. The judge allows this. **The causes are not
-known, and neither is fixed.**
+refused, while later ones at the same peer were answered. The judge allows this. Both were then reproduced in the simulator
+(`BadLinksTest`), and fixed in 0b57da7. A custodian that had resigned because it was still starting was never
+asked again, and a custodian never asked a member that it heard of after the query had begun.
 
 - One was asked just as every peer was starting again, with `min_coverage` 0.9. After 19.5 s it had reached
   0 of 14 sites. A question asked at the same peer 4.3 s after it covered all 14.
