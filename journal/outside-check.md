@@ -21,6 +21,8 @@ The machine was shared, at loads of 30 to 100. During seeds 8 and 9 the load fel
 | 6 | 5078f2e | 1,380 | passed |
 | 8, heavy | b3c404b | 1,143 | passed, but see [two needless refusals](#two-needless-refusals) |
 | 9 | b3c404b, side by side with seed 8 | 1,520 | passed |
+| 8, heavy | 0b57da7 | 1,189 | passed |
+| 10 | 0b57da7, side by side with seed 8 | 1,507 | passed, with one needless refusal |
 
 Seeds 1 and 2 starved the peers only by confining them to two cores. Seeds 3 and 4 added twelve busy
 loops on those cores.
@@ -90,6 +92,11 @@ asked again, and a custodian never asked a member that it heard of after the que
   0 of 14 sites. A question asked at the same peer 4.3 s after it covered all 14.
 - One was asked as a new site was joining, with `min_coverage` 1. After 18.9 s it called the newcomer
   unreachable. A question asked at the same peer 0.9 s after it covered all 14.
+
+Neither came back on that seed. **Seed 10 then had another, which is not explained.** Just after all peers had been
+killed and started again, a question with 6 s called two running sites unreachable, and was refused with 10 of 13. A
+question at the same peer 0.6 s later covered all 13. Three more refusals in those two runs were followed by a whole
+answer at most 1.3 s before their deadlines.
 
 ## Late replies under starvation
 
