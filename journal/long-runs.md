@@ -105,5 +105,13 @@ were refused in the same minute, which broke a third check. Nothing was changed 
 
 With the third cure, a run of 990 s at `8f74ca7` passed all 15 checks: resident memory was 365 MB, then 367.
 
+**A second full hour, at 7ab4f80, failed 4 of 15.** It had four cores of a busy machine. All 20,663 answers were exact,
+and threads, descriptors, files and the live heap were flat.
+
+- Resident memory rose from 379 to 392 MB, where the rule allows 389. The cause is not known.
+- The drill took 153 s to start again a peer that had been told to leave, and 17 of its steps ran late. That fits the
+  other three failures: sites were down, or up, when the schedule said otherwise, and all 20 refusals came in the minute
+  when it caught up. **We do not know what held it.** If the leaving peer did not exit, that is a bug in the peer.
+
 An hour is also a blunt instrument. **It would most likely have passed the first two faults**, which come to a few
 megabytes in 20 minutes at its load. The store's is guarded by `RetentionTest`; the other has no test.
