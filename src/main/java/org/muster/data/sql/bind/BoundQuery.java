@@ -4,9 +4,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.muster.data.sql.tree.Node;
-import org.muster.data.sql.tree.Query;
+import org.muster.data.sql.tree.QueryTree;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Variable;
+import org.muster.data.sql.typing.Conversions;
 
 /**
  * A bound query. A value is a term over the root's columns, or a literal whose type is still open,
@@ -14,12 +15,13 @@ import org.muster.data.sql.tree.Variable;
  */
 record BoundQuery(Node root, List<Term> values, List<String> names) {
   /** The query with open literals made text, and a column of its own for each value. */
-  Query close() {
+  QueryTree close() {
     Map<Variable, Term> assignments = new LinkedHashMap<>();
     for (Term value : values) {
       Term typed = Conversions.settle(value);
       assignments.put(Variable.holding(typed), typed);
     }
-    return new Query(new Node.Project(root, assignments), List.copyOf(assignments.keySet()), names);
+    return new QueryTree(
+        new Node.Project(root, assignments), List.copyOf(assignments.keySet()), names);
   }
 }

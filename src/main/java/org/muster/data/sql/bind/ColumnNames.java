@@ -32,7 +32,7 @@ final class ColumnNames {
       case "FUNCTION", "WINDOW" ->
           item.flag("is_operator") || item.is("function_name", "regexp_full_match")
               ? Optional.empty()
-              : Optional.of(Functions.nameOf(item));
+              : Optional.of(FunctionCalls.nameOf(item));
       case "SUBQUERY" ->
           switch (item.text("subquery_type")) {
             case "EXISTS" -> Optional.of("exists");

@@ -9,11 +9,12 @@ import org.muster.data.sql.syntax.Syntax;
 import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.Folding;
 import org.muster.data.sql.tree.Node;
-import org.muster.data.sql.tree.Query;
+import org.muster.data.sql.tree.QueryTree;
 import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Variable;
 import org.muster.data.sql.tree.Variety;
+import org.muster.data.sql.typing.Conversions;
 
 /** Tables that the query itself spells out: VALUES, generate_series and unnest. */
 final class ConstantTables {
@@ -22,7 +23,7 @@ final class ConstantTables {
 
   private ConstantTables() {}
 
-  static Query values(Syntax list, Scope scope) {
+  static QueryTree values(Syntax list, Scope scope) {
     List<List<Term>> columns = new ArrayList<>();
     List<Syntax> rows = list.children("values");
     rows.getFirst().elements().forEach(_ -> columns.add(new ArrayList<>()));
@@ -39,7 +40,7 @@ final class ConstantTables {
         columns, IntStream.rangeClosed(1, columns.size()).mapToObj(i -> "column" + i).toList());
   }
 
-  static Query function(Syntax from, Scope scope) {
+  static QueryTree function(Syntax from, Scope scope) {
     Syntax call = from.child("function");
     String name = call.text("function_name");
     List<Syntax> arguments = call.children("children");
@@ -56,7 +57,7 @@ final class ConstantTables {
     if (from.is("with_ordinality", "WITH_ORDINALITY")) {
       throw new Rejection("WITH ORDINALITY is not supported; use VALUES");
     }
-    Query query =
+    QueryTree query =
         table(
             List.of(values.isEmpty() ? List.of(Constant.integer(0)) : values),
             List.of(from.has("alias") ? from.text("alias") : name));
@@ -87,7 +88,7 @@ final class ConstantTables {
     throw new Rejection("generate_series takes constants");
   }
 
-  private static Query table(List<List<Term>> untyped, List<String> names) {
+  private static QueryTree table(List<List<Term>> untyped, List<String> names) {
     int count = untyped.getFirst().size();
     if (count > MAX_ROWS) {
       throw new Rejection("a list has at most " + MAX_ROWS + " rows");
@@ -112,7 +113,7 @@ final class ConstantTables {
     if (rows.stream().flatMap(List::stream).allMatch(Constant.class::isInstance)) {
       List<List<Constant>> constants =
           rows.stream().map(row -> row.stream().map(Constant.class::cast).toList()).toList();
-      return new Query(new Node.Values(outputs, constants), outputs, names);
+      return new QueryTree(new Node.Values(outputs, constants), outputs, names);
     }
     if (count > MAX_COMPUTED_ROWS) {
       throw new Rejection(
@@ -120,6 +121,6 @@ final class ConstantTables {
     }
     List<Node.Union.Branch> branches =
         rows.stream().map(row -> new Node.Union.Branch(Node.Values.ONE_ROW, row)).toList();
-    return new Query(new Node.Union(outputs, branches), outputs, names);
+    return new QueryTree(new Node.Union(outputs, branches), outputs, names);
   }
 }

@@ -6,19 +6,15 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
-import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
 import org.muster.data.sql.syntax.Rejection;
 import org.muster.data.sql.syntax.Syntax;
 import org.muster.data.sql.tree.Node;
-import org.muster.data.sql.tree.Query;
+import org.muster.data.sql.tree.QueryTree;
 import org.muster.data.sql.tree.SqlType;
-import org.muster.data.sql.tree.Term;
-import org.muster.data.sql.tree.Terms;
 import org.muster.data.sql.tree.Variable;
 import org.muster.data.sql.tree.Variety;
 
@@ -48,7 +44,7 @@ final class FromBinder {
                 ConstantTables.function(from, scope),
                 from,
                 from.child("function").text("function_name"));
-        case "JOIN" -> join(from, bind(from.child("left"), scope), scope);
+        case "JOIN" -> JoinBinder.bind(from, scope);
         default -> throw new Rejection("this kind of table is not supported");
       };
     } catch (Rejection rejection) {
@@ -56,15 +52,15 @@ final class FromBinder {
     }
   }
 
-  private static Query table(Syntax from, Scope scope) {
+  private static QueryTree table(Syntax from, Scope scope) {
     String name = from.text("table_name");
     Scope.Definition definition = scope.definitions().get(name);
     if (definition != null && !from.has("schema_name")) {
-      Query query =
+      QueryTree query =
           QueryBinder.bindNested(
                   definition.syntax().child("query").child("node"), definition.scope())
               .close();
-      return new Query(
+      return new QueryTree(
           query.root(),
           query.columns(),
           rename(query.names(), definition.syntax().texts("aliases")));
@@ -86,10 +82,10 @@ final class FromBinder {
           names.size());
       names.add(column.getName());
     }
-    return new Query(new Node.Scan(table, columns), List.copyOf(columns.keySet()), names);
+    return new QueryTree(new Node.Scan(table, columns), List.copyOf(columns.keySet()), names);
   }
 
-  private static Source name(Query query, Syntax from, String defaultName) {
+  private static Source name(QueryTree query, Syntax from, String defaultName) {
     String table = from.has("alias") ? from.text("alias") : defaultName;
     List<String> names = rename(query.names(), from.texts("column_name_alias"));
     return new Source(
@@ -105,85 +101,5 @@ final class FromBinder {
     }
     return ImmutableList.copyOf(
         Iterables.concat(aliases, names.subList(aliases.size(), names.size())));
-  }
-
-  private static Source join(Syntax join, Source left, Scope scope) {
-    if (!Set.of("REGULAR", "NATURAL", "CROSS").contains(join.text("ref_type"))) {
-      throw new Rejection("this kind of join is not PostgreSQL, and is not supported");
-    }
-    Source right = bindRight(join.child("right"), left, scope);
-    List<Scope.Column> columns = new ArrayList<>(left.columns);
-    columns.addAll(right.columns);
-    List<String> using = join.texts("using_columns");
-    if (join.is("ref_type", "NATURAL")) {
-      using =
-          scope.nest(left.columns).visible("").stream()
-              .map(Scope.Column::name)
-              .filter(scope.nest(right.columns)::hasOwn)
-              .toList();
-    }
-    Subqueries subqueries = new Subqueries();
-    List<Term> conditions = new ArrayList<>();
-    if (join.has("condition")) {
-      conditions.add(
-          new TermBinder(scope.nest(columns), subqueries, null, null)
-              .condition(join.child("condition")));
-    }
-    Map<Variable, Term> merged = new LinkedHashMap<>();
-    List<Scope.Column> mergedColumns = new ArrayList<>();
-    for (String name : using) {
-      List<Term> pair =
-          List.of(
-              scope.nest(left.columns).resolve("", name),
-              scope.nest(right.columns).resolve("", name));
-      List<Term> typed = Conversions.unify(pair);
-      conditions.add(Terms.test(Operator.EQUAL, typed.getFirst(), typed.getLast()));
-      Term value =
-          switch (join.text("join_type")) {
-            case "FULL", "OUTER" -> Terms.coalesce(typed.getFirst(), typed.getLast());
-            case "RIGHT" -> typed.getLast();
-            default -> typed.getFirst();
-          };
-      mergedColumns.add(new Scope.Column("", name, Terms.assign(merged, value), false));
-      columns.replaceAll(
-          column ->
-              pair.contains(column.variable())
-                  ? new Scope.Column(column.table(), column.name(), column.variable(), true)
-                  : column);
-    }
-    columns.addAll(0, mergedColumns);
-    Term condition = Terms.and(conditions);
-    Node node =
-        switch (join.text("join_type")) {
-          case "INNER" ->
-              subqueries.filter(
-                  Decorrelation.join(
-                      new Node.Join(Node.Join.Kind.INNER, left.node, right.node, List.of())),
-                  condition);
-          case "LEFT" ->
-              subqueries.outerJoin(Node.Join.Kind.LEFT, left.node, right.node, condition);
-          case "RIGHT" ->
-              subqueries.outerJoin(Node.Join.Kind.LEFT, right.node, left.node, condition);
-          case "FULL", "OUTER" ->
-              subqueries.outerJoin(Node.Join.Kind.FULL, left.node, right.node, condition);
-          default ->
-              throw new Rejection("this kind of join is not supported; use EXISTS or NOT EXISTS");
-        };
-    return new Source(node.extend(merged), columns);
-  }
-
-  /**
-   * The tree does not say whether LATERAL was written. So the left side's columns are offered only
-   * to a subquery that makes no sense without them.
-   */
-  private static Source bindRight(Syntax right, Source left, Scope scope) {
-    try {
-      return bind(right, scope);
-    } catch (Rejection rejection) {
-      if (right.is("type", "BASE_TABLE")) {
-        throw rejection;
-      }
-      return bind(right, scope.nest(left.columns));
-    }
   }
 }

@@ -39,7 +39,7 @@ final class Grouping {
 
   /** Binds what is computed for each row, before grouping. */
   TermBinder rowBinder() {
-    return new TermBinder(scope, ofRows, null, null);
+    return TermBinder.ofRows(scope, ofRows);
   }
 
   void addKey(Term term) {
@@ -111,12 +111,11 @@ final class Grouping {
   }
 
   private Node groupBy(Node input, Map<Variable, Term> by) {
-    Map<Variable, Aggregation> columns = new LinkedHashMap<>();
-    measures.forEach((measure, column) -> columns.put(column, measure));
+
     return new Node.Aggregate(
         input,
         by,
-        columns,
+        Aggregation.byColumn(measures),
         by.isEmpty() ? Node.Aggregate.Step.SCALAR : Node.Aggregate.Step.GROUPED);
   }
 

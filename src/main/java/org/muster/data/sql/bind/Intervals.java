@@ -8,11 +8,13 @@ import org.muster.core.plan.Call.Operator;
 import org.muster.data.sql.syntax.Rejection;
 import org.muster.data.sql.syntax.Syntax;
 import org.muster.data.sql.tree.Constant;
-import org.muster.data.sql.tree.Parsing;
 import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
 import org.muster.data.sql.tree.TimeText;
+import org.muster.data.sql.tree.ValueText;
+import org.muster.data.sql.typing.Arithmetic;
+import org.muster.data.sql.typing.Conversions;
 
 /** The ways to write an interval that are not a plain literal. */
 final class Intervals {
@@ -36,7 +38,7 @@ final class Intervals {
     return withUnit(call)
         .map(
             text -> {
-              long length = Parsing.parse(text, SqlType.INTERVAL).asLong();
+              long length = ValueText.parse(text, SqlType.INTERVAL).asLong();
               String unit = name.substring("to_".length());
               return new Constant(
                   SqlType.INTERVAL,

@@ -15,7 +15,7 @@ import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.Node;
 import org.muster.data.sql.tree.Nulls;
 import org.muster.data.sql.tree.Order;
-import org.muster.data.sql.tree.Query;
+import org.muster.data.sql.tree.QueryTree;
 import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Variable;
 import org.muster.data.sql.tree.Variety;
@@ -32,7 +32,7 @@ public final class Listings {
   private Listings() {}
 
   /** Rows of text, in the order given. */
-  public static Query of(List<String> names, List<List<String>> rows) {
+  public static QueryTree of(List<String> names, List<List<String>> rows) {
     Variable position = new Variable("position", SqlType.INTEGER, Variety.FEW);
     List<Variable> columns =
         names.stream().map(name -> new Variable(name, SqlType.TEXT, Variety.FEW)).toList();
@@ -47,12 +47,12 @@ public final class Listings {
             .toList();
     Node values =
         new Node.Values(Stream.concat(Stream.of(position), columns.stream()).toList(), numbered);
-    return new Query(
+    return new QueryTree(
         new Node.Sort(values, List.of(Order.ascending(position)), 0, null), columns, names);
   }
 
   /** SHOW TABLES, or DESCRIBE of a table or a query. */
-  static Query show(Syntax show, Scope scope) {
+  static QueryTree show(Syntax show, Scope scope) {
     if (show.is("table_name", "\"tables\"")) {
       return of(
           List.of("table", "description"),
@@ -63,7 +63,7 @@ public final class Listings {
     if (!show.is("show_type", "DESCRIBE") || !show.has("query")) {
       throw new Rejection("write SHOW TABLES, or DESCRIBE and the name of a table");
     }
-    Query described = QueryBinder.bindNested(show.child("query"), scope).close();
+    QueryTree described = QueryBinder.bindNested(show.child("query"), scope).close();
     Set<Variable> notNull = Nulls.absentFrom(described.root());
     List<List<String>> rows = new ArrayList<>();
     for (Variable column : described.columns()) {

@@ -15,10 +15,13 @@ import org.muster.data.sql.syntax.Syntax;
 import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.Node;
 import org.muster.data.sql.tree.Order;
+import org.muster.data.sql.tree.Ranking;
 import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
 import org.muster.data.sql.tree.Variable;
+import org.muster.data.sql.typing.Conversions;
+import org.muster.data.sql.typing.Digits;
 
 /** DISTINCT, ORDER BY, LIMIT and OFFSET. */
 final class Modifiers {

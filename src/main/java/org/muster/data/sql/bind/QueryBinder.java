@@ -5,19 +5,19 @@ import java.util.List;
 import java.util.Map;
 import org.muster.data.sql.syntax.Syntax;
 import org.muster.data.sql.tree.Nodes;
-import org.muster.data.sql.tree.Query;
+import org.muster.data.sql.tree.QueryTree;
 import org.muster.data.sql.tree.Term;
 
 /** Binds a query node of any kind, with its WITH clause. */
 public final class QueryBinder {
   private QueryBinder() {}
 
-  public static Query bind(Syntax statement, Instant asOf) {
+  public static QueryTree bind(Syntax statement, Instant asOf) {
     Scope scope = Scope.of(new StatementContext(asOf));
     if (statement.child("from_table").is("type", "SHOW_REF")) {
       return Listings.show(statement.child("from_table"), scope);
     }
-    Query query = bind(statement, scope, false).close();
+    QueryTree query = bind(statement, scope, false).close();
     if (!Nodes.freeVariables(query.root()).isEmpty()) {
       throw statement.reject(
           "a window function or an aggregate is used where it cannot be computed; give it a name in a WITH query first");
@@ -39,7 +39,7 @@ public final class QueryBinder {
     return switch (query.text("type")) {
       case "SELECT_NODE" -> new SelectBinder(query, scope).bind(modifiers);
       case "SET_OPERATION_NODE" -> {
-        Query combined = SetOperations.bind(query, scope);
+        QueryTree combined = SetOperations.bind(query, scope);
         List<Term> values = List.copyOf(combined.columns());
         modifiers.bindKeys(
             values,

@@ -15,6 +15,8 @@ import org.muster.data.sql.tree.Node;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
 import org.muster.data.sql.tree.Variable;
+import org.muster.data.sql.typing.Conversions;
+import org.muster.data.sql.typing.Digits;
 
 /** Binds one SELECT, clause by clause in the order in which they take effect. */
 final class SelectBinder {
@@ -50,9 +52,7 @@ final class SelectBinder {
       Subqueries subqueries = new Subqueries();
       node =
           subqueries.filter(
-              node,
-              new TermBinder(scope, subqueries, null, null)
-                  .condition(select.child("where_clause")));
+              node, TermBinder.ofRows(scope, subqueries).condition(select.child("where_clause")));
     }
     select.children("select_list").forEach(this::addItems);
     select.children("group_expressions").forEach(this::addGroupKey);
@@ -60,12 +60,12 @@ final class SelectBinder {
         items.stream()
             .map(item -> item.column != null ? item.column : bindResult(item.syntax))
             .toList();
-    List<String> names = items.stream().map(Item::name).toList();
+
     Term having =
         select.has("having")
             ? new TermBinder(scope, ofGroups, grouping, null).condition(select.child("having"))
             : Constant.TRUE;
-    modifiers.bindKeys(terms, names, this::bindResult);
+    modifiers.bindKeys(terms, names(), this::bindResult);
 
     boolean grouped = select.has("group_sets") || select.has("having") || grouping.hasMeasures();
     UnaryOperator<Term> regroup = grouped ? grouping::regroup : term -> term;
@@ -75,7 +75,12 @@ final class SelectBinder {
       ofResults.regroup(regroup);
       node = ofGroups.filter(node, placed(select.child("having"), regroup, having));
     }
-    node = windows.attach(ofResults.attach(node), regroup);
+    return project(windows.attach(ofResults.attach(node), regroup), terms, regroup, modifiers);
+  }
+
+  /** Computes the select list, and then applies DISTINCT, ORDER BY and LIMIT. */
+  private BoundQuery project(
+      Node node, List<Term> terms, UnaryOperator<Term> regroup, Modifiers modifiers) {
 
     Map<Variable, Term> results = Terms.identity(node.outputs());
     Map<Term, Term> columns = new HashMap<>();
@@ -90,7 +95,11 @@ final class SelectBinder {
           modifiers.onlyShows() ? Digits.inFull(term).orElse(values.getLast()) : values.getLast());
     }
     return new BoundQuery(
-        modifiers.apply(new Node.Project(node, results), values, regroup, columns), shown, names);
+        modifiers.apply(new Node.Project(node, results), values, regroup, columns), shown, names());
+  }
+
+  private List<String> names() {
+    return items.stream().map(Item::name).toList();
   }
 
   private static Term placed(Syntax syntax, UnaryOperator<Term> regroup, Term term) {
@@ -133,7 +142,7 @@ final class SelectBinder {
     int position = Modifiers.ordinal(key, items.size());
     String name = Modifiers.bareName(key);
     if (!name.isEmpty() && !scope.hasOwn(name)) {
-      position = items.stream().map(Item::name).toList().indexOf(name);
+      position = names().indexOf(name);
     }
     Item item = position >= 0 ? items.get(position) : new Item(key, null, name);
     if (item.column != null) {

@@ -8,13 +8,14 @@ import org.muster.data.sql.syntax.Syntax;
 import org.muster.data.sql.tree.Aggregation;
 import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.Node;
-import org.muster.data.sql.tree.Query;
+import org.muster.data.sql.tree.QueryTree;
 import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
 import org.muster.data.sql.tree.Variable;
 import org.muster.data.sql.tree.Variety;
 import org.muster.data.sql.tree.WindowFunction;
+import org.muster.data.sql.typing.Conversions;
 
 /**
  * UNION, INTERSECT and EXCEPT. All are written as a union that is then grouped, so that both sides
@@ -23,7 +24,7 @@ import org.muster.data.sql.tree.WindowFunction;
 final class SetOperations {
   private SetOperations() {}
 
-  static Query bind(Syntax operation, Scope scope) {
+  static QueryTree bind(Syntax operation, Scope scope) {
     BoundQuery left = QueryBinder.bindNested(operation.child("left"), scope);
     BoundQuery right = QueryBinder.bindNested(operation.child("right"), scope);
     String kind = operation.text("setop_type");
@@ -60,7 +61,7 @@ final class SetOperations {
               compare(union, columns, fromLeft, kind.equals("INTERSECT"), all);
           default -> throw operation.reject("this set operation is not supported");
         };
-    return new Query(root, columns, left.names());
+    return new QueryTree(root, columns, left.names());
   }
 
   private static Node compare(

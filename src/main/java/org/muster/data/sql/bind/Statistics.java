@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import org.muster.core.plan.Call.Operator;
+import org.muster.data.sql.functions.Arguments;
 import org.muster.data.sql.syntax.Rejection;
 import org.muster.data.sql.tree.Aggregation.Kind;
 import org.muster.data.sql.tree.Apply;
@@ -11,17 +12,21 @@ import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
+import org.muster.data.sql.typing.Arithmetic;
+import org.muster.data.sql.typing.Comparisons;
+import org.muster.data.sql.typing.Conversions;
+import org.muster.data.sql.typing.Digits;
 
 /** Variances, covariances and regressions, as terms over the simpler aggregates of one call. */
 final class Statistics {
   private static final Constant ZERO = Constant.bigint(0);
   private static final Constant ONE = Constant.bigint(1);
 
-  private final Aggregates aggregates;
+  private final AggregateBinder aggregates;
   private final Arguments arguments;
   private final boolean distinct;
 
-  Statistics(Aggregates aggregates, Arguments arguments, boolean distinct) {
+  Statistics(AggregateBinder aggregates, Arguments arguments, boolean distinct) {
     this.aggregates = aggregates;
     this.arguments = arguments;
     this.distinct = distinct;

@@ -14,19 +14,21 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.muster.core.plan.Call.Operator;
+import org.muster.data.sql.decorrelate.Decorrelation;
 import org.muster.data.sql.syntax.Rejection;
 import org.muster.data.sql.tree.Aggregation;
 import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.Node;
 import org.muster.data.sql.tree.Nodes;
 import org.muster.data.sql.tree.Nulls;
-import org.muster.data.sql.tree.Query;
+import org.muster.data.sql.tree.QueryTree;
 import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
 import org.muster.data.sql.tree.Uniqueness;
 import org.muster.data.sql.tree.Variable;
 import org.muster.data.sql.tree.Variety;
+import org.muster.data.sql.typing.Conversions;
 
 /**
  * The subqueries of one clause. Each becomes a join that adds columns to the clause's rows, and a
@@ -45,7 +47,7 @@ final class Subqueries {
   }
 
   Term scalar(BoundQuery bound) {
-    Query query = bound.close();
+    QueryTree query = bound.close();
     if (query.columns().size() != 1) {
       throw new Rejection("a subquery used as a value must have one column");
     }
@@ -82,7 +84,7 @@ final class Subqueries {
    * {@code operands = ANY (query)}, or another comparison: NULL if no row matches but one might.
    */
   Term any(List<Term> operands, Function<List<Term>, Term> test, BoundQuery bound) {
-    Query query = bound.close();
+    QueryTree query = bound.close();
     if (query.columns().size() != operands.size()) {
       throw new Rejection(
           "the subquery has " + query.columns().size() + " columns, not " + operands.size());

@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Call.Operator;
+import org.muster.data.sql.decorrelate.Decorrelation;
+import org.muster.data.sql.functions.Arguments;
 import org.muster.data.sql.syntax.Rejection;
 import org.muster.data.sql.syntax.Syntax;
 import org.muster.data.sql.tree.Apply;
@@ -18,6 +20,8 @@ import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
 import org.muster.data.sql.tree.Variable;
+import org.muster.data.sql.typing.Comparisons;
+import org.muster.data.sql.typing.Conversions;
 
 /**
  * Binds expressions. Subqueries, aggregates and windows are allowed where they have a collector.
@@ -53,6 +57,11 @@ final class TermBinder {
     return new TermBinder(scope, null, null, null);
   }
 
+  /** For what is computed of each row, before any grouping. */
+  static TermBinder ofRows(Scope scope, Subqueries subqueries) {
+    return new TermBinder(scope, subqueries, null, null);
+  }
+
   static Constant constant(Syntax syntax, Scope scope, SqlType type) {
     if (Folding.fold(Conversions.coerce(simple(scope).bind(syntax), type))
         instanceof Constant constant) {
@@ -70,7 +79,7 @@ final class TermBinder {
       return switch (syntax.text("class")) {
         case "CONSTANT" -> Literals.read(syntax);
         case "COLUMN_REF" -> column(syntax.texts("column_names"));
-        case "CAST" -> Casts.bind(syntax, this);
+        case "CAST" -> CastBinder.bind(syntax, this);
         case "COMPARISON" -> comparison(syntax);
         case "CONJUNCTION" -> {
           List<Term> parts = syntax.children("children").stream().map(this::condition).toList();
@@ -107,6 +116,10 @@ final class TermBinder {
     return syntax.stream().map(this::bind).toList();
   }
 
+  Arguments arguments(String function, List<Term> terms) {
+    return new Arguments(function, terms, scope.statement().now());
+  }
+
   Term condition(Syntax syntax) {
     try {
       return Conversions.coerce(bind(syntax), SqlType.BOOLEAN);
@@ -123,7 +136,7 @@ final class TermBinder {
     if (syntax.is("class", "CAST") && syntax.child("cast_type").is("id", "LIST")) {
       Syntax type = syntax.child("cast_type").child("type_info").child("child_type");
       return array(syntax.child("child")).stream()
-          .map(element -> Casts.cast(element, type))
+          .map(element -> CastBinder.cast(element, type))
           .toList();
     }
     return Literals.array(constant(syntax, scope, SqlType.TEXT));
@@ -210,11 +223,11 @@ final class TermBinder {
   }
 
   private Term function(Syntax call) {
-    if (Aggregates.isAggregate(call)) {
+    if (AggregateBinder.isAggregate(call)) {
       Grouping groups = allowed(grouping, "an aggregate function");
-      return Aggregates.bind(call, groups.rowBinder(), groups::measure);
+      return AggregateBinder.bind(call, groups.rowBinder(), groups::measure);
     }
-    return Functions.bind(call, this);
+    return FunctionCalls.bind(call, this);
   }
 
   private Term subquery(Syntax syntax) {
@@ -254,8 +267,7 @@ final class TermBinder {
     List<Term> operands = ImmutableList.copyOf(Iterables.concat(sought, candidate));
     Term result =
         Conversions.coerce(
-            Functions.apply(new Arguments(any.text("function_name"), operands, scope.statement())),
-            SqlType.BOOLEAN);
+            FunctionCalls.apply(arguments(any.text("function_name"), operands)), SqlType.BOOLEAN);
     return comparison == Operator.EQUAL ? result : Terms.not(result);
   }
 

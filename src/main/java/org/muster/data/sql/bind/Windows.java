@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.muster.core.plan.WindowCall;
+import org.muster.data.sql.functions.Arguments;
 import org.muster.data.sql.syntax.Rejection;
 import org.muster.data.sql.syntax.Syntax;
 import org.muster.data.sql.tree.Aggregation;
@@ -19,6 +20,7 @@ import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
 import org.muster.data.sql.tree.Variable;
 import org.muster.data.sql.tree.WindowFunction;
+import org.muster.data.sql.typing.Conversions;
 
 /** Collects a SELECT's window functions, and builds the nodes that compute them. */
 final class Windows {
@@ -49,10 +51,10 @@ final class Windows {
       return functions.computeIfAbsent(
           builtIn(call, binder, order, frame), WindowFunction::newColumn);
     }
-    if (!Aggregates.isAggregate(call)) {
-      throw Functions.unknown(call.text("function_name"));
+    if (!AggregateBinder.isAggregate(call)) {
+      throw FunctionCalls.unknown(call.text("function_name"));
     }
-    return Aggregates.bind(
+    return AggregateBinder.bind(
         call,
         binder,
         aggregation -> {
@@ -93,7 +95,7 @@ final class Windows {
     Stream.of("offset_expr", "default_expr")
         .filter(call::has)
         .forEach(field -> written.add(call.child(field)));
-    Arguments given = new Arguments(name, binder.bindAll(written), binder.scope().statement());
+    Arguments given = binder.arguments(name, binder.bindAll(written));
     List<Term> arguments =
         switch (name + "/" + given.size()) {
           case "row_number/0", "rank/0", "dense_rank/0", "percent_rank/0", "cume_dist/0" ->

@@ -1,5 +1,5 @@
 /**
- * Gives a syntax tree its PostgreSQL meaning: resolves names, chooses types, and writes subqueries,
- * set operations and derived functions in terms of the few operators that the engine has.
+ * Gives a syntax tree its PostgreSQL meaning: resolves names, and writes each clause in terms of
+ * the few operators that the engine has. Start at {@link org.muster.data.sql.bind.QueryBinder}.
  */
 package org.muster.data.sql.bind;

@@ -24,8 +24,8 @@ import org.muster.data.sql.tree.Variety;
  * Places an aggregate: where its input is if groups are whole there, and otherwise in two steps.
  */
 record AggregatePlacer(Placer placer, Shipping shipping) {
-  Placed place(Node.Aggregate aggregate) {
-    Placed input = placer.place(aggregate.input());
+  PlacedTree place(Node.Aggregate aggregate) {
+    PlacedTree input = placer.place(aggregate.input());
     if (aggregate.step() == Node.Aggregate.Step.PARTIAL
         || input.keepsTogether(aggregate.keys().values())) {
       return input.with(Placer.over(aggregate, input), aggregate.keys());
@@ -36,7 +36,7 @@ record AggregatePlacer(Placer placer, Shipping shipping) {
     return placer.place(shrinks ? inTwoSteps(aggregate, input) : afterExchange(aggregate, input));
   }
 
-  private Node inTwoSteps(Node.Aggregate aggregate, Placed input) {
+  private Node inTwoSteps(Node.Aggregate aggregate, PlacedTree input) {
     Preaggregation partial = new Preaggregation(input.node());
     Map<Variable, Term> keys = Nodes.mapValues(aggregate.keys(), partial::key);
     // Adding up distinct counts is wrong once other distinct values split a group's rows.
@@ -69,7 +69,8 @@ record AggregatePlacer(Placer placer, Shipping shipping) {
   }
 
   /** Whether no two places can count the same value for one group, as with distinct sites. */
-  private static boolean isDisjoint(Aggregation measure, Node.Aggregate aggregate, Placed input) {
+  private static boolean isDisjoint(
+      Aggregation measure, Node.Aggregate aggregate, PlacedTree input) {
     return adds(measure)
         && input.keepsTogether(
             ImmutableList.copyOf(Iterables.concat(aggregate.keys().values(), measure.arguments())));
@@ -106,7 +107,7 @@ record AggregatePlacer(Placer placer, Shipping shipping) {
     return measure.mapTerms(partial::key);
   }
 
-  private Node afterExchange(Node.Aggregate aggregate, Placed input) {
+  private Node afterExchange(Node.Aggregate aggregate, PlacedTree input) {
     Map<Variable, Term> columns = new LinkedHashMap<>();
     UnaryOperator<Term> toColumn =
         term -> term instanceof Constant ? term : Terms.assign(columns, term);
@@ -117,7 +118,7 @@ record AggregatePlacer(Placer placer, Shipping shipping) {
                 aggregate.measures().values().stream()
                     .flatMap(measure -> measure.terms().stream())
                     .toList())));
-    Placed sent =
+    PlacedTree sent =
         Shipping.send(
             input.with(new Node.Project(input.node(), columns)),
             shipping.together(Uniqueness.plain(keys.values())));

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Table;
-import org.muster.data.sql.distribute.Placed.Where;
+import org.muster.data.sql.distribute.PlacedTree.Where;
 import org.muster.data.sql.tree.Apply;
 import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.Equality;
@@ -29,8 +29,17 @@ import org.muster.data.sql.tree.Variable;
  * Places a join that cannot run at home. Whatever the method, each left row is in one place and
  * meets all its matches there. So only a right side is ever copied, and never that of a full join.
  */
-record JoinPlacer(Shipping shipping, Node.Join join, Placed left, Placed right) {
+record JoinPlacer(Shipping shipping, Node.Join join, PlacedTree left, PlacedTree right) {
   private static final long SMALL_ROWS = 10_000;
+
+  /** What a side is, from the cheapest to copy to the dearest. */
+  private enum CopyingCost {
+    CONSTANT,
+    SMALL,
+    NETWORKS,
+    MERGED,
+    RAW
+  }
 
   /** The condition, if there is one, that an address on the left lies in a network on the right. */
   static Optional<Apply> containment(Node.Join join) {
@@ -46,10 +55,10 @@ record JoinPlacer(Shipping shipping, Node.Join join, Placed left, Placed right) 
   }
 
   @SuppressWarnings("ArgumentSelectionDefectChecker") // The sides are meant to swap.
-  Placed place() {
+  PlacedTree place() {
     boolean copiesRight = join.kind() != Kind.FULL;
     if (left.isWhole() && right.isWhole()) {
-      return joined(new Placed(left.node(), Where.ONE_PEER), right);
+      return joined(new PlacedTree(left.node(), Where.ONE_PEER), right);
     }
     if (right.where() == Where.ANYWHERE && copiesRight) {
       return joined(left, right);
@@ -76,32 +85,34 @@ record JoinPlacer(Shipping shipping, Node.Join join, Placed left, Placed right) 
 
   /** An inner join wants on its right the side that is better copied. */
   private boolean shouldSwap() {
-    return copyingCost(left, join.left()) < copyingCost(right, join.right());
+    return copyingCost(left, join.left()).compareTo(copyingCost(right, join.right())) < 0;
   }
 
-  private int copyingCost(Placed side, Node written) {
+  private CopyingCost copyingCost(PlacedTree side, Node written) {
     if (side.where() == Where.ANYWHERE || isSmall(side)) {
-      return side.where() == Where.ANYWHERE ? 0 : 1;
+      return side.where() == Where.ANYWHERE ? CopyingCost.CONSTANT : CopyingCost.SMALL;
     }
     if (containment(join)
         .filter(test -> test.argument(1).readsOnly(written.outputs()))
         .isPresent()) {
-      return 2;
+      return CopyingCost.NETWORKS;
     }
-    return side.isWhole() || Shipping.mergeOf(side.node()) != null ? 3 : 4;
+    return side.isWhole() || Shipping.mergeOf(side.node()) != null
+        ? CopyingCost.MERGED
+        : CopyingCost.RAW;
   }
 
-  private static boolean isSmall(Placed side) {
+  private static boolean isSmall(PlacedTree side) {
     return Uniqueness.mostRows(side.node()) <= SMALL_ROWS;
   }
 
-  private Placed onOnePeer() {
+  private PlacedTree onOnePeer() {
     return joined(
         sendLeft(left, Shipping.GATHER), sendRight(right, Shipping.GATHER, Constant.TRUE));
   }
 
-  private Placed copyingRight() {
-    Placed scattered = left;
+  private PlacedTree copyingRight() {
+    PlacedTree scattered = left;
     if (left.where() != Where.PARTITIONS) {
       Node.Aggregate merge = Shipping.mergeOf(left.node());
       scattered =
@@ -116,7 +127,7 @@ record JoinPlacer(Shipping shipping, Node.Join join, Placed left, Placed right) 
   }
 
   /** Rehashes the sides that are not already partitioned by the join's keys. */
-  private Placed byEquality(List<Equality> equalities) {
+  private PlacedTree byEquality(List<Equality> equalities) {
     Optional<List<Equality>> asLeftIs = matching(left, equalities, Equality::left);
     Optional<List<Equality>> asRightIs = matching(right, equalities, Equality::right);
     Optional<Equality> address =
@@ -135,22 +146,22 @@ record JoinPlacer(Shipping shipping, Node.Join join, Placed left, Placed right) 
             && !byPrefix
             && Shipping.mergeOf(left.node()) == null;
 
-    Placed first = left;
+    PlacedTree first = left;
     if (asLeftIs.isEmpty()) {
       Keyed keyed = Keyed.of(left, keys.stream().map(Equality::left).toList());
       first = sendLeft(keyed.rows, keyed.route(byPrefix, spread));
     }
-    Placed second = right;
+    PlacedTree second = right;
     if (!asRightIs.equals(Optional.of(keys)) || right.byPrefix() != byPrefix) {
       Keyed keyed = Keyed.of(right, keys.stream().map(Equality::right).toList());
       second = sendRight(keyed.rows, keyed.route(byPrefix, spread), Constant.TRUE);
     }
-    return joined(spread ? new Placed(first.node(), Where.PARTITIONS) : first, second);
+    return joined(spread ? new PlacedTree(first.node(), Where.PARTITIONS) : first, second);
   }
 
   /** One equality for each key by which the side is partitioned, if there is one for all. */
   private static Optional<List<Equality>> matching(
-      Placed side, List<Equality> equalities, Function<Equality, Term> term) {
+      PlacedTree side, List<Equality> equalities, Function<Equality, Term> term) {
     List<Equality> found =
         side.keys().stream()
             .flatMap(
@@ -164,8 +175,8 @@ record JoinPlacer(Shipping shipping, Node.Join join, Placed left, Placed right) 
   }
 
   /** A network within one prefix goes where its addresses go. The few wider ones go everywhere. */
-  private Placed byContainment(Apply test) {
-    Placed addresses = left;
+  private PlacedTree byContainment(Apply test) {
+    PlacedTree addresses = left;
     if (!left.byPrefix() || !left.keepsTogether(List.of(test.argument(0)))) {
       Keyed keyed = Keyed.of(left, List.of(test.argument(0)));
       addresses = sendLeft(keyed.rows, keyed.route(true, false));
@@ -183,8 +194,8 @@ record JoinPlacer(Shipping shipping, Node.Join join, Placed left, Placed right) 
             Apply.of(Operator.MASKLEN, SqlType.INTEGER, network),
             Terms.choose(
                 isIpv4,
-                Constant.integer(Placed.IPV4_PREFIX),
-                Constant.integer(Placed.IPV6_PREFIX)));
+                Constant.integer(PlacedTree.IPV4_PREFIX),
+                Constant.integer(PlacedTree.IPV6_PREFIX)));
     List<Variable> columns = networks.rows.node().outputs();
     List<Node.Union.Branch> branches =
         Stream.of(
@@ -192,15 +203,15 @@ record JoinPlacer(Shipping shipping, Node.Join join, Placed left, Placed right) 
                 sendRight(networks.rows, Shipping.BROADCAST, Terms.not(narrow)))
             .map(part -> new Node.Union.Branch(part.node(), List.<Term>copyOf(columns)))
             .toList();
-    return joined(addresses, new Placed(new Node.Union(columns, branches), Where.PARTITIONS));
+    return joined(addresses, new PlacedTree(new Node.Union(columns, branches), Where.PARTITIONS));
   }
 
-  private static Placed sendLeft(Placed side, Route route) {
+  private static PlacedTree sendLeft(PlacedTree side, Route route) {
     return Shipping.sendMerged(side, route, Shipping.mergeOf(side.node()));
   }
 
   /** Sends the rows that pass the test. A side that is only searched needs no repeats. */
-  private Placed sendRight(Placed side, Route route, Term test) {
+  private PlacedTree sendRight(PlacedTree side, Route route, Term test) {
     Node rows = side.node();
     Node merge = Shipping.mergeOf(rows);
     if (merge == null
@@ -217,10 +228,10 @@ record JoinPlacer(Shipping shipping, Node.Join join, Placed left, Placed right) 
     return Shipping.sendMerged(side.with(rows.filter(List.of(test))), route, merge);
   }
 
-  private Placed joined(Placed first, Placed second) {
+  private PlacedTree joined(PlacedTree first, PlacedTree second) {
     Node node = join.with(first.node(), second.node());
     if (join.kind() == Kind.FULL) {
-      return new Placed(node, first.where());
+      return new PlacedTree(node, first.where());
     }
     List<Set<Variable>> keys = new ArrayList<>();
     for (Set<Variable> key : first.keys()) {
@@ -235,12 +246,12 @@ record JoinPlacer(Shipping shipping, Node.Join join, Placed left, Placed right) 
       }
       keys.add(twins);
     }
-    return new Placed(node, first.where(), keys, first.byPrefix());
+    return new PlacedTree(node, first.where(), keys, first.byPrefix());
   }
 
   /** A side with a column for each of the terms by which it is to be hashed. */
-  private record Keyed(Placed rows, List<Variable> keys) {
-    static Keyed of(Placed side, List<Term> terms) {
+  private record Keyed(PlacedTree rows, List<Variable> keys) {
+    static Keyed of(PlacedTree side, List<Term> terms) {
       Map<Variable, Term> added = new LinkedHashMap<>();
       List<Variable> keys = terms.stream().map(term -> Terms.assign(added, term)).toList();
       if (side.node() instanceof Node.Aggregate partial

@@ -1,6 +1,10 @@
 package org.muster.data.sql.distribute;
 
 import static java.util.Objects.requireNonNull;
+import static org.muster.data.sql.distribute.MeasureLowering.measure;
+import static org.muster.data.sql.distribute.MeasureLowering.operands;
+import static org.muster.data.sql.distribute.MeasureLowering.sortKeys;
+import static org.muster.data.sql.distribute.MeasureLowering.varying;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
@@ -16,11 +20,9 @@ import org.muster.core.plan.Aggregate;
 import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.Filter;
 import org.muster.core.plan.Join;
-import org.muster.core.plan.Measure;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Scan;
 import org.muster.core.plan.Sort;
-import org.muster.core.plan.SortKey;
 import org.muster.core.plan.Union;
 import org.muster.core.plan.Values;
 import org.muster.core.plan.Window;
@@ -28,7 +30,6 @@ import org.muster.core.plan.WindowCall;
 import org.muster.data.sql.tree.Aggregation;
 import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.Node;
-import org.muster.data.sql.tree.Order;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
 import org.muster.data.sql.tree.Variable;
@@ -41,7 +42,7 @@ final class Lowering {
 
   private final Stages stages;
   private final Set<Integer> reads = new TreeSet<>();
-  private @Nullable Lowered received;
+  private @Nullable LoweredRelation received;
 
   Lowering(Stages stages) {
     this.stages = stages;
@@ -61,7 +62,7 @@ final class Lowering {
     return lower(merge).only(columns);
   }
 
-  Lowered lower(Node node) {
+  LoweredRelation lower(Node node) {
     return switch (node) {
       case Node.Scan scan -> scan(scan);
       case Node.Values values -> values(values);
@@ -78,26 +79,28 @@ final class Lowering {
         union
             .branches()
             .forEach(branch -> inputs.addInputs(lower(branch.input()).only(branch.values())));
-        yield Lowered.of(Relation.newBuilder().setUnion(inputs), orPlaceholder(union.outputs()));
+        yield LoweredRelation.of(
+            Relation.newBuilder().setUnion(inputs), orPlaceholder(union.outputs()));
       }
       case Node.Window window -> window(window);
     };
   }
 
-  private Lowered receive(int exchange, List<Variable> columns) {
+  private LoweredRelation receive(int exchange, List<Variable> columns) {
     reads.add(exchange);
-    return Lowered.of(Relation.newBuilder().setReceive(exchange), orPlaceholder(columns));
+    return LoweredRelation.of(Relation.newBuilder().setReceive(exchange), orPlaceholder(columns));
   }
 
-  private static Lowered scan(Node.Scan scan) {
+  private static LoweredRelation scan(Node.Scan scan) {
     Scan.Builder columns =
         Scan.newBuilder()
             .setTable(scan.table())
             .addAllColumns(scan.columns().isEmpty() ? List.of(0) : scan.columns().values());
-    return Lowered.of(Relation.newBuilder().setScan(columns), orPlaceholder(scan.outputs()));
+    return LoweredRelation.of(
+        Relation.newBuilder().setScan(columns), orPlaceholder(scan.outputs()));
   }
 
-  private static Lowered values(Node.Values values) {
+  private static LoweredRelation values(Node.Values values) {
     Values.Builder rows = Values.newBuilder();
     List<Variable> columns = orPlaceholder(values.outputs());
     columns.forEach(column -> rows.addTypes(column.type().toPlan(true)));
@@ -105,12 +108,12 @@ final class Lowering {
       rows.addRowsBuilder()
           .addAllValues(
               (row.isEmpty() ? List.of(Constant.TRUE) : row)
-                  .stream().map(Lowered::literal).toList());
+                  .stream().map(LoweredRelation::literal).toList());
     }
-    return Lowered.of(Relation.newBuilder().setValues(rows), columns);
+    return LoweredRelation.of(Relation.newBuilder().setValues(rows), columns);
   }
 
-  private static Lowered filter(Lowered input, Term condition) {
+  private static LoweredRelation filter(LoweredRelation input, Term condition) {
     return input.under(
         Relation.newBuilder()
             .setFilter(
@@ -119,14 +122,15 @@ final class Lowering {
                     .setCondition(input.expression(condition))));
   }
 
-  private Lowered project(Node.Project project) {
-    Lowered computed = lower(project.input()).holding(List.copyOf(project.assignments().values()));
+  private LoweredRelation project(Node.Project project) {
+    LoweredRelation computed =
+        lower(project.input()).holding(List.copyOf(project.assignments().values()));
     Map<Term, Integer> positions = new LinkedHashMap<>();
     project.assignments().forEach((column, term) -> positions.put(column, computed.position(term)));
-    return new Lowered(computed.relation(), computed.width(), positions);
+    return new LoweredRelation(computed.relation(), computed.width(), positions);
   }
 
-  private Lowered aggregate(Node.Aggregate node) {
+  private LoweredRelation aggregate(Node.Aggregate node) {
     // Constants tell no rows apart, and the engine would read a number as a column's position.
     Map<Variable, Term> constants =
         Maps.filterValues(node.keys(), term -> term.variables().isEmpty());
@@ -139,7 +143,7 @@ final class Lowering {
     }
     List<Term> terms = new ArrayList<>(keys.values());
     measures.values().forEach(measure -> terms.addAll(operands(measure)));
-    Lowered input = lower(node.input()).holding(terms);
+    LoweredRelation input = lower(node.input()).holding(terms);
     List<Term> distinctKeys = keys.values().stream().distinct().toList();
     List<Aggregation> distinctMeasures = measures.values().stream().distinct().toList();
     Aggregate.Builder aggregate = Aggregate.newBuilder().setInput(input.relation());
@@ -151,8 +155,8 @@ final class Lowering {
     measures.forEach(
         (column, measure) ->
             positions.put(column, distinctKeys.size() + distinctMeasures.indexOf(measure)));
-    Lowered groups =
-        new Lowered(
+    LoweredRelation groups =
+        new LoweredRelation(
             Relation.newBuilder().setAggregate(aggregate).build(),
             distinctKeys.size() + distinctMeasures.size(),
             positions);
@@ -164,18 +168,18 @@ final class Lowering {
     }
     List<Term> values =
         node.outputs().stream().map(column -> column.substitute(constants)).toList();
-    return Lowered.of(groups.only(values).toBuilder(), node.outputs());
+    return LoweredRelation.of(groups.only(values).toBuilder(), node.outputs());
   }
 
-  private Lowered join(Node.Join node) {
-    Lowered right = lower(node.right());
-    Lowered left =
+  private LoweredRelation join(Node.Join node) {
+    LoweredRelation right = lower(node.right());
+    LoweredRelation left =
         node.left() instanceof Node.Exchange exchange && exchange.route().spread()
             ? receive(
                 stages.add(exchange, OptionalInt.of(receivedBy(right.relation()))),
                 exchange.outputs())
             : lower(node.left());
-    Lowered both = left.followedBy(Relation.newBuilder(), right.width(), right.positions());
+    LoweredRelation both = left.followedBy(Relation.newBuilder(), right.width(), right.positions());
     Relation.Builder join =
         Relation.newBuilder()
             .setJoin(
@@ -197,10 +201,10 @@ final class Lowering {
         : receivedBy(Relations.inputs(relation).getFirst());
   }
 
-  private Lowered sort(Node.Sort node) {
+  private LoweredRelation sort(Node.Sort node) {
     List<Term> terms = new ArrayList<>(node.outputs());
     varying(node.order()).forEach(key -> terms.add(key.term()));
-    Lowered input = lower(node.input()).holding(terms);
+    LoweredRelation input = lower(node.input()).holding(terms);
     Sort.Builder sort =
         Sort.newBuilder()
             .setInput(input.relation())
@@ -212,13 +216,13 @@ final class Lowering {
     return input.columnsOnly().under(Relation.newBuilder().setSort(sort));
   }
 
-  private Lowered window(Node.Window node) {
+  private LoweredRelation window(Node.Window node) {
     List<Term> terms = new ArrayList<>(node.input().outputs());
     for (WindowFunction function : node.functions().values()) {
       function.order().forEach(key -> terms.add(key.term()));
       terms.addAll(function.aggregation() == null ? List.of() : operands(function.aggregation()));
     }
-    Lowered input = lower(node.input()).holding(terms);
+    LoweredRelation input = lower(node.input()).holding(terms);
     Window.Builder window = Window.newBuilder().setInput(input.relation());
     Map<Term, Integer> added = new LinkedHashMap<>();
     node.functions()
@@ -249,54 +253,7 @@ final class Lowering {
     WindowCall.Bound.Builder message = WindowCall.Bound.newBuilder().setKind(bound.kind());
     return (bound.distance() == null
             ? message
-            : message.setDistance(Lowered.literal(bound.distance())))
+            : message.setDistance(LoweredRelation.literal(bound.distance())))
         .build();
-  }
-
-  /** The terms that a measure reads as columns. A separator is part of the measure itself. */
-  private static List<Term> operands(Aggregation measure) {
-    List<Term> terms = new ArrayList<>(arguments(measure));
-    terms.addAll(measure.filter().equals(Constant.TRUE) ? List.of() : List.of(measure.filter()));
-    measure.order().forEach(key -> terms.add(key.term()));
-    return terms;
-  }
-
-  private static List<Term> arguments(Aggregation measure) {
-    return measure.kind() == Aggregation.Kind.STRING_AGG
-        ? List.of(measure.argument())
-        : measure.arguments();
-  }
-
-  private static Measure measure(Aggregation aggregation, Lowered input) {
-    Measure.Builder measure =
-        Measure.newBuilder()
-            .setFunction(Measure.Function.valueOf(aggregation.kind().name()))
-            .setType(aggregation.type().toPlan(true))
-            .setDistinct(aggregation.distinct())
-            .addAllArguments(arguments(aggregation).stream().map(input::position).toList())
-            .addAllOrderBy(sortKeys(varying(aggregation.order()), input));
-    if (aggregation.kind() == Aggregation.Kind.STRING_AGG) {
-      measure.setSeparator(((Constant) aggregation.arguments().getLast()).asText());
-    }
-    if (!aggregation.filter().equals(Constant.TRUE)) {
-      measure.setFilter(input.position(aggregation.filter()));
-    }
-    return measure.build();
-  }
-
-  private static List<Order> varying(List<Order> order) {
-    return order.stream().filter(key -> !key.term().variables().isEmpty()).toList();
-  }
-
-  private static List<SortKey> sortKeys(List<Order> order, Lowered input) {
-    return order.stream()
-        .map(
-            key ->
-                SortKey.newBuilder()
-                    .setColumn(input.position(key.term()))
-                    .setDescending(key.descending())
-                    .setNullsFirst(key.nullsFirst())
-                    .build())
-        .toList();
   }
 }

@@ -10,7 +10,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.WindowCall;
-import org.muster.data.sql.distribute.Placed.Where;
+import org.muster.data.sql.distribute.PlacedTree.Where;
 import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.Home;
 import org.muster.data.sql.tree.Node;
@@ -48,27 +48,27 @@ final class Placer {
               && !Home.runs(join)
               && !Home.isConstant(join.right());
       case Node.Aggregate aggregate ->
-          aggregate.keys().values().stream().anyMatch(Placed::isWithinPrefix)
+          aggregate.keys().values().stream().anyMatch(PlacedTree::isWithinPrefix)
               && !Home.runs(aggregate.input());
       default -> false;
     };
   }
 
-  Placed place(Node node) {
+  PlacedTree place(Node node) {
     if (node instanceof Node.Exchange exchange) {
       return Shipping.arrived(exchange);
     }
     if (Home.isConstant(node)) {
-      return new Placed(node, Where.ANYWHERE);
+      return new PlacedTree(node, Where.ANYWHERE);
     }
     Optional<Set<Variable>> site = Home.siteColumns(node);
     if (site.isPresent()) {
-      return new Placed(node, Where.SITES, List.of(site.get()), false);
+      return new PlacedTree(node, Where.SITES, List.of(site.get()), false);
     }
     return switch (node) {
       case Node.Filter filter -> placeFilter(filter);
       case Node.Project project -> {
-        Placed input = place(project.input());
+        PlacedTree input = place(project.input());
         yield input.with(over(project, input), project.assignments());
       }
       case Node.Aggregate aggregate -> new AggregatePlacer(this, shipping).place(aggregate);
@@ -82,21 +82,21 @@ final class Placer {
     };
   }
 
-  static Node over(Node node, Placed input) {
+  static Node over(Node node, PlacedTree input) {
     return node.mapInputs(_ -> input.node());
   }
 
-  private Placed placeFilter(Node.Filter filter) {
-    Placed input =
+  private PlacedTree placeFilter(Node.Filter filter) {
+    PlacedTree input =
         filter.input() instanceof Node.Window window
             ? placeWindow(window, filter.condition())
             : place(filter.input());
     return input.with(over(filter, input));
   }
 
-  private Placed placeSort(Node.Sort sort) {
-    Placed input = place(sort.input());
-    Placed whole;
+  private PlacedTree placeSort(Node.Sort sort) {
+    PlacedTree input = place(sort.input());
+    PlacedTree whole;
     if (sort.keepsAllRows()) {
       // Pruning has removed every such sort but that of the result.
       whole = gatherResult(input);
@@ -109,7 +109,7 @@ final class Placer {
   }
 
   /** Bounds what a careless SELECT * can make the sites send. Groups are left to merge cheaply. */
-  private static Placed gatherResult(Placed rows) {
+  private static PlacedTree gatherResult(PlacedTree rows) {
     boolean raw =
         rows.where() == Where.SITES && !rows.node().contains(Node.Aggregate.class::isInstance);
     return raw
@@ -118,7 +118,7 @@ final class Placer {
   }
 
   /** The first rows of the whole are among the first rows of each part. */
-  private static Placed gatherFirst(Placed rows, List<Order> order, long count) {
+  private static PlacedTree gatherFirst(PlacedTree rows, List<Order> order, long count) {
     if (rows.isWhole()) {
       return rows;
     }
@@ -129,8 +129,8 @@ final class Placer {
         first.mapInputs(_ -> new Node.Received(first.outputs())));
   }
 
-  private Placed placeWindow(Node.Window window, Term filterAbove) {
-    Placed input = place(window.input());
+  private PlacedTree placeWindow(Node.Window window, Term filterAbove) {
+    PlacedTree input = place(window.input());
     if (!input.keepsTogether(window.partition())) {
       Node.Exchange.Route route = shipping.together(window.partition());
       Optional<Term> cutOff = cutOff(window, filterAbove);
@@ -173,14 +173,14 @@ final class Placer {
         .findFirst();
   }
 
-  private Placed placeUnion(Node.Union union) {
-    List<Placed> inputs = union.inputs().stream().map(this::place).toList();
-    boolean whole = inputs.stream().allMatch(Placed::isWhole);
+  private PlacedTree placeUnion(Node.Union union) {
+    List<PlacedTree> inputs = union.inputs().stream().map(this::place).toList();
+    boolean whole = inputs.stream().allMatch(PlacedTree::isWhole);
     List<Node.Union.Branch> branches = new ArrayList<>();
-    List<Placed> outputs = new ArrayList<>();
+    List<PlacedTree> outputs = new ArrayList<>();
     for (int i = 0; i < inputs.size(); i++) {
       Node.Union.Branch branch = union.branches().get(i);
-      Placed input = inputs.get(i);
+      PlacedTree input = inputs.get(i);
       if (!whole && input.where() != Where.PARTITIONS) {
         // Any key would do. Hashing needs one, even where the branch has no columns.
         Map<Variable, Term> columns = Terms.identity(Terms.variables(branch.values()));
@@ -196,14 +196,14 @@ final class Placer {
       outputs.add(input.with(input.node(), union.definitions(branch)));
     }
     Node placed = new Node.Union(union.outputs(), branches);
-    Placed first = outputs.getFirst();
+    PlacedTree first = outputs.getFirst();
     if (whole) {
-      return new Placed(placed, Where.ONE_PEER);
+      return new PlacedTree(placed, Where.ONE_PEER);
     }
     boolean alike =
         outputs.stream()
             .allMatch(
                 each -> each.keys().equals(first.keys()) && each.byPrefix() == first.byPrefix());
-    return alike ? first.with(placed) : new Placed(placed, Where.PARTITIONS);
+    return alike ? first.with(placed) : new PlacedTree(placed, Where.PARTITIONS);
   }
 }

@@ -46,32 +46,32 @@ final class Shipping {
   }
 
   /** Sends the rows. If they are partial groups, custodians merge them on the way. */
-  static Placed send(Placed source, Route route) {
+  static PlacedTree send(PlacedTree source, Route route) {
     return send(source, route, mergeOf(source.node()));
   }
 
-  static Placed send(Placed source, Route route, @Nullable Node merge) {
+  static PlacedTree send(PlacedTree source, Route route, @Nullable Node merge) {
     if (source.isWhole() && route.equals(GATHER)) {
-      return new Placed(source.node(), Placed.Where.ONE_PEER);
+      return new PlacedTree(source.node(), PlacedTree.Where.ONE_PEER);
     }
     return arrived(
         new Node.Exchange(
-            source.node(), route, source.where() == Placed.Where.SITES ? merge : null));
+            source.node(), route, source.where() == PlacedTree.Where.SITES ? merge : null));
   }
 
   /** Sends the rows, and merges them once more where they arrive, so that a join sees fewer. */
-  static Placed sendMerged(Placed source, Route route, @Nullable Node merge) {
-    Placed sent = send(source, route, merge);
+  static PlacedTree sendMerged(PlacedTree source, Route route, @Nullable Node merge) {
+    PlacedTree sent = send(source, route, merge);
     return merge == null || source.isWhole() ? sent : sent.with(merge.mapInputs(_ -> sent.node()));
   }
 
-  static Placed arrived(Node.Exchange exchange) {
+  static PlacedTree arrived(Node.Exchange exchange) {
     Route route = exchange.route();
     return route.equals(GATHER)
-        ? new Placed(exchange, Placed.Where.ONE_PEER)
-        : new Placed(
+        ? new PlacedTree(exchange, PlacedTree.Where.ONE_PEER)
+        : new PlacedTree(
             exchange,
-            Placed.Where.PARTITIONS,
+            PlacedTree.Where.PARTITIONS,
             route.keys().stream().<Set<Variable>>map(ImmutableSet::of).toList(),
             route.byPrefix());
   }

@@ -16,7 +16,7 @@ import org.muster.core.plan.Stage;
 import org.muster.data.sql.tree.Home;
 import org.muster.data.sql.tree.Node;
 import org.muster.data.sql.tree.Nulls;
-import org.muster.data.sql.tree.Query;
+import org.muster.data.sql.tree.QueryTree;
 import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
@@ -34,7 +34,7 @@ final class Stages {
 
   private Stages() {}
 
-  static Plan of(Query query) {
+  static Plan of(QueryTree query) {
     return new Stages().build(query);
   }
 
@@ -95,7 +95,7 @@ final class Stages {
                     pieces.get(number).exchange.getDistribution() == Exchange.Distribution.GATHER));
   }
 
-  private Plan build(Query query) {
+  private Plan build(QueryTree query) {
     Lowering lowering = new Lowering(this);
     List<Term> shown =
         query.columns().stream()

@@ -142,12 +142,11 @@ final class UnequalPairs {
     }
 
     Node build() {
-      Map<Variable, Aggregation> columns = new LinkedHashMap<>();
-      measures.forEach((measure, result) -> columns.put(result, measure));
+
       return new Node.Aggregate(
           summed.filter(List.of(Terms.isNotNull(column))),
           keys,
-          columns,
+          Aggregation.byColumn(measures),
           Node.Aggregate.Step.GROUPED);
     }
   }

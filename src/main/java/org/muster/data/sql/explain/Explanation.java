@@ -23,7 +23,7 @@ public final class Explanation {
   public static final String COLUMN = "QUERY PLAN";
 
   private final Plan plan;
-  private final Map<Integer, List<Described>> exchanges = new HashMap<>();
+  private final Map<Integer, List<DescribedColumn>> exchanges = new HashMap<>();
 
   private Explanation(Plan plan) {
     this.plan = plan;
@@ -75,7 +75,7 @@ public final class Explanation {
       parts.add(
           Outline.over("Shared rows " + shared + ", computed once", rows.columns(), List.of(rows)));
     }
-    List<Described> sent = new ArrayList<>();
+    List<DescribedColumn> sent = new ArrayList<>();
     for (int exchange = 0; exchange < plan.getExchangesCount(); exchange++) {
       if (plan.getExchanges(exchange).getStage() == number) {
         parts.add(exchange(exchange, context));
@@ -86,7 +86,7 @@ public final class Explanation {
       parts.add(Outline.over("Answer", List.of(), List.of(Outline.of(plan.getResult(), context))));
     }
     if (number == 0) {
-      Set<String> leaving = Described.from("", sent).sources();
+      Set<String> leaving = DescribedColumn.from("", sent).sources();
       parts.add(0, note("Columns that leave a site, in the form shown below", leaving));
       parts.add(
           1,
@@ -107,7 +107,8 @@ public final class Explanation {
         switch (exchange.getDistribution()) {
           case HASH ->
               (exchange.getByPrefix() ? "by the prefix of " : "by ")
-                  + Described.join(Outline.at(exchange.getKeysList(), source.columns()), ", ");
+                  + DescribedColumn.join(
+                      Outline.at(exchange.getKeysList(), source.columns()), ", ");
           case BROADCAST -> "to all partitions";
           case GATHER, UNRECOGNIZED -> "to one peer";
         };
@@ -115,7 +116,7 @@ public final class Explanation {
         "Exchange %d sends [%s] %s%s%s"
             .formatted(
                 number,
-                Described.join(source.columns(), ", "),
+                DescribedColumn.join(source.columns(), ", "),
                 route,
                 exchange.hasMerge() ? ", merged on the way" : "",
                 exchange.hasSpreadAgainst() ? ", spreading hot keys" : "");

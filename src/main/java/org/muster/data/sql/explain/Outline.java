@@ -23,17 +23,19 @@ import org.muster.core.schema.Schema;
 import org.muster.data.sql.distribute.Relations;
 
 /** A relation's columns, and one line for each of its operators, with inputs indented below. */
-record Outline(List<Described> columns, List<String> lines) {
+record Outline(List<DescribedColumn> columns, List<String> lines) {
   /**
    * What a stage's relations can refer to, and where the stored columns that they read are noted.
    */
   record Context(
-      Map<Integer, List<Described>> exchanges, List<List<Described>> shared, Set<String> read) {}
+      Map<Integer, List<DescribedColumn>> exchanges,
+      List<List<DescribedColumn>> shared,
+      Set<String> read) {}
 
   static Outline of(Relation relation, Context context) {
     List<Outline> inputs =
         Relations.inputs(relation).stream().map(input -> of(input, context)).toList();
-    List<Described> input = inputs.isEmpty() ? List.of() : inputs.getFirst().columns;
+    List<DescribedColumn> input = inputs.isEmpty() ? List.of() : inputs.getFirst().columns;
     return switch (relation.getKindCase()) {
       case SCAN ->
           scan(relation.getScan().getTable(), relation.getScan().getColumnsList(), context);
@@ -51,19 +53,19 @@ record Outline(List<Described> columns, List<String> lines) {
           over(
               "List of " + relation.getValues().getRowsCount(),
               IntStream.rangeClosed(1, relation.getValues().getTypesCount())
-                  .mapToObj(i -> Described.from("listed" + i, List.of()))
+                  .mapToObj(i -> DescribedColumn.from("listed" + i, List.of()))
                   .toList(),
               inputs);
       case FILTER ->
           over(
-              "Filter " + Described.of(relation.getFilter().getCondition(), input).text(),
+              "Filter " + DescribedColumn.of(relation.getFilter().getCondition(), input).text(),
               input,
               inputs);
       // A computed column is shown where it is used.
       case PROJECT ->
           new Outline(
               relation.getProject().getExpressionsList().stream()
-                  .map(each -> Described.of(each, input))
+                  .map(each -> DescribedColumn.of(each, input))
                   .toList(),
               inputs.getFirst().lines);
       case AGGREGATE -> aggregate(relation.getAggregate(), inputs.getFirst());
@@ -77,61 +79,61 @@ record Outline(List<Described> columns, List<String> lines) {
                   .toList(),
               inputs);
       case WINDOW -> {
-        List<Described> calls =
+        List<DescribedColumn> calls =
             relation.getWindow().getCallsList().stream().map(call -> window(call, input)).toList();
-        yield over("Window " + Described.join(calls, ", "), concat(input, calls), inputs);
+        yield over("Window " + DescribedColumn.join(calls, ", "), concat(input, calls), inputs);
       }
       case KIND_NOT_SET -> throw new IllegalArgumentException("an empty relation");
     };
   }
 
-  static Outline over(String line, List<Described> columns, List<Outline> inputs) {
+  static Outline over(String line, List<DescribedColumn> columns, List<Outline> inputs) {
     List<String> lines = new ArrayList<>(List.of(line));
     inputs.forEach(input -> input.lines.forEach(below -> lines.add("  " + below)));
     return new Outline(columns, lines);
   }
 
-  static List<Described> at(List<Integer> positions, List<Described> columns) {
+  static List<DescribedColumn> at(List<Integer> positions, List<DescribedColumn> columns) {
     return positions.stream().map(columns::get).toList();
   }
 
   private static Outline scan(Table table, List<Integer> positions, Context context) {
-    List<Described> columns = new ArrayList<>();
+    List<DescribedColumn> columns = new ArrayList<>();
     for (int position : positions) {
       String name = Schema.columns(table).get(position).getName();
       Set<String> sources =
           position == 0 ? ImmutableSet.of() : ImmutableSet.of(Schema.name(table) + "." + name);
       context.read.addAll(sources);
-      columns.add(new Described(name, sources));
+      columns.add(new DescribedColumn(name, sources));
     }
     return over(
-        "Scan " + Schema.name(table) + " (" + Described.join(columns, ", ") + ")",
+        "Scan " + Schema.name(table) + " (" + DescribedColumn.join(columns, ", ") + ")",
         columns,
         List.of());
   }
 
   private static Outline aggregate(Aggregate aggregate, Outline input) {
-    List<Described> keys = at(aggregate.getKeysList(), input.columns);
-    List<Described> measures =
+    List<DescribedColumn> keys = at(aggregate.getKeysList(), input.columns);
+    List<DescribedColumn> measures =
         aggregate.getMeasuresList().stream()
             .map(measure -> measure(measure, input.columns))
             .toList();
     String line =
-        (keys.isEmpty() ? "Aggregate" : "Group by " + Described.join(keys, ", "))
-            + (measures.isEmpty() ? "" : ": " + Described.join(measures, ", "));
+        (keys.isEmpty() ? "Aggregate" : "Group by " + DescribedColumn.join(keys, ", "))
+            + (measures.isEmpty() ? "" : ": " + DescribedColumn.join(measures, ", "));
     return over(line, concat(keys, measures), List.of(input));
   }
 
-  private static Described measure(Measure measure, List<Described> columns) {
-    List<Described> arguments = at(measure.getArgumentsList(), columns);
-    String function = Described.name(measure.getFunction());
-    String operands = arguments.isEmpty() ? "*" : Described.join(arguments, ", ");
+  private static DescribedColumn measure(Measure measure, List<DescribedColumn> columns) {
+    List<DescribedColumn> arguments = at(measure.getArgumentsList(), columns);
+    String function = DescribedColumn.name(measure.getFunction());
+    String operands = arguments.isEmpty() ? "*" : DescribedColumn.join(arguments, ", ");
     // Merging partial results does not make them something else.
     boolean merges = operands.startsWith(function + "(") && !function.equals("count");
     if (merges && !measure.getDistinct() && !measure.hasFilter()) {
       return arguments.getFirst();
     }
-    List<Described> filter =
+    List<DescribedColumn> filter =
         measure.hasFilter() ? List.of(columns.get(measure.getFilter())) : List.of();
     String text =
         function
@@ -140,55 +142,62 @@ record Outline(List<Described> columns, List<String> lines) {
             + operands
             + ")"
             + (filter.isEmpty() ? "" : " where " + filter.getFirst().text());
-    return Described.from(
+    return DescribedColumn.from(
         text, concat(concat(arguments, filter), sortColumns(measure.getOrderByList(), columns)));
   }
 
   private static Outline join(Join join, List<Outline> inputs) {
-    List<Described> left = inputs.getFirst().columns;
-    List<Described> both = concat(left, inputs.getLast().columns);
-    List<Described> conditions =
-        join.getConditionsList().stream().map(condition -> Described.of(condition, both)).toList();
-    List<Described> columns =
+    List<DescribedColumn> left = inputs.getFirst().columns;
+    List<DescribedColumn> both = concat(left, inputs.getLast().columns);
+    List<DescribedColumn> conditions =
+        join.getConditionsList().stream()
+            .map(condition -> DescribedColumn.of(condition, both))
+            .toList();
+    List<DescribedColumn> columns =
         switch (join.getKind()) {
           case SEMI, ANTI -> left;
-          case MARK -> concat(left, List.of(Described.from("matched", conditions)));
+          case MARK -> concat(left, List.of(DescribedColumn.from("matched", conditions)));
           default -> both;
         };
     return over(
         "Join ("
-            + Described.name(join.getKind())
+            + DescribedColumn.name(join.getKind())
             + ")"
-            + (conditions.isEmpty() ? "" : " on " + Described.join(conditions, " AND ")),
+            + (conditions.isEmpty() ? "" : " on " + DescribedColumn.join(conditions, " AND ")),
         columns,
         inputs);
   }
 
-  private static String sort(Sort sort, List<Described> columns) {
+  private static String sort(Sort sort, List<DescribedColumn> columns) {
     return (sort.hasLimit() ? "First " + sort.getLimit() : "All")
         + (sort.getOffset() > 0 ? " after " + sort.getOffset() : "")
         + order(" by ", sort.getKeysList(), columns);
   }
 
-  private static Described window(WindowCall call, List<Described> columns) {
-    List<Described> arguments =
-        call.getArgumentsList().stream().map(argument -> Described.of(argument, columns)).toList();
-    Described function =
+  private static DescribedColumn window(WindowCall call, List<DescribedColumn> columns) {
+    List<DescribedColumn> arguments =
+        call.getArgumentsList().stream()
+            .map(argument -> DescribedColumn.of(argument, columns))
+            .toList();
+    DescribedColumn function =
         call.hasMeasure()
             ? measure(call.getMeasure(), columns)
-            : Described.from(
-                Described.name(call.getFunction()) + "(" + Described.join(arguments, ", ") + ")",
+            : DescribedColumn.from(
+                DescribedColumn.name(call.getFunction())
+                    + "("
+                    + DescribedColumn.join(arguments, ", ")
+                    + ")",
                 arguments);
-    List<Described> partition = at(call.getPartitionByList(), columns);
+    List<DescribedColumn> partition = at(call.getPartitionByList(), columns);
     String over =
-        (partition.isEmpty() ? "" : "each " + Described.join(partition, ", "))
+        (partition.isEmpty() ? "" : "each " + DescribedColumn.join(partition, ", "))
             + order(" by ", call.getOrderByList(), columns);
-    return Described.from(
+    return DescribedColumn.from(
         function.text() + " over (" + over.strip() + ")",
         concat(concat(List.of(function), partition), sortColumns(call.getOrderByList(), columns)));
   }
 
-  private static String order(String prefix, List<SortKey> keys, List<Described> columns) {
+  private static String order(String prefix, List<SortKey> keys, List<DescribedColumn> columns) {
     StringJoiner text = new StringJoiner(", ", prefix, "").setEmptyValue("");
     keys.forEach(
         key ->
@@ -196,22 +205,25 @@ record Outline(List<Described> columns, List<String> lines) {
     return text.toString();
   }
 
-  private static List<Described> sortColumns(List<SortKey> keys, List<Described> columns) {
+  private static List<DescribedColumn> sortColumns(
+      List<SortKey> keys, List<DescribedColumn> columns) {
     return at(keys.stream().map(SortKey::getColumn).toList(), columns);
   }
 
-  private static Described either(List<Outline> inputs, int position) {
-    List<Described> options = inputs.stream().map(input -> input.columns.get(position)).toList();
+  private static DescribedColumn either(List<Outline> inputs, int position) {
+    List<DescribedColumn> options =
+        inputs.stream().map(input -> input.columns.get(position)).toList();
     List<String> texts =
         options.stream()
-            .map(Described::text)
+            .map(DescribedColumn::text)
             .filter(text -> !text.equals("NULL"))
             .distinct()
             .toList();
-    return Described.from(texts.isEmpty() ? "NULL" : String.join(" or ", texts), options);
+    return DescribedColumn.from(texts.isEmpty() ? "NULL" : String.join(" or ", texts), options);
   }
 
-  private static List<Described> concat(List<Described> first, List<Described> second) {
+  private static List<DescribedColumn> concat(
+      List<DescribedColumn> first, List<DescribedColumn> second) {
     return ImmutableList.copyOf(Iterables.concat(first, second));
   }
 }

@@ -3,7 +3,7 @@ package org.muster.data.sql.rewrite;
 import com.google.common.collect.ImmutableList;
 import java.util.List;
 import org.muster.data.sql.tree.Node;
-import org.muster.data.sql.tree.Query;
+import org.muster.data.sql.tree.QueryTree;
 
 /** Applies the rules, in phases. */
 public final class Optimizer {
@@ -26,7 +26,7 @@ public final class Optimizer {
 
   private Optimizer() {}
 
-  public static Query optimize(Query query) {
+  public static QueryTree optimize(QueryTree query) {
     Node node = query.root();
     for (int pass = 0; pass < 2; pass++) {
       node = PruneColumns.prune(repeat(node, FILTERING), query.columns());

@@ -16,8 +16,7 @@ final class RemoveRedundantAggregate implements Rule {
   public Node apply(Node node) {
     if (!(node instanceof Node.Aggregate aggregate)
         || aggregate.step() == Node.Aggregate.Step.SCALAR
-        || !aggregate.measures().values().stream()
-            .allMatch(measure -> measure.kind().compareTo(Aggregation.Kind.BIT_OR) <= 0)
+        || !aggregate.measures().values().stream().allMatch(measure -> measure.kind().merges())
         || !Uniqueness.holds(aggregate.input(), Uniqueness.plain(aggregate.keys().values()))) {
       return node;
     }

@@ -76,8 +76,8 @@ record Simplifier(Set<Variable> notNull) {
   }
 
   private Term simplifyCall(Apply call) {
-    if (!(Folding.foldCall(call) instanceof Apply _)) {
-      return Folding.foldCall(call);
+    if (Folding.foldCall(call) instanceof Constant folded) {
+      return folded;
     }
     List<Term> arguments = call.arguments();
     return switch (call.operator()) {

@@ -1,8 +1,10 @@
 package org.muster.data.sql.tree;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /** One aggregate function over the rows for which {@code filter} is true. */
@@ -31,7 +33,15 @@ public record Aggregation(
     /** The values on either side of the given fraction, between which percentile_cont lies. */
     PERCENTILE_BELOW,
     PERCENTILE_ABOVE,
-    MODE
+    MODE;
+
+    /** Whether the result over some rows can be combined with the result over others. */
+    public boolean merges() {
+      return switch (this) {
+        case COUNT, SUM, MIN, MAX, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR -> true;
+        case STRING_AGG, COVARIANCE, PERCENTILE, PERCENTILE_BELOW, PERCENTILE_ABOVE, MODE -> false;
+      };
+    }
   }
 
   public static final Aggregation COUNT_ROWS = of(Kind.COUNT, SqlType.BIGINT);
@@ -67,7 +77,7 @@ public record Aggregation(
 
   /** Whether results over any parts of the rows can be combined into the result over all. */
   public boolean isMergeable() {
-    return !distinct && kind.compareTo(Kind.BIT_OR) <= 0;
+    return !distinct && kind.merges();
   }
 
   /** Whether repeating a row leaves the result as it is. */
@@ -76,7 +86,10 @@ public record Aggregation(
   }
 
   public boolean isOrderStatistic() {
-    return kind.compareTo(Kind.PERCENTILE) >= 0;
+    return switch (kind) {
+      case PERCENTILE, PERCENTILE_BELOW, PERCENTILE_ABOVE, MODE -> true;
+      default -> false;
+    };
   }
 
   /** Combines partial results. Counts combine to NULL, not zero, when there are none. */
@@ -88,5 +101,12 @@ public record Aggregation(
     boolean picks = kind == Kind.MIN || kind == Kind.MAX;
     return new Variable(
         kind.name().toLowerCase(Locale.ROOT), type, picks ? Variety.of(argument()) : Variety.MANY);
+  }
+
+  /** Measures that were collected with their columns, as a node holds them. */
+  public static Map<Variable, Aggregation> byColumn(Map<Aggregation, Variable> collected) {
+    Map<Variable, Aggregation> measures = new LinkedHashMap<>();
+    collected.forEach((measure, column) -> measures.put(column, measure));
+    return measures;
   }
 }

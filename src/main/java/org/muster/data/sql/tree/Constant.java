@@ -40,7 +40,8 @@ public record Constant(SqlType type, @Nullable Object value) implements Term {
   /** An exact numeric if it fits in one. */
   public static Constant numeric(BigDecimal value) {
     int scale = Math.max(0, value.scale());
-    return scale > SqlType.MAX_SCALE || value.precision() - value.scale() + scale > 38
+    return scale > SqlType.MAX_SCALE
+            || value.precision() - value.scale() + scale > SqlType.MAX_DIGITS
         ? new Constant(SqlType.QUOTIENT, value.doubleValue())
         : new Constant(SqlType.numeric(scale), value.setScale(scale));
   }

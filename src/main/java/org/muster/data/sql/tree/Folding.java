@@ -51,7 +51,7 @@ public final class Folding {
   private static @Nullable Term cast(Constant constant, SqlType type) {
     SqlType from = constant.type();
     if (from.equals(SqlType.TEXT)) {
-      Constant parsed = Parsing.parse(constant.asText(), type);
+      Constant parsed = ValueText.parse(constant.asText(), type);
       return parsed.type().equals(type) ? parsed : null;
     }
     if (from.isAddress() && type.isAddress() && !type.equals(SqlType.INET)) {
@@ -95,7 +95,8 @@ public final class Folding {
   private static @Nullable Term exact(BigDecimal value, SqlType type) {
     BigDecimal rounded = value.setScale(type.scale(), RoundingMode.HALF_UP);
     return switch (type.kind()) {
-      case NUMERIC -> rounded.precision() <= 38 ? new Constant(type, rounded) : null;
+      case NUMERIC ->
+          rounded.precision() <= SqlType.MAX_DIGITS ? new Constant(type, rounded) : null;
       case INTEGER -> Constant.integer(rounded.intValueExact());
       default -> new Constant(type, rounded.longValueExact());
     };

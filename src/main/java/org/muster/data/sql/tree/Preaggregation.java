@@ -29,10 +29,12 @@ public final class Preaggregation {
   }
 
   public Node.Aggregate build() {
-    Map<Variable, Aggregation> columns = new LinkedHashMap<>();
-    measures.forEach((measure, column) -> columns.put(column, measure));
+
     return new Node.Aggregate(
-        input, new LinkedHashMap<>(keys), columns, Node.Aggregate.Step.PARTIAL);
+        input,
+        new LinkedHashMap<>(keys),
+        Aggregation.byColumn(measures),
+        Node.Aggregate.Step.PARTIAL);
   }
 
   /**
@@ -44,6 +46,10 @@ public final class Preaggregation {
       Node input,
       Map<Variable, Term> keys,
       Map<Variable, Aggregation> measures) {
+    // Readers of a partial count only add it up, so there NULL does as well as zero.
+    if (original.step() == Node.Aggregate.Step.PARTIAL) {
+      return new Node.Aggregate(input, keys, measures, original.step());
+    }
     Map<Variable, Term> outputs = Terms.identity(original.outputs());
     Map<Variable, Aggregation> renamed = new LinkedHashMap<>();
     measures.forEach(
@@ -59,10 +65,6 @@ public final class Preaggregation {
           }
         });
     Node aggregate = new Node.Aggregate(input, keys, renamed, original.step());
-    // Readers of a partial count only add it up, so there NULL does as well as zero.
-    if (original.step() == Node.Aggregate.Step.PARTIAL) {
-      return new Node.Aggregate(input, keys, measures, original.step());
-    }
     return renamed.keySet().equals(measures.keySet())
         ? aggregate
         : new Node.Project(aggregate, outputs);

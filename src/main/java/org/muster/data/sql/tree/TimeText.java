@@ -44,7 +44,7 @@ public final class TimeText {
     Matcher parts = TIMESTAMP.matcher(text.strip());
     if (!parts.matches()) {
       throw new Rejection(
-          Parsing.invalid(text, SqlType.TIMESTAMP).getMessage()
+          ValueText.invalid(text, SqlType.TIMESTAMP).getMessage()
               + "; write it as '2027-01-04 13:00:00'");
     }
     try {
@@ -58,11 +58,11 @@ public final class TimeText {
       ZoneOffset zone = parts.group(7) == null ? ZoneOffset.UTC : ZoneOffset.of(parts.group(7));
       long seconds = times(parts.group(6), SECOND);
       if (seconds > MINUTE) {
-        throw Parsing.invalid(text, SqlType.TIMESTAMP);
+        throw ValueText.invalid(text, SqlType.TIMESTAMP);
       }
       return minute.toEpochSecond(zone) * SECOND + seconds;
     } catch (DateTimeException e) {
-      throw Parsing.invalid(text, SqlType.TIMESTAMP);
+      throw ValueText.invalid(text, SqlType.TIMESTAMP);
     }
   }
 
@@ -72,7 +72,7 @@ public final class TimeText {
       try {
         return TimeUnit.MICROSECONDS.convert(Duration.parse(text));
       } catch (DateTimeException e) {
-        throw Parsing.invalid(written, SqlType.INTERVAL);
+        throw ValueText.invalid(written, SqlType.INTERVAL);
       }
     }
     boolean ago = text.endsWith(" ago");
@@ -100,7 +100,7 @@ public final class TimeText {
       end = part.end();
     }
     if (end == 0 || end < text.length()) {
-      throw Parsing.invalid(written, SqlType.INTERVAL);
+      throw ValueText.invalid(written, SqlType.INTERVAL);
     }
     return ago ? -total : total;
   }

@@ -1,4 +1,4 @@
-package org.muster.data.sql.bind;
+package org.muster.data.sql.decorrelate;
 
 import static java.util.Objects.requireNonNull;
 
@@ -19,6 +19,7 @@ import org.muster.data.sql.tree.Aggregation;
 import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.Node;
 import org.muster.data.sql.tree.Nodes;
+import org.muster.data.sql.tree.Ranking;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
 import org.muster.data.sql.tree.Variable;
@@ -30,7 +31,7 @@ import org.muster.data.sql.tree.Variable;
  * every combination of outer values (the domain), with those values as further columns, and joined
  * back on them: the method of Neumann and Kemper, "Unnesting Arbitrary Queries".
  */
-final class Decorrelation {
+public final class Decorrelation {
   /** Rows for all outer values, and the column that holds each outer column's value. */
   private record Unnested(Node node, Map<Variable, Variable> columns) {
     Term localize(Term term) {
@@ -54,11 +55,11 @@ final class Decorrelation {
    * An outer column's value, as a term that is not itself a column. A subquery that selects or
    * groups by it then makes a new column, rather than seeming to define the outer one.
    */
-  static Term outerReference(Variable column) {
+  public static Term outerReference(Variable column) {
     return Terms.compute(Operator.COALESCE, column);
   }
 
-  static Node join(Node.Join written) {
+  public static Node join(Node.Join written) {
     Set<Variable> outer = Nodes.freeVariables(written.right());
     outer.retainAll(written.left().outputs());
     if (outer.isEmpty()) {
@@ -70,7 +71,7 @@ final class Decorrelation {
             written.left(),
             Nodes.mapAllTerms(written.right(), term -> term.replace(references::get)));
     List<Term> conditions = new ArrayList<>(join.conditions());
-    Hoisted hoisted = Hoisted.from(join.right(), outer);
+    HoistedSubquery hoisted = HoistedSubquery.from(join.right(), outer);
     if (join.kind().onlyTests() && hoisted.isFreeOf(outer)) {
       conditions.replaceAll(condition -> condition.substitute(hoisted.definitions()));
       conditions.addAll(hoisted.conditions());
@@ -82,7 +83,7 @@ final class Decorrelation {
   }
 
   /** How to read each count when an outer join found no group for it. */
-  static Map<Variable, Term> zeroForMissingCounts(Map<Variable, Aggregation> measures) {
+  public static Map<Variable, Term> zeroForMissingCounts(Map<Variable, Aggregation> measures) {
     Map<Variable, Term> counts = new LinkedHashMap<>();
     measures.forEach(
         (column, measure) -> {
@@ -94,7 +95,7 @@ final class Decorrelation {
   }
 
   private Unnested unnest(Node node) {
-    Hoisted hoisted = Hoisted.from(node, outer);
+    HoistedSubquery hoisted = HoistedSubquery.from(node, outer);
     if (hoisted.isFreeOf(outer)) {
       return unnestHoisted(node, hoisted);
     }
@@ -108,7 +109,7 @@ final class Decorrelation {
   }
 
   /** Where each outer column is equated with an inner term, that term stands in for the domain. */
-  private Unnested unnestHoisted(Node node, Hoisted hoisted) {
+  private Unnested unnestHoisted(Node node, HoistedSubquery hoisted) {
     Map<Variable, Term> standIns = new HashMap<>();
     for (Term condition : hoisted.conditions()) {
       List<Term> pair = condition.argumentsOf(Operator.EQUAL);

@@ -1,4 +1,4 @@
-package org.muster.data.sql.bind;
+package org.muster.data.sql.typing;
 
 import java.math.BigDecimal;
 import java.util.List;
@@ -14,7 +14,7 @@ import org.muster.data.sql.tree.Terms;
  * Quotients and variances of exact numbers. A query computes with them as doubles, which is fast.
  * One that goes straight into the answer is written out instead, with the digits PostgreSQL gives.
  */
-final class Digits {
+public final class Digits {
   /** Below this a double has digits to spare, and writing them all out is not worth its cost. */
   private static final double LARGE = 1e9;
 
@@ -32,12 +32,12 @@ final class Digits {
             Terms.cast(divisor, SqlType.DOUBLE)));
   }
 
-  static Term asQuotient(Term digits) {
+  public static Term asQuotient(Term digits) {
     return Arithmetic.quotient(Terms.cast(digits, SqlType.DOUBLE));
   }
 
   /** The term with all its digits, if it came from one of the above. */
-  static Optional<Term> inFull(Term term) {
+  public static Optional<Term> inFull(Term term) {
     if (!term.is(Operator.SIGNIFICANT_DIGITS)) {
       return Optional.empty();
     }
@@ -56,7 +56,7 @@ final class Digits {
    * A key to sort by before such a term, since large quotients that are shown to differ may be one
    * double. All small ones tie on it, and so do those too large for it to hold.
    */
-  static Optional<Term> finerKey(Term term) {
+  public static Optional<Term> finerKey(Term term) {
     return inFull(term)
         .map(
             digits -> {
@@ -75,7 +75,7 @@ final class Digits {
   }
 
   /** The term, or if it rounds a quotient to a whole number, one that gets every digit right. */
-  static Term roundedExactly(Term term) {
+  public static Term roundedExactly(Term term) {
     if (!term.is(Operator.ROUND)) {
       return term;
     }

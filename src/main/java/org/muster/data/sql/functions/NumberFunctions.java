@@ -1,6 +1,5 @@
-package org.muster.data.sql.bind;
+package org.muster.data.sql.functions;
 
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.muster.core.plan.Call.Operator;
@@ -10,6 +9,9 @@ import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
+import org.muster.data.sql.typing.Arithmetic;
+import org.muster.data.sql.typing.Comparisons;
+import org.muster.data.sql.typing.Conversions;
 
 /** Arithmetic, bits and rounding. */
 final class NumberFunctions {
@@ -72,23 +74,6 @@ final class NumberFunctions {
     functions.add("width_bucket", 4, NumberFunctions::widthBucket);
   }
 
-  /** Rounds a numeric to so many digits after the point, in the operator's direction. */
-  static Term toDigits(Operator operator, Term number, int digits) {
-    if (Math.abs(digits) > SqlType.MAX_SCALE) {
-      throw new Rejection("a number can be rounded to at most " + SqlType.MAX_SCALE + " digits");
-    }
-    if (number.type().isExact() && digits >= number.type().scale()) {
-      return Conversions.cast(number, SqlType.numeric(digits));
-    }
-    if (digits == 0) {
-      return Apply.of(operator, SqlType.WHOLE, number);
-    }
-    Term shifted =
-        Arithmetic.multiply(number, Constant.numeric(BigDecimal.ONE.movePointRight(digits)));
-    return Arithmetic.multiply(
-        toDigits(operator, shifted, 0), Constant.numeric(BigDecimal.ONE.movePointLeft(digits)));
-  }
-
   static Term shift(Operator operator, Arguments call) {
     return Terms.compute(operator, whole(call, 0), call.integer(1));
   }
@@ -128,7 +113,7 @@ final class NumberFunctions {
   private static Term rounding(Operator operator, Arguments call) {
     Term number = call.size() == 1 ? integerAsDouble(call.number(0)) : call.number(0);
     if (!number.type().equals(SqlType.DOUBLE)) {
-      return toDigits(
+      return Arithmetic.toDigits(
           operator,
           number,
           call.size() == 1 ? 0 : (int) call.constant(1, SqlType.INTEGER).asLong());

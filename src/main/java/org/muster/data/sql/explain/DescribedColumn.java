@@ -19,7 +19,7 @@ import org.muster.core.plan.Type;
 import org.muster.core.schema.IpAddress;
 
 /** A column as text, with the stored columns that its values are computed from. */
-record Described(String text, Set<String> sources) {
+record DescribedColumn(String text, Set<String> sources) {
   private static final int MAX_TEXT = 300;
   private static final int MAX_ARGUMENTS = 8;
 
@@ -44,17 +44,17 @@ record Described(String text, Set<String> sources) {
           .put(Operator.BIT_OR, " | ")
           .buildOrThrow();
 
-  Described {
+  DescribedColumn {
     text = Ascii.truncate(text, MAX_TEXT, "...");
   }
 
-  static Described from(String text, List<Described> parts) {
+  static DescribedColumn from(String text, List<DescribedColumn> parts) {
     Set<String> sources = new TreeSet<>();
     parts.forEach(part -> sources.addAll(part.sources));
-    return new Described(text, sources);
+    return new DescribedColumn(text, sources);
   }
 
-  static Described of(Expression expression, List<Described> columns) {
+  static DescribedColumn of(Expression expression, List<DescribedColumn> columns) {
     if (expression.hasColumn()) {
       return columns.get(expression.getColumn());
     }
@@ -62,7 +62,7 @@ record Described(String text, Set<String> sources) {
       return from(literal(expression.getLiteral(), expression.getType()), List.of());
     }
     Operator operator = expression.getCall().getOperator();
-    List<Described> arguments =
+    List<DescribedColumn> arguments =
         expression.getCall().getArgumentsList().stream()
             .map(argument -> of(argument, columns))
             .toList();
@@ -90,8 +90,8 @@ record Described(String text, Set<String> sources) {
     };
   }
 
-  static String join(List<Described> columns, String separator) {
-    return columns.stream().map(Described::text).collect(Collectors.joining(separator));
+  static String join(List<DescribedColumn> columns, String separator) {
+    return columns.stream().map(DescribedColumn::text).collect(Collectors.joining(separator));
   }
 
   static String name(Enum<?> constant) {

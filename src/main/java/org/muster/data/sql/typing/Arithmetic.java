@@ -1,5 +1,6 @@
-package org.muster.data.sql.bind;
+package org.muster.data.sql.typing;
 
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -13,26 +14,26 @@ import org.muster.data.sql.tree.Terms;
 import org.muster.data.sql.tree.TimeText;
 
 /** The operators + - * / % on numbers and times, with PostgreSQL's result types. */
-final class Arithmetic {
+public final class Arithmetic {
   private Arithmetic() {}
 
-  static Term add(Term left, Term right) {
+  public static Term add(Term left, Term right) {
     return apply(Operator.ADD, left, right);
   }
 
-  static Term subtract(Term left, Term right) {
+  public static Term subtract(Term left, Term right) {
     return apply(Operator.SUBTRACT, left, right);
   }
 
-  static Term multiply(Term left, Term right) {
+  public static Term multiply(Term left, Term right) {
     return apply(Operator.MULTIPLY, left, right);
   }
 
-  static Term divide(Term left, Term right) {
+  public static Term divide(Term left, Term right) {
     return apply(Operator.DIVIDE, left, right);
   }
 
-  static Term modulo(Term left, Term right) {
+  public static Term modulo(Term left, Term right) {
     return apply(Operator.MODULO, left, right);
   }
 
@@ -40,12 +41,28 @@ final class Arithmetic {
    * A double as a numeric. Keeping 15 digits drops the noise of binary fractions, so that 0.1 * 3
    * equals 0.3 and 2.675 rounds to 2.68, as they do in decimal.
    */
-  static Term quotient(Term value) {
+  public static Term quotient(Term value) {
     return Apply.of(Operator.SIGNIFICANT_DIGITS, SqlType.QUOTIENT, value);
   }
 
-  static Term microseconds(Term interval) {
+  public static Term microseconds(Term interval) {
     return Conversions.cast(interval, SqlType.BIGINT);
+  }
+
+  /** Rounds a numeric to so many digits after the point, in the operator's direction. */
+  public static Term toDigits(Operator operator, Term number, int digits) {
+    if (Math.abs(digits) > SqlType.MAX_SCALE) {
+      throw new Rejection("a number can be rounded to at most " + SqlType.MAX_SCALE + " digits");
+    }
+    if (number.type().isExact() && digits >= number.type().scale()) {
+      return Conversions.cast(number, SqlType.numeric(digits));
+    }
+    if (digits == 0) {
+      return Apply.of(operator, SqlType.WHOLE, number);
+    }
+    Term shifted = multiply(number, Constant.numeric(BigDecimal.ONE.movePointRight(digits)));
+    return multiply(
+        toDigits(operator, shifted, 0), Constant.numeric(BigDecimal.ONE.movePointLeft(digits)));
   }
 
   private static Term apply(Operator operator, Term writtenLeft, Term writtenRight) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import org.muster.core.plan.Call.Operator;
+import org.muster.data.sql.functions.Arguments;
 import org.muster.data.sql.syntax.Rejection;
 import org.muster.data.sql.syntax.Syntax;
 import org.muster.data.sql.tree.Aggregation;
@@ -16,12 +17,14 @@ import org.muster.data.sql.tree.Order;
 import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
+import org.muster.data.sql.typing.Arithmetic;
+import org.muster.data.sql.typing.Conversions;
 
 /**
  * Binds one call of an aggregate function, over a group or a window, as a term over simpler
  * aggregates. Those are mostly sums and counts, which merge exactly in any order.
  */
-final class Aggregates {
+final class AggregateBinder {
   static final Set<String> NAMES =
       ImmutableSet.of(
           "count",
@@ -60,9 +63,9 @@ final class Aggregates {
   private final Term filter;
   private final List<Order> order;
 
-  private Aggregates(Syntax call, TermBinder binder, Function<Aggregation, Term> collector) {
+  private AggregateBinder(Syntax call, TermBinder binder, Function<Aggregation, Term> collector) {
     this.collector = collector;
-    String name = Functions.nameOf(call);
+    String name = FunctionCalls.nameOf(call);
     List<Syntax> children = call.children("children");
     distinct = call.flag("distinct");
     boolean countsRows =
@@ -76,9 +79,7 @@ final class Aggregates {
     String filterField = call.has("filter_expr") ? "filter_expr" : "filter";
     filter = call.has(filterField) ? binder.condition(call.child(filterField)) : Constant.TRUE;
     List<Term> guarded = terms.stream().map(this::guard).toList();
-    arguments =
-        new Arguments(
-            name, countsRows && !distinct ? List.of() : guarded, binder.scope().statement());
+    arguments = binder.arguments(name, countsRows && !distinct ? List.of() : guarded);
     order =
         call.child("order_bys").children("orders").stream()
             .map(key -> Modifiers.order(key, guard(binder.bind(key.child("expression")))))
@@ -86,12 +87,12 @@ final class Aggregates {
   }
 
   static boolean isAggregate(Syntax call) {
-    return NAMES.contains(Functions.nameOf(call));
+    return NAMES.contains(FunctionCalls.nameOf(call));
   }
 
   /** The collector computes an aggregation, and gives the column that holds it. */
   static Term bind(Syntax call, TermBinder binder, Function<Aggregation, Term> collector) {
-    return new Aggregates(call, binder, collector).bind();
+    return new AggregateBinder(call, binder, collector).bind();
   }
 
   /** Arguments are computed before the filter is applied, which may be there to protect them. */

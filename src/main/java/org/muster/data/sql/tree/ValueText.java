@@ -7,8 +7,8 @@ import org.muster.core.schema.IpNetwork;
 import org.muster.data.sql.syntax.Rejection;
 
 /** Reads a value from its text, as PostgreSQL would. */
-public final class Parsing {
-  private Parsing() {}
+public final class ValueText {
+  private ValueText() {}
 
   /** A numeric gets the scale that it was written with, and an inet may turn out to be PREFIXED. */
   public static Constant parse(String text, SqlType type) {

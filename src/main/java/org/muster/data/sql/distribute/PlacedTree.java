@@ -16,7 +16,7 @@ import org.muster.data.sql.tree.Variable;
  * A tree, and where its rows are. Rows that agree on one column from each set of {@code keys} are
  * in the same place; with no sets, nothing is known.
  */
-record Placed(Node node, Where where, List<Set<Variable>> keys, boolean byPrefix) {
+record PlacedTree(Node node, Where where, List<Set<Variable>> keys, boolean byPrefix) {
   /** With hashing by prefix, this many leading bits choose the partition. */
   static final int IPV4_PREFIX = 20;
 
@@ -30,21 +30,21 @@ record Placed(Node node, Where where, List<Set<Variable>> keys, boolean byPrefix
     ONE_PEER
   }
 
-  Placed {
+  PlacedTree {
     keys = keys.stream().anyMatch(Set::isEmpty) ? List.of() : keys;
   }
 
-  Placed(Node node, Where where) {
+  PlacedTree(Node node, Where where) {
     this(node, where, List.of(), false);
   }
 
   /** Another tree in the same place, whose rows keep the columns that matter. */
-  Placed with(Node other) {
-    return new Placed(other, where, keys, byPrefix);
+  PlacedTree with(Node other) {
+    return new PlacedTree(other, where, keys, byPrefix);
   }
 
   /** Another tree in the same place, whose columns are these terms over the present ones. */
-  Placed with(Node other, Map<Variable, Term> assignments) {
+  PlacedTree with(Node other, Map<Variable, Term> assignments) {
     List<Set<Variable>> carried =
         keys.stream()
             .<Set<Variable>>map(
@@ -52,7 +52,7 @@ record Placed(Node node, Where where, List<Set<Variable>> keys, boolean byPrefix
                     new LinkedHashSet<>(
                         Maps.filterValues(assignments, term -> follows(term, key)).keySet()))
             .toList();
-    return new Placed(other, where, carried, byPrefix);
+    return new PlacedTree(other, where, carried, byPrefix);
   }
 
   boolean isWhole() {

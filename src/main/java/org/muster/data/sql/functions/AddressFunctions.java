@@ -1,20 +1,20 @@
-package org.muster.data.sql.bind;
+package org.muster.data.sql.functions;
 
 import com.google.common.collect.ImmutableSet;
-import java.util.List;
 import java.util.stream.Stream;
 import org.muster.core.plan.Call.Operator;
 import org.muster.data.sql.syntax.Rejection;
-import org.muster.data.sql.syntax.Syntax;
 import org.muster.data.sql.tree.Apply;
 import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.Nulls;
 import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
+import org.muster.data.sql.typing.Conversions;
+import org.muster.data.sql.typing.ExplicitCasts;
 
 /** Functions on addresses and networks. */
-final class AddressFunctions {
+public final class AddressFunctions {
   private static final int DEFAULT_IPV6_BITS = 48;
 
   private AddressFunctions() {}
@@ -53,7 +53,7 @@ final class AddressFunctions {
         call -> Terms.test(Operator.EQUAL, family(call.address(0)), family(call.address(1))));
     functions.add("masklen", 1, call -> length(call.address(0)));
     functions.add("host", 1, call -> Apply.of(Operator.HOST, SqlType.TEXT, call.address(0)));
-    functions.add("text", 1, call -> Casts.cast(call.get(0), SqlType.TEXT));
+    functions.add("text", 1, call -> ExplicitCasts.cast(call.get(0), SqlType.TEXT));
     functions.add(
         "set_masklen",
         2,
@@ -62,19 +62,13 @@ final class AddressFunctions {
             throw new Rejection(
                 "an inet is a single address here; write subnet(ip, bits) or network(set_masklen(ip, bits))");
           }
-          return subnet(call.address(0), call.integer(1), call.integer(1));
+          return withLength(call);
         });
   }
 
-  /** network(x) or x::cidr. Directly within these, set_masklen may be given an address. */
-  static Term network(Syntax operand, TermBinder binder) {
-    List<Syntax> children = operand.children("children");
-    if (operand.is("function_name", "set_masklen") && children.size() == 2) {
-      Arguments call =
-          new Arguments("set_masklen", binder.bindAll(children), binder.scope().statement());
-      return subnet(call.address(0), call.integer(1), call.integer(1));
-    }
-    return Casts.cast(binder.bind(operand), SqlType.CIDR);
+  /** set_masklen of an address, which gives a network. */
+  public static Term withLength(Arguments call) {
+    return subnet(call.address(0), call.integer(1), call.integer(1));
   }
 
   private static boolean isShift(Arguments call) {

@@ -1,4 +1,4 @@
-package org.muster.data.sql.bind;
+package org.muster.data.sql.functions;
 
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
@@ -10,14 +10,14 @@ import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
 
 /** LIKE, and the regular expressions that mean the same to PostgreSQL and to the engine. */
-final class Patterns {
+final class PatternFunctions {
   private static final Pattern ESCAPE_OR_GROUP =
       Pattern.compile("\\\\.|\\(\\?.|\\[\\[[.=]|[*+?}]\\+");
   private static final Pattern COMMON = Pattern.compile("\\\\[dDsSwWnrt\\p{Punct} ]|\\(\\?:");
   private static final Pattern CHOICE = Pattern.compile("(?<!\\\\)(\\||[*+?}]\\?|\\)[*?{])");
   private static final Pattern CAPTURE = Pattern.compile("(?<!\\\\)\\((?!\\?)");
 
-  private Patterns() {}
+  private PatternFunctions() {}
 
   static void addTo(Functions functions) {
     functions.add("~~ like_escape", 2, 3, call -> like(call, false));
@@ -30,7 +30,7 @@ final class Patterns {
     functions.add("~*", 2, call -> matches(call, "i"));
     functions.add("!~*", 2, call -> Terms.not(matches(call, "i")));
     functions.add("~", 1, NumberFunctions::complement);
-    functions.add("regexp_replace", 3, 4, Patterns::replace);
+    functions.add("regexp_replace", 3, 4, PatternFunctions::replace);
   }
 
   /** substring(text FROM pattern): the first group if there is one, and otherwise the match. */

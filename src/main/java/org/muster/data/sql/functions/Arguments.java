@@ -1,4 +1,4 @@
-package org.muster.data.sql.bind;
+package org.muster.data.sql.functions;
 
 import java.util.List;
 import org.muster.data.sql.syntax.Rejection;
@@ -6,18 +6,23 @@ import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.Folding;
 import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
+import org.muster.data.sql.typing.Conversions;
 
-/** The arguments of a call, converted on request to what the function takes. */
-record Arguments(String function, List<Term> terms, StatementContext statement) {
-  int size() {
+/**
+ * The arguments of a call, converted on request to what the function takes.
+ *
+ * @param now the statement's one instant
+ */
+public record Arguments(String function, List<Term> terms, Constant now) {
+  public int size() {
     return terms.size();
   }
 
-  Term get(int index) {
+  public Term get(int index) {
     return terms.get(index);
   }
 
-  Term as(int index, SqlType type) {
+  public Term as(int index, SqlType type) {
     try {
       return Conversions.coerce(get(index), type);
     } catch (Rejection rejection) {
@@ -26,7 +31,7 @@ record Arguments(String function, List<Term> terms, StatementContext statement) 
     }
   }
 
-  Term text(int index) {
+  public Term text(int index) {
     return as(index, SqlType.TEXT);
   }
 
@@ -34,7 +39,7 @@ record Arguments(String function, List<Term> terms, StatementContext statement) 
     return as(index, SqlType.INTEGER);
   }
 
-  Term number(int index) {
+  public Term number(int index) {
     Term term = Conversions.read(get(index), SqlType.DOUBLE);
     return term.type().isNumber() ? term : as(index, SqlType.DOUBLE);
   }
@@ -45,7 +50,7 @@ record Arguments(String function, List<Term> terms, StatementContext statement) 
     return term.type().isAddress() ? term : as(index, SqlType.INET);
   }
 
-  Constant constant(int index, SqlType type) {
+  public Constant constant(int index, SqlType type) {
     if (Folding.fold(as(index, type)) instanceof Constant constant && !constant.isNull()) {
       return constant;
     }

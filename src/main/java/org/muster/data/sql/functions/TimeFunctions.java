@@ -1,4 +1,4 @@
-package org.muster.data.sql.bind;
+package org.muster.data.sql.functions;
 
 import com.google.common.collect.ImmutableMap;
 import java.math.BigDecimal;
@@ -14,6 +14,8 @@ import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
 import org.muster.data.sql.tree.TimeText;
+import org.muster.data.sql.typing.Arithmetic;
+import org.muster.data.sql.typing.ExplicitCasts;
 
 /** Functions on timestamps and intervals. */
 final class TimeFunctions {
@@ -40,8 +42,7 @@ final class TimeFunctions {
   private TimeFunctions() {}
 
   static void addTo(Functions functions) {
-    functions.add(
-        "now transaction_timestamp statement_timestamp", 0, call -> call.statement().now());
+    functions.add("now transaction_timestamp statement_timestamp", 0, Arguments::now);
     functions.add(
         "time_bucket",
         2,
@@ -55,7 +56,7 @@ final class TimeFunctions {
                 call.as(1, SqlType.TIMESTAMP),
                 call.as(2, SqlType.TIMESTAMP)));
     functions.add("date_trunc", 2, TimeFunctions::truncate);
-    functions.add("date", 1, call -> Casts.cast(call.get(0), SqlType.DATE));
+    functions.add("date", 1, call -> ExplicitCasts.cast(call.get(0), SqlType.DATE));
     functions.add("extract", 2, TimeFunctions::extract);
     functions.add("date_part", 2, call -> Terms.cast(extract(call), SqlType.DOUBLE));
     functions.add(

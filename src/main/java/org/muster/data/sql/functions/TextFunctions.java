@@ -1,4 +1,4 @@
-package org.muster.data.sql.bind;
+package org.muster.data.sql.functions;
 
 import com.google.common.base.Splitter;
 import java.util.ArrayList;
@@ -11,6 +11,9 @@ import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
+import org.muster.data.sql.typing.Arithmetic;
+import org.muster.data.sql.typing.Conversions;
+import org.muster.data.sql.typing.ExplicitCasts;
 
 /** Functions on text. */
 final class TextFunctions {
@@ -102,7 +105,7 @@ final class TextFunctions {
       parts.addAll(
           operand.is(Operator.CONCAT)
               ? operand.argumentsOf(Operator.CONCAT)
-              : List.of(Casts.cast(operand, SqlType.TEXT)));
+              : List.of(ExplicitCasts.cast(operand, SqlType.TEXT)));
     }
     return text(Operator.CONCAT, parts);
   }
@@ -140,14 +143,14 @@ final class TextFunctions {
     return switch (term.type().kind()) {
       case INET, PREFIXED -> Terms.inetText(term);
       case BOOLEAN -> Terms.compute(Operator.LEFT, Terms.cast(term, SqlType.TEXT), ONE);
-      default -> Casts.cast(term, SqlType.TEXT);
+      default -> ExplicitCasts.cast(term, SqlType.TEXT);
     };
   }
 
   /** Positions before the first character count toward the length, but hold nothing. */
   private static Term substring(Arguments call) {
     if (call.size() == 2 && Conversions.settle(call.get(1)).type().equals(SqlType.TEXT)) {
-      return Patterns.extract(call);
+      return PatternFunctions.extract(call);
     }
     Term start = atLeast(call.integer(1), ONE);
     if (call.size() == 2) {

@@ -1,4 +1,4 @@
-package org.muster.data.sql.bind;
+package org.muster.data.sql.typing;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -12,18 +12,18 @@ import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
 
 /** Compares values of possibly different types. */
-final class Comparisons {
+public final class Comparisons {
   /** A longer list of rows or of mixed terms would be tested one element at a time. */
   private static final int MAX_ALTERNATIVES = 1000;
 
   private Comparisons() {}
 
-  static Term compare(Operator operator, Term left, Term right) {
+  public static Term compare(Operator operator, Term left, Term right) {
     List<Term> pair = Conversions.comparable(List.of(left, right));
     return Terms.test(operator, pair.getFirst(), pair.getLast());
   }
 
-  static Term compareRows(Operator operator, List<Term> left, List<Term> right) {
+  public static Term compareRows(Operator operator, List<Term> left, List<Term> right) {
     if (left.size() != right.size()) {
       throw new Rejection(
           "rows of " + left.size() + " and " + right.size() + " values cannot be compared");
@@ -41,7 +41,7 @@ final class Comparisons {
     };
   }
 
-  static Term in(Term sought, List<Term> candidates) {
+  public static Term in(Term sought, List<Term> candidates) {
     List<Term> all = new ArrayList<>(candidates);
     all.addFirst(sought);
     List<Term> typed = Conversions.comparable(all).stream().map(Folding::fold).toList();
@@ -60,7 +60,7 @@ final class Comparisons {
   }
 
   /** greatest() with GREATER_OR_EQUAL, least() with LESS_OR_EQUAL. Both skip NULLs. */
-  static Term extreme(Operator beats, List<Term> arguments) {
+  public static Term extreme(Operator beats, List<Term> arguments) {
     List<Term> values = Conversions.unify(arguments);
     List<Term> cases = new ArrayList<>();
     for (int i = 0; i < values.size() - 1; i++) {

@@ -24,13 +24,13 @@ import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Variable;
 
 /** A relation of {@code width} columns, and the position of each term that it holds. */
-record Lowered(Relation relation, int width, Map<Term, Integer> positions) {
-  static Lowered of(Relation.Builder relation, List<? extends Term> columns) {
+record LoweredRelation(Relation relation, int width, Map<Term, Integer> positions) {
+  static LoweredRelation of(Relation.Builder relation, List<? extends Term> columns) {
     Map<Term, Integer> positions = new LinkedHashMap<>();
     for (int i = 0; i < columns.size(); i++) {
       positions.putIfAbsent(columns.get(i), i);
     }
-    return new Lowered(relation.build(), columns.size(), positions);
+    return new LoweredRelation(relation.build(), columns.size(), positions);
   }
 
   int position(Term term) {
@@ -38,7 +38,7 @@ record Lowered(Relation relation, int width, Map<Term, Integer> positions) {
   }
 
   /** These rows with a column for each of the terms, and perhaps no others. */
-  Lowered holding(List<? extends Term> terms) {
+  LoweredRelation holding(List<? extends Term> terms) {
     return positions.keySet().containsAll(terms)
         ? this
         : project(terms.stream().distinct().toList());
@@ -55,19 +55,21 @@ record Lowered(Relation relation, int width, Map<Term, Integer> positions) {
   }
 
   /** The same rows, with columns that are added after them. */
-  Lowered followedBy(Relation.Builder longer, int added, Map<? extends Term, Integer> more) {
+  LoweredRelation followedBy(
+      Relation.Builder longer, int added, Map<? extends Term, Integer> more) {
     Map<Term, Integer> all = new LinkedHashMap<>(positions);
     more.forEach((term, position) -> all.put(term, width + position));
-    return new Lowered(longer.build(), width + added, all);
+    return new LoweredRelation(longer.build(), width + added, all);
   }
 
   /** Forgets the other terms, which would be wrong once an outer join has padded them. */
-  Lowered columnsOnly() {
-    return new Lowered(relation, width, Maps.filterKeys(positions, Variable.class::isInstance));
+  LoweredRelation columnsOnly() {
+    return new LoweredRelation(
+        relation, width, Maps.filterKeys(positions, Variable.class::isInstance));
   }
 
-  Lowered under(Relation.Builder above) {
-    return new Lowered(above.build(), width, positions);
+  LoweredRelation under(Relation.Builder above) {
+    return new LoweredRelation(above.build(), width, positions);
   }
 
   Expression expression(Term term) {
@@ -110,7 +112,7 @@ record Lowered(Relation relation, int width, Map<Term, Integer> positions) {
         .build();
   }
 
-  private Lowered project(List<? extends Term> terms) {
+  private LoweredRelation project(List<? extends Term> terms) {
     return of(
         Relation.newBuilder()
             .setProject(

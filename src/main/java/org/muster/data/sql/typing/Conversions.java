@@ -1,4 +1,4 @@
-package org.muster.data.sql.bind;
+package org.muster.data.sql.typing;
 
 import java.util.List;
 import java.util.Optional;
@@ -6,30 +6,30 @@ import java.util.stream.Collectors;
 import org.muster.data.sql.syntax.Rejection;
 import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.Folding;
-import org.muster.data.sql.tree.Parsing;
 import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
+import org.muster.data.sql.tree.ValueText;
 
 /** PostgreSQL's rules for which type goes with which. */
-final class Conversions {
+public final class Conversions {
   private Conversions() {}
 
   /** A literal whose context gives it no type is text. */
-  static Term settle(Term term) {
+  public static Term settle(Term term) {
     return read(term, SqlType.TEXT);
   }
 
   /** A literal whose type is open, read as that type; any other term as it is. */
-  static Term read(Term term, SqlType type) {
+  public static Term read(Term term, SqlType type) {
     if (term instanceof Constant literal && literal.type().equals(SqlType.UNKNOWN)) {
-      return literal.isNull() ? Constant.nullOf(type) : Parsing.parse(literal.asText(), type);
+      return literal.isNull() ? Constant.nullOf(type) : ValueText.parse(literal.asText(), type);
     }
     return term;
   }
 
   /** Converts as PostgreSQL does without being asked. */
-  static Term coerce(Term term, SqlType type) {
+  public static Term coerce(Term term, SqlType type) {
     Term typed = read(term, type);
     if (!common(typed.type(), type).equals(Optional.of(type))) {
       throw new Rejection(type + " is needed here, not " + typed.type());
@@ -38,7 +38,7 @@ final class Conversions {
   }
 
   /** Converts values that become one column: branches of CASE, sides of UNION. */
-  static List<Term> unify(List<Term> terms) {
+  public static List<Term> unify(List<Term> terms) {
     if (terms.stream()
         .map(Term::type)
         .collect(Collectors.toSet())
@@ -67,7 +67,7 @@ final class Conversions {
   }
 
   /** Converts without asking whether that is allowed. */
-  static Term cast(Term term, SqlType type) {
+  public static Term cast(Term term, SqlType type) {
     Term cast = Terms.cast(read(term, type), type);
     return term instanceof Constant ? Folding.fold(cast) : cast;
   }

@@ -1,23 +1,16 @@
-package org.muster.data.sql.bind;
+package org.muster.data.sql.tree;
 
 import com.google.common.collect.ImmutableMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Call.Operator;
-import org.muster.data.sql.tree.Constant;
-import org.muster.data.sql.tree.Node;
-import org.muster.data.sql.tree.Order;
-import org.muster.data.sql.tree.Term;
-import org.muster.data.sql.tree.Terms;
-import org.muster.data.sql.tree.Variable;
-import org.muster.data.sql.tree.WindowFunction;
 
 /** LIMIT and OFFSET within each of many groups. */
-final class Ranking {
+public final class Ranking {
   private Ranking() {}
 
-  static Node keep(
+  public static Node keep(
       Node input, List<Variable> partition, List<Order> order, long offset, @Nullable Long limit) {
     WindowFunction rowNumber = WindowFunction.rowNumber(order);
     Variable rank = rowNumber.newColumn();
