@@ -1,5 +1,5 @@
 /**
- * The command line: one class for each subcommand, listed in {@link org.muster.cli.Main}. Commands
- * read options and print; the work is done in other packages, and none of them depends on this one.
+ * The command line. {@link org.muster.cli.Main} lists the commands, which have a class each, in a
+ * package for whoever uses them. Commands read options and print; the work is done in other layers.
  */
 package org.muster.cli;

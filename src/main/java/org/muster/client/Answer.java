@@ -8,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An answer, as the contract describes it.
+ * An answer, as docs/api.md describes it.
  *
  * @param json the whole, exactly as the peer sent it
  */

@@ -14,7 +14,7 @@ public record Question(
     Optional<Instant> asOf,
     List<String> requiredSites,
     Optional<Duration> maxLag) {
-  /** With the contract's default terms. */
+  /** With the terms that a peer would assume. */
   public static Question of(String sql) {
     return new Question(
         sql, 0.9, Duration.ofSeconds(20), Optional.empty(), List.of(), Optional.empty());

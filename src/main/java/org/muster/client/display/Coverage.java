@@ -34,7 +34,7 @@ public final class Coverage {
   }
 
   /** Rounded down, so that only the whole reads as 100%. */
-  static String share(int sites, int members) {
+  public static String share(int sites, int members) {
     long thousandths = members == 0 ? 0 : 1000L * sites / members;
     return String.format(
         Locale.ROOT, "%,d of %,d sites (%.1f%%)", sites, members, thousandths / 10.0);
@@ -49,7 +49,7 @@ public final class Coverage {
         (reason, sites) -> {
           String names = sites.stream().limit(NAMES_SHOWN).collect(joining(", "));
           int more = sites.size() - NAMES_SHOWN;
-          text.append(Table.harmless("  " + reason + ": " + names))
+          text.append(TextTable.harmless("  " + reason + ": " + names))
               .append(more > 0 ? " and " + more + " more\n" : "\n");
         });
     return text.toString();
@@ -70,7 +70,7 @@ public final class Coverage {
               Objects.requireNonNullElse(site.newestRecord(), ""),
               site.snapshot()));
     }
-    return Table.of(
+    return TextTable.of(
         List.of("site", "state", "sequence", "newest record", "snapshot"),
         rows,
         column -> column == 2);

@@ -10,7 +10,7 @@ public final class Errors {
   private Errors() {}
 
   public static String explain(PeerException error, String sql) {
-    String message = Table.harmless(String.valueOf(error.getMessage())) + "\n";
+    String message = TextTable.harmless(String.valueOf(error.getMessage())) + "\n";
     return error
         .refusal()
         .map(refusal -> "Refused. " + message + whoWasMissing(refusal))

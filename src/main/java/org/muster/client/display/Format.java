@@ -1,9 +1,13 @@
 package org.muster.client.display;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.CharMatcher;
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
+import de.siegmar.fastcsv.writer.QuoteStrategies;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.muster.client.Answer;
 
@@ -37,7 +41,7 @@ public enum Format {
         IntStream.range(0, names.size())
             .mapToObj(column -> rows.stream().anyMatch(row -> row.get(column).isNumber()))
             .toList();
-    return Table.of(
+    return TextTable.of(
         names,
         rows.stream().map(row -> row.stream().map(Format::text).toList()).toList(),
         numeric::get);
@@ -49,29 +53,28 @@ public enum Format {
     for (int row = 0; row < rows.size(); row++) {
       text.append("-- row ").append(row + 1).append('\n');
       for (int column = 0; column < names.size(); column++) {
-        String name = Table.pad(names.get(column), width, false);
-        text.append(Table.harmless(name + "  " + text(rows.get(row).get(column)))).append('\n');
+        String name = TextTable.pad(names.get(column), width, false);
+        text.append(TextTable.harmless(name + "  " + text(rows.get(row).get(column)))).append('\n');
       }
     }
     return text.toString();
   }
 
   private static String csv(List<String> names, List<List<JsonNode>> rows) {
-    StringBuilder text = new StringBuilder();
-    text.append(names.stream().map(Format::quoted).collect(Collectors.joining(",", "", "\n")));
-    for (List<JsonNode> row : rows) {
-      text.append(
-          row.stream()
-              .map(value -> value.isNull() ? "" : quoted(text(value)))
-              .collect(Collectors.joining(",", "", "\n")));
+    StringWriter text = new StringWriter();
+    try (CsvWriter csv =
+        CsvWriter.builder()
+            .quoteStrategy(QuoteStrategies.EMPTY)
+            .lineDelimiter(LineDelimiter.LF)
+            .build(text)) {
+      csv.writeRecord(names);
+      for (List<JsonNode> row : rows) {
+        csv.writeRecord(row.stream().map(value -> value.isNull() ? null : text(value)).toList());
+      }
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
     }
     return text.toString();
-  }
-
-  private static String quoted(String field) {
-    return field.isEmpty() || CharMatcher.anyOf(",\"\r\n").matchesAnyOf(field)
-        ? '"' + field.replace("\"", "\"\"") + '"'
-        : field;
   }
 
   private static String text(JsonNode value) {

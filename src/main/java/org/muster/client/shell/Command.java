@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import org.muster.client.display.Table;
+import org.muster.client.display.TextTable;
 
 /** What the shell itself understands. Where psql has a spelling, that works too. */
 enum Command {
@@ -48,7 +48,7 @@ enum Command {
   static String help() {
     return "End a SELECT with a semicolon. Tab completes, Ctrl-R searches what you asked before,\n"
         + "and Ctrl-C cancels a query across the pact.\n\n"
-        + Table.of(
+        + TextTable.of(
             List.of("command", "does"),
             Arrays.stream(values())
                 .map(command -> List.of(command.spelling + " " + command.argument, command.purpose))

@@ -18,19 +18,19 @@ import org.muster.client.display.Durations;
 import org.muster.client.display.Errors;
 import org.muster.client.display.Format;
 import org.muster.client.display.ProgressLine;
-import org.muster.client.display.Table;
+import org.muster.client.display.TextTable;
 
 /** One analyst's settings and last answer. A mistake is an IllegalArgumentException. */
 final class Session {
   private final MusterClient client;
-  private final Catalogue catalogue;
+  private final KnownTables catalogue;
   private final Pager pager;
   private final PrintWriter out;
   private Question terms;
   private Format format = Format.TABLE;
   private @Nullable Answer last;
 
-  Session(MusterClient client, Catalogue catalogue, Pager pager, Question terms) {
+  Session(MusterClient client, KnownTables catalogue, Pager pager, Question terms) {
     this.client = client;
     this.catalogue = catalogue;
     this.pager = pager;
@@ -85,7 +85,7 @@ final class Session {
   }
 
   private String members() throws IOException {
-    return Table.of(
+    return TextTable.of(
         List.of("site", "kind", "region"),
         client.members().stream()
             .map(member -> List.of(member.site(), member.kind(), member.region()))

@@ -13,7 +13,7 @@ import org.jline.terminal.TerminalBuilder;
 import org.muster.client.MusterClient;
 import org.muster.client.Profiles;
 import org.muster.client.Question;
-import org.muster.client.display.Table;
+import org.muster.client.display.TextTable;
 
 /** Reads an analyst's lines until they leave. No error but a lost terminal ends it. */
 public final class Shell {
@@ -22,7 +22,7 @@ public final class Shell {
   private final Session session;
 
   private Shell(Terminal terminal, MusterClient client, Question terms) throws IOException {
-    Catalogue catalogue = new Catalogue(client.get("/v1/tables"));
+    KnownTables catalogue = new KnownTables(client.get("/v1/tables"));
     this.terminal = terminal;
     this.session = new Session(client, catalogue, new Pager(terminal), terms);
     this.reader =
@@ -68,7 +68,7 @@ public final class Shell {
       } catch (EndOfFileException end) {
         goOn = false;
       } catch (IOException | IllegalArgumentException trouble) {
-        terminal.writer().println(Table.harmless(String.valueOf(trouble.getMessage())));
+        terminal.writer().println(TextTable.harmless(String.valueOf(trouble.getMessage())));
       }
       var _ = Thread.interrupted();
       terminal.flush();

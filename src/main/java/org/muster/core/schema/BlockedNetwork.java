@@ -8,9 +8,9 @@ public record BlockedNetwork(
     IpNetwork network, @Nullable String reason, @Nullable Long addedAtMillis) implements Row {
 
   public BlockedNetwork {
-    Values.checkText("reason", reason);
+    ValueChecks.checkText("reason", reason);
     if (addedAtMillis != null) {
-      Values.checkTime("added_at", addedAtMillis);
+      ValueChecks.checkTime("added_at", addedAtMillis);
     }
   }
 

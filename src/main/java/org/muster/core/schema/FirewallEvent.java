@@ -20,15 +20,15 @@ public record FirewallEvent(
       ImmutableSet.of("allow", "deny", "drop", "reject");
 
   public FirewallEvent {
-    Values.checkTime("ts", timeMillis);
-    Values.checkRange("src_port", sourcePort, 65_535);
-    Values.checkRange("dst_port", destinationPort, 65_535);
-    Values.checkRange("proto", protocol, 255);
+    ValueChecks.checkTime("ts", timeMillis);
+    ValueChecks.checkRange("src_port", sourcePort, 65_535);
+    ValueChecks.checkRange("dst_port", destinationPort, 65_535);
+    ValueChecks.checkRange("proto", protocol, 255);
     if (!ACTIONS.contains(action)) {
       throw new IllegalArgumentException(
-          "action: " + Values.quote(action) + " is not in " + ACTIONS);
+          "action: " + ValueChecks.quote(action) + " is not in " + ACTIONS);
     }
-    Values.checkText("rule", rule);
+    ValueChecks.checkText("rule", rule);
   }
 
   @Override

@@ -19,14 +19,14 @@ public record Flow(
     implements Row {
 
   public Flow {
-    Values.checkTime("ts", timeMillis);
-    Values.checkRange("duration_ms", durationMillis, Integer.MAX_VALUE);
-    Values.checkRange("src_port", sourcePort, 65_535);
-    Values.checkRange("dst_port", destinationPort, 65_535);
-    Values.checkRange("proto", protocol, 255);
-    Values.checkCount("packets", packets);
-    Values.checkCount("bytes", bytes);
-    Values.checkRange("tcp_flags", tcpFlags, 65_535);
+    ValueChecks.checkTime("ts", timeMillis);
+    ValueChecks.checkRange("duration_ms", durationMillis, Integer.MAX_VALUE);
+    ValueChecks.checkRange("src_port", sourcePort, 65_535);
+    ValueChecks.checkRange("dst_port", destinationPort, 65_535);
+    ValueChecks.checkRange("proto", protocol, 255);
+    ValueChecks.checkCount("packets", packets);
+    ValueChecks.checkCount("bytes", bytes);
+    ValueChecks.checkRange("tcp_flags", tcpFlags, 65_535);
   }
 
   /** NULL for a flow that ends before it starts, or lasts longer than the column can say. */

@@ -50,7 +50,7 @@ public record IpAddress(int family, long high, long low) implements Comparable<I
       checkArgument(ALPHABET.matchesAllOf(text));
       address = of(InetAddresses.forString(text).getAddress());
     } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(Values.quote(text) + " is not an IP address", e);
+      throw new IllegalArgumentException(ValueChecks.quote(text) + " is not an IP address", e);
     }
     boolean unmappedByJava = address.family == 4 && text.indexOf(':') >= 0;
     return unmappedByJava ? ipv6(0, MAPPED_PREFIX | address.low) : address;

@@ -58,7 +58,7 @@ public record IpNetwork(IpAddress address, int bits) implements Comparable<IpNet
     }
     Integer bits = Ints.tryParse(text.substring(slash + 1));
     if (bits == null || text.charAt(slash + 1) == '-' || bits > address.width()) {
-      throw new IllegalArgumentException(Values.quote(text) + " is not a network");
+      throw new IllegalArgumentException(ValueChecks.quote(text) + " is not a network");
     }
     return bits;
   }

@@ -34,7 +34,7 @@ public final class RowText {
     List<String> known = header(table);
     for (String name : header) {
       checkArgument(
-          known.contains(name), "the header has %s, not one of %s", Values.quote(name), known);
+          known.contains(name), "the header has %s, not one of %s", ValueChecks.quote(name), known);
       checkArgument(
           header.indexOf(name) == header.lastIndexOf(name), "the header repeats %s", name);
     }
@@ -128,7 +128,7 @@ public final class RowText {
   private static Integer integer(String text) {
     Integer value = Ints.tryParse(text);
     if (value == null) {
-      throw new IllegalArgumentException(Values.quote(text) + " is not an integer of 32 bits");
+      throw new IllegalArgumentException(ValueChecks.quote(text) + " is not an integer of 32 bits");
     }
     return value;
   }
@@ -136,7 +136,7 @@ public final class RowText {
   private static Long bigint(String text) {
     Long value = Longs.tryParse(text);
     if (value == null) {
-      throw new IllegalArgumentException(Values.quote(text) + " is not an integer of 64 bits");
+      throw new IllegalArgumentException(ValueChecks.quote(text) + " is not an integer of 64 bits");
     }
     return value;
   }

@@ -60,7 +60,7 @@ public final class Timestamps {
           .toInstant(ZoneOffset.ofTotalSeconds(offset))
           .toEpochMilli();
     } catch (DateTimeException | ArithmeticException e) {
-      throw new IllegalArgumentException(Values.quote(text) + " is not an ISO 8601 time", e);
+      throw new IllegalArgumentException(ValueChecks.quote(text) + " is not an ISO 8601 time", e);
     }
   }
 

@@ -8,6 +8,10 @@ public final class Protocols {
   public static final int ICMP = 1;
   public static final int TCP = 6;
   public static final int ICMP_V6 = 58;
+  private static final int UDP = 17;
+  private static final int DCCP = 33;
+  private static final int SCTP = 132;
+  private static final int UDP_LITE = 136;
 
   /** IANA's reserved number, for logs that do not know. */
   public static final int UNKNOWN = 255;
@@ -21,8 +25,8 @@ public final class Protocols {
       case "igmp" -> 2;
       case "ipip", "ipencap" -> 4;
       case "tcp" -> TCP;
-      case "udp" -> 17;
-      case "dccp" -> 33;
+      case "udp" -> UDP;
+      case "dccp" -> DCCP;
       case "ipv6" -> 41;
       case "gre" -> 47;
       case "esp" -> 50;
@@ -31,8 +35,8 @@ public final class Protocols {
       case "ospf" -> 89;
       case "pim" -> 103;
       case "vrrp" -> 112;
-      case "sctp" -> 132;
-      case "udplite" -> 136;
+      case "sctp" -> SCTP;
+      case "udplite" -> UDP_LITE;
       case "unknown_transport" -> UNKNOWN;
       default -> {
         Integer number = Ints.tryParse(text);
@@ -47,7 +51,7 @@ public final class Protocols {
   /** For other protocols, logs fill the port fields with zeros or with ICMP's type and code. */
   public static boolean hasPorts(int protocol) {
     return switch (protocol) {
-      case TCP, 17, 33, 132, 136 -> true;
+      case TCP, UDP, DCCP, SCTP, UDP_LITE -> true;
       default -> false;
     };
   }

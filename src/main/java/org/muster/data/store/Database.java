@@ -25,7 +25,7 @@ final class Database implements AutoCloseable {
   private static final int FORMAT_VERSION = 1;
   private static final long CACHED_BYTES_KEPT = 16 << 20;
 
-  private final Limits limits;
+  private final StoreLimits limits;
   private final DuckDBConnection writer;
 
   /** Never runs a statement, so making a reader from it never waits for one. */
@@ -36,7 +36,7 @@ final class Database implements AutoCloseable {
 
   private long createdAtMillis;
 
-  private Database(Path file, Limits limits) throws SQLException {
+  private Database(Path file, StoreLimits limits) throws SQLException {
     this.limits = limits;
     Properties settings = new Properties();
     settings.setProperty("threads", Integer.toString(limits.threads()));
@@ -52,7 +52,7 @@ final class Database implements AutoCloseable {
     writer = origin.duplicate();
   }
 
-  static Database open(StoreFolder folder, String site, Limits limits)
+  static Database open(StoreFolder folder, String site, StoreLimits limits)
       throws IOException, SQLException {
     if (!Files.exists(folder.database())) {
       create(folder, site, limits);
@@ -75,7 +75,7 @@ final class Database implements AutoCloseable {
   }
 
   /** Builds the file under another name, so that a crash cannot leave half a database. */
-  private static void create(StoreFolder folder, String site, Limits limits)
+  private static void create(StoreFolder folder, String site, StoreLimits limits)
       throws IOException, SQLException {
     Path draft = folder.database().resolveSibling("draft.duckdb");
     Files.deleteIfExists(draft);
@@ -83,8 +83,8 @@ final class Database implements AutoCloseable {
     Files.deleteIfExists(folder.writeAheadLog());
     try (Database database = new Database(draft, limits)) {
       database.execute("BEGIN");
-      for (Table table : Tables.STORED) {
-        database.execute(Tables.definition(table));
+      for (Table table : StoredTables.STORED) {
+        database.execute(StoredTables.definition(table));
       }
       database.execute(Ledger.DEFINITION);
       database.execute(

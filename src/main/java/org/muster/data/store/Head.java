@@ -92,7 +92,7 @@ public record Head(
     String committed = "batch <= " + sequence;
     return retainedFromMillis == NEVER
         ? committed
-        : committed + " AND ts >= " + Tables.timestamp(retainedFromMillis);
+        : committed + " AND ts >= " + StoredTables.timestamp(retainedFromMillis);
   }
 
   private static ByteString shorten(HashCode hash) {

@@ -44,14 +44,6 @@ final class Ledger {
     findKey = connection.prepareStatement(SELECT_HEAD + "WHERE key_hash = ?");
   }
 
-  Optional<Head> lastHead() throws SQLException {
-    String sql = SELECT_HEAD + "ORDER BY sequence DESC, retained_from DESC LIMIT 1";
-    try (PreparedStatement statement = connection.prepareStatement(sql);
-        ResultSet line = statement.executeQuery()) {
-      return line.next() ? Optional.of(head(line)) : Optional.empty();
-    }
-  }
-
   Optional<Receipt> receiptFor(String key) throws SQLException {
     findKey.setObject(1, hash(key));
     try (ResultSet line = findKey.executeQuery()) {
@@ -63,24 +55,20 @@ final class Ledger {
     }
   }
 
+  Optional<Head> lastHead() throws SQLException {
+    return firstHead("ORDER BY sequence DESC, retained_from DESC LIMIT 1");
+  }
+
   /** Empty if there is no such batch, or its line has been trimmed. */
   Optional<Head> headAt(long sequence) throws SQLException {
-    try (PreparedStatement statement =
-            connection.prepareStatement(SELECT_HEAD + "WHERE sequence = " + sequence);
-        ResultSet line = statement.executeQuery()) {
-      return line.next() ? Optional.of(head(line)) : Optional.empty();
-    }
+    return firstHead("WHERE sequence = " + sequence);
   }
 
   /** The batch of the oldest among the last so many blocklists. */
   long oldestBlocklist(int last) throws SQLException {
-    String sql =
-        "SELECT min(batch) FROM (SELECT DISTINCT blocklist_sequence AS batch FROM ledger ORDER BY 1 DESC LIMIT %d)";
-    try (PreparedStatement statement = connection.prepareStatement(sql.formatted(last));
-        ResultSet line = statement.executeQuery()) {
-      line.next();
-      return line.getLong(1);
-    }
+    String newest =
+        "SELECT DISTINCT blocklist_sequence AS batch FROM ledger ORDER BY 1 DESC LIMIT " + last;
+    return Database.number(connection, "SELECT min(batch) FROM (" + newest + ")").orElse(0);
   }
 
   Optional<String> position(String source) throws SQLException {
@@ -132,6 +120,13 @@ final class Ledger {
         DELETE FROM ledger WHERE committed_at < %d AND sequence < %d AND sequence NOT IN
           (SELECT max(sequence) FROM ledger WHERE source IS NOT NULL GROUP BY source)"""
             .formatted(beforeMillis, head.sequence()));
+  }
+
+  private Optional<Head> firstHead(String clauses) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(SELECT_HEAD + clauses);
+        ResultSet line = statement.executeQuery()) {
+      return line.next() ? Optional.of(head(line)) : Optional.empty();
+    }
   }
 
   private void addLine(Head head, long nowMillis, @Nullable Long rows, @Nullable LogBatch batch)

@@ -16,7 +16,7 @@ public record LogBatch(
     Table table, Iterable<? extends Row> rows, @Nullable String key, @Nullable Bookmark bookmark) {
 
   public LogBatch {
-    checkArgument(Tables.STORED.contains(table), "%s cannot be ingested", table);
+    checkArgument(StoredTables.STORED.contains(table), "%s cannot be ingested", table);
   }
 
   public static LogBatch of(Table table, Iterable<? extends Row> rows) {

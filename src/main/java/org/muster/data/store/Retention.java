@@ -79,7 +79,7 @@ public final class Retention {
    */
   private static double liveShare(Snapshot snapshot) throws SQLException {
     long stored = 0;
-    for (Table table : Tables.LOGS) {
+    for (Table table : StoredTables.LOGS) {
       String sql =
           "SELECT sum(count) FROM pragma_storage_info('%s') WHERE segment_type = 'TIMESTAMP'";
       stored += Database.number(snapshot.connection(), sql.formatted(Schema.name(table))).orElse(0);
@@ -91,7 +91,9 @@ public final class Retention {
   private void dropBefore(long millis) throws SQLException, StoreException {
     boolean any;
     try (Snapshot snapshot = store.pin()) {
-      any = overLogs(snapshot, "1", "ts < " + Tables.timestamp(millis) + " LIMIT 1").isPresent();
+      any =
+          overLogs(snapshot, "1", "ts < " + StoredTables.timestamp(millis) + " LIMIT 1")
+              .isPresent();
     }
     if (any) {
       store.retainFrom(millis);
@@ -101,7 +103,7 @@ public final class Retention {
   private static OptionalLong overLogs(Snapshot snapshot, String value, String condition)
       throws SQLException {
     String logs =
-        Tables.LOGS.stream()
+        StoredTables.LOGS.stream()
             .map(table -> "SELECT ts FROM " + snapshot.relation(table))
             .collect(joining(" UNION ALL "));
     return Database.number(

@@ -2,7 +2,6 @@ package org.muster.data.store;
 
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
-import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,8 +14,7 @@ import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.schema.Row;
 import org.muster.core.schema.Schema;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.muster.data.store.ReopeningDatabase.Open;
 
 /**
  * One site's logs and blocklist. Thread-safe. {@link #pin} and {@link #head} return at once; the
@@ -26,43 +24,34 @@ public final class SiteStore implements Closeable {
   /** Replaced blocklists stay for a while, so that the site can replay its contributions. */
   static final int KEPT_BLOCKLISTS = 24;
 
-  private static final Logger LOG = LoggerFactory.getLogger(SiteStore.class);
-
-  private record Open(Database database, Ledger ledger, LatestBatches latest) {}
-
-  private interface Work<T> {
-    T run(Open open) throws SQLException, IOException;
-  }
-
   private final StoreFolder folder;
   private final String site;
-  private final Limits limits;
+  private final StoreLimits limits;
   private final Pins pins;
-
-  /** Null once closed, and while a failed disk keeps the database from opening again. */
-  private volatile @Nullable Open open;
+  private final ReopeningDatabase storage;
 
   private volatile long memoryBytes;
-  private boolean closed;
+
   private long blocklistsDeletedBefore;
   private long recordsDeletedBefore = Head.NEVER;
 
-  private SiteStore(StoreFolder folder, String site, Limits limits) {
+  private SiteStore(StoreFolder folder, String site, StoreLimits limits) {
     this.folder = folder;
     this.site = site;
     this.limits = limits;
     pins = new Pins(Head.empty(site));
+    storage = new ReopeningDatabase(folder, site, limits, pins::publish);
   }
 
   public static SiteStore open(Path folder, String site) throws StoreException {
-    return open(folder, site, Limits.DEFAULT);
+    return open(folder, site, StoreLimits.DEFAULT);
   }
 
   /** Makes the folder if there is none, and locks it. */
-  public static SiteStore open(Path folder, String site, Limits limits) throws StoreException {
+  public static SiteStore open(Path folder, String site, StoreLimits limits) throws StoreException {
     SiteStore store = new SiteStore(StoreFolder.lock(folder), site, limits);
     try {
-      store.ensureOpen();
+      store.storage.current();
       return store;
     } catch (StoreException e) {
       store.close();
@@ -76,21 +65,21 @@ public final class SiteStore implements Closeable {
    * at all; sending it again under the same key is safe.
    */
   public Receipt append(LogBatch batch) throws StoreException {
-    return exclusively(
+    return storage.exclusively(
         open -> {
           Optional<Receipt> earlier =
-              batch.key() == null ? Optional.empty() : open.ledger.receiptFor(batch.key());
+              batch.key() == null ? Optional.empty() : open.ledger().receiptFor(batch.key());
           if (earlier.isPresent()) {
             return earlier.get();
           }
           checkRoom();
           boolean logIsNew = !Files.exists(folder.writeAheadLog());
           deleteReplacedBlocklists(open);
-          Ledger.Commit commit = open.ledger.commit(head(), batch, System.currentTimeMillis());
+          Ledger.Commit commit = open.ledger().commit(head(), batch, System.currentTimeMillis());
           if (logIsNew) {
             folder.syncNames();
           }
-          open.latest.add(commit.held());
+          open.latest().add(commit.held());
           pins.publish(commit.head());
           return new Receipt(commit.rows(), commit.head().sequence(), commit.head().snapshot());
         });
@@ -120,13 +109,13 @@ public final class SiteStore implements Closeable {
   public Optional<Snapshot> pin(CoveredSite listed) throws StoreException {
     long mark = listed.hasRetainedFromMillis() ? listed.getRetainedFromMillis() : Head.NEVER;
     Optional<Head> pinned =
-        exclusively(
+        storage.exclusively(
             open -> {
-              long oldestBlocklist = open.ledger.oldestBlocklist(KEPT_BLOCKLISTS);
+              long oldestBlocklist = open.ledger().oldestBlocklist(KEPT_BLOCKLISTS);
               Optional<Head> found =
                   listed.getSequence() == 0
                       ? Optional.of(Head.empty(site))
-                      : open.ledger.headAt(listed.getSequence());
+                      : open.ledger().headAt(listed.getSequence());
               return found
                   .filter(head -> head.retainingFrom(mark).snapshot().equals(listed.getSnapshot()))
                   .filter(
@@ -139,21 +128,20 @@ public final class SiteStore implements Closeable {
   }
 
   private Snapshot snapshot(Supplier<Head> pin) throws StoreException {
-    Open known = open;
-    Open current = known != null ? known : ensureOpen();
-    Database database = current.database;
+    Open current = storage.current();
+    Database database = current.database();
     DuckDBConnection connection;
     try {
       connection = database.borrow();
     } catch (SQLException e) {
-      throw failure(e);
+      throw storage.failure(e);
     }
     Head head = pin.get();
     return new Snapshot(
         site,
         head,
         connection,
-        current.latest,
+        current.latest(),
         () -> {
           database.giveBack(connection);
           pins.release(head);
@@ -166,17 +154,17 @@ public final class SiteStore implements Closeable {
 
   /** {@link Head#chain} as it was after an earlier batch; empty once retention has forgotten it. */
   public Optional<ByteString> chainAt(long sequence) throws StoreException {
-    return exclusively(open -> open.ledger.headAt(sequence).map(Head::chain));
+    return storage.exclusively(open -> open.ledger().headAt(sequence).map(Head::chain));
   }
 
   /** The position in the last {@link Bookmark} that was committed for the source. */
   public Optional<String> position(String source) throws StoreException {
-    return exclusively(open -> open.ledger.position(source));
+    return storage.exclusively(open -> open.ledger().position(source));
   }
 
   /** To be called about once a minute. The system's own cache keeps what this lets go of. */
   public void releaseMemory() throws StoreException {
-    memoryBytes = exclusively(open -> open.database.releaseCachedBlocks());
+    memoryBytes = storage.exclusively(open -> open.database().releaseCachedBlocks());
   }
 
   /** As of the last {@link #releaseMemory}. Returns at once. */
@@ -186,11 +174,11 @@ public final class SiteStore implements Closeable {
 
   /** Hides older log records from snapshots that are opened from now on. */
   void retainFrom(long millis) throws StoreException {
-    exclusively(
+    storage.exclusively(
         open -> {
           if (millis > head().retainedFromMillis()) {
             Head head = head().retainingFrom(millis);
-            open.ledger.recordRetention(head, System.currentTimeMillis());
+            open.ledger().recordRetention(head, System.currentTimeMillis());
             pins.publish(head);
           }
           return millis;
@@ -199,15 +187,19 @@ public final class SiteStore implements Closeable {
 
   /** Frees the room of records that retention has hidden. False if a snapshot still reads some. */
   boolean deleteHiddenRecords() throws StoreException {
-    return exclusively(
+    return storage.exclusively(
         open -> {
           long mark = pins.least(Head::retainedFromMillis);
           if (mark > recordsDeletedBefore) {
-            for (Table table : Tables.LOGS) {
-              open.database.execute(
-                  "DELETE FROM " + Schema.name(table) + " WHERE ts < " + Tables.timestamp(mark));
+            for (Table table : StoredTables.LOGS) {
+              open.database()
+                  .execute(
+                      "DELETE FROM "
+                          + Schema.name(table)
+                          + " WHERE ts < "
+                          + StoredTables.timestamp(mark));
             }
-            open.database.execute("CHECKPOINT");
+            open.database().execute("CHECKPOINT");
             recordsDeletedBefore = mark;
           }
           return mark == head().retainedFromMillis();
@@ -216,75 +208,16 @@ public final class SiteStore implements Closeable {
 
   /** Their idempotency keys go with them. */
   void forgetBatchesBefore(long millis) throws StoreException {
-    exclusively(open -> open.ledger.trim(head(), millis));
+    storage.exclusively(open -> open.ledger().trim(head(), millis));
   }
 
   long createdAtMillis() throws StoreException {
-    return ensureOpen().database.createdAtMillis();
+    return storage.current().database().createdAtMillis();
   }
 
   @Override
-  public synchronized void close() {
-    if (closed) {
-      return;
-    }
-    closed = true;
-    closeDatabase();
-    try {
-      folder.close();
-    } catch (IOException e) {
-      LOG.warn("Could not unlock the logs of {}: {}", site, e.getMessage());
-    }
-  }
-
-  private synchronized <T> T exclusively(Work<T> work) throws StoreException {
-    Open current = ensureOpen();
-    try {
-      return work.run(current);
-    } catch (StoreException e) {
-      throw e;
-    } catch (SQLException | IOException e) {
-      // DuckDB may now refuse everything, and only the files know whether a failed commit counts.
-      closeDatabase();
-      StoreException failure = failure(e);
-      try {
-        ensureOpen();
-      } catch (StoreException stillFailing) {
-        failure.addSuppressed(stillFailing);
-      }
-      throw failure;
-    }
-  }
-
-  private synchronized Open ensureOpen() throws StoreException {
-    if (closed) {
-      throw new StoreException("The site is shutting down: try again when it is back.", null);
-    }
-    if (open != null) {
-      return open;
-    }
-    Database database = null;
-    try {
-      database = Database.open(folder, site, limits);
-      Ledger ledger = new Ledger(database);
-      pins.publish(ledger.lastHead().orElse(Head.empty(site)));
-      Open opened = new Open(database, ledger, new LatestBatches());
-      open = opened;
-      return opened;
-    } catch (SQLException | IOException e) {
-      if (database != null) {
-        database.close();
-      }
-      throw e instanceof StoreException clear ? clear : failure(e);
-    }
-  }
-
-  private void closeDatabase() {
-    Open current = open;
-    open = null;
-    if (current != null) {
-      current.database.close();
-    }
+  public void close() {
+    storage.close();
   }
 
   private void checkRoom() throws StoreException {
@@ -300,15 +233,9 @@ public final class SiteStore implements Closeable {
   private void deleteReplacedBlocklists(Open current) throws SQLException {
     long oldestInUse = pins.least(Head::blocklistSequence);
     if (oldestInUse > blocklistsDeletedBefore) {
-      long oldestKept = Math.min(oldestInUse, current.ledger.oldestBlocklist(KEPT_BLOCKLISTS));
-      current.database.execute("DELETE FROM blocklist WHERE batch < " + oldestKept);
+      long oldestKept = Math.min(oldestInUse, current.ledger().oldestBlocklist(KEPT_BLOCKLISTS));
+      current.database().execute("DELETE FROM blocklist WHERE batch < " + oldestKept);
       blocklistsDeletedBefore = oldestInUse;
     }
-  }
-
-  private StoreException failure(Exception cause) {
-    String reason = String.valueOf(cause.getMessage()).lines().findFirst().orElse("");
-    return new StoreException(
-        "Cannot use " + folder.database() + " (" + reason + "): check its disk.", cause);
   }
 }

@@ -85,7 +85,7 @@ public final class Snapshot implements AutoCloseable {
 
   /** The WHERE clause of {@link #relation}, for those who name the table themselves. */
   public String condition(Table table) {
-    checkArgument(Tables.STORED.contains(table), "%s is not stored", table);
+    checkArgument(StoredTables.STORED.contains(table), "%s is not stored", table);
     return head.condition(table);
   }
 

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.muster.site.api.Caller;
-import org.muster.site.configuration.Tokens;
 import org.slf4j.LoggerFactory;
 
 /**

@@ -13,13 +13,11 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -28,7 +26,6 @@ import org.muster.core.runtime.files.FileDisk;
 import org.muster.site.api.Caller;
 import org.muster.site.api.Caller.Right;
 import org.muster.site.configuration.SiteConfiguration;
-import org.muster.site.configuration.Tokens;
 
 /**
  * A site's tokens other than the operator's, one a line, as hashes. The file lies beside the site's
@@ -38,7 +35,7 @@ public record TokenFile(Path path) {
   static final String OPERATOR = "operator";
 
   private static final Pattern NAME = Pattern.compile("[\\p{Alnum}][\\p{Alnum}._@-]{0,63}");
-  private static final int TOKEN_BYTES = 24;
+
   private static final String HEADING =
       "# Written by `muster token`: name, rights, made, SHA-256.\n";
 
@@ -82,9 +79,7 @@ public record TokenFile(Path path) {
       throw new IOException(
           "A token needs a right, and a name other than 'operator' of letters, digits and ._@-");
     }
-    byte[] secret = new byte[TOKEN_BYTES];
-    new SecureRandom().nextBytes(secret);
-    String token = HexFormat.of().formatHex(secret);
+    String token = Tokens.draw();
     Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     Entry entry = new Entry(new Caller(name, rights), now, Tokens.sha256(token));
     if (!change(entries -> entries.stream().noneMatch(named(name)) && entries.add(entry))) {

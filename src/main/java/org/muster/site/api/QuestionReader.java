@@ -1,5 +1,9 @@
 package org.muster.site.api;
 
+import static org.muster.site.api.Questions.DEFAULT_DEADLINE_MILLIS;
+import static org.muster.site.api.Questions.DEFAULT_MIN_COVERAGE;
+import static org.muster.site.api.Questions.MAX_DEADLINE_MILLIS;
+
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -12,9 +16,7 @@ import org.muster.site.http.HttpException;
 
 /** Reads the body of {@code POST /v1/queries}. */
 final class QuestionReader {
-  private static final double DEFAULT_MIN_COVERAGE = 0.9;
-  private static final long DEFAULT_DEADLINE_MILLIS = 20_000;
-  private static final long MAX_DEADLINE_MILLIS = 600_000;
+
   private static final List<String> FIELDS =
       List.of("sql", "min_coverage", "deadline_ms", "as_of", "require_sites", "max_lag_ms");
 

@@ -9,6 +9,10 @@ import org.muster.core.query.Terms;
 
 /** Asks the pact, on behalf of this site's analysts. Thread-safe; no method blocks. */
 public interface Questions {
+  double DEFAULT_MIN_COVERAGE = 0.9;
+  long DEFAULT_DEADLINE_MILLIS = 20_000;
+  long MAX_DEADLINE_MILLIS = 600_000;
+
   /** The deadline in {@code terms} counts from the call to {@link #ask}, planning included. */
   record Question(String analyst, String sql, long asOfMillis, Terms terms) {}
 

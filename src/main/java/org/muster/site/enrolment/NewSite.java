@@ -6,12 +6,11 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.SecureRandom;
-import java.util.HexFormat;
 import java.util.List;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.roster.CharterRules;
 import org.muster.core.roster.SiteDetails;
+import org.muster.site.access.Tokens;
 import org.muster.site.configuration.ConfigurationFile;
 import org.muster.site.configuration.LogRetention;
 import org.muster.site.configuration.SiteConfiguration;
@@ -19,7 +18,6 @@ import org.muster.site.configuration.SiteConfiguration.Api;
 import org.muster.site.configuration.SiteConfiguration.Identity;
 import org.muster.site.configuration.SiteConfiguration.Links;
 import org.muster.site.configuration.SiteConfiguration.Sql;
-import org.muster.site.configuration.Tokens;
 
 /**
  * The first files of a site: its key, its operator's token, its configuration, and its public
@@ -34,7 +32,6 @@ public record NewSite(
     HostAndPort api,
     HostAndPort sql,
     List<String> contacts) {
-  private static final int TOKEN_BYTES = 20;
 
   /** Gives the details, with the new key. */
   public SiteDetails writeInto(Path folder) throws IOException {
@@ -61,7 +58,7 @@ public record NewSite(
         new Api(api, Tokens.sha256(token), null, null, null),
         new Sql(sql),
         // Empty rather than absent, so that the file shows what can be set.
-        new SiteConfiguration.Rules(null, null, null, null, null, null, null, null),
+        SiteConfiguration.Rules.STANDARD,
         new LogRetention(null, null),
         null,
         null,
@@ -69,9 +66,7 @@ public record NewSite(
   }
 
   private static String writeToken(Path file) throws IOException {
-    byte[] secret = new byte[TOKEN_BYTES];
-    new SecureRandom().nextBytes(secret);
-    String token = HexFormat.of().formatHex(secret);
+    String token = Tokens.draw();
     Files.createFile(
         file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     Files.writeString(file, token + "\n");

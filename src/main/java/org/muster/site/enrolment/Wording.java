@@ -6,7 +6,7 @@ import static org.muster.core.identity.Signatures.fingerprint;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.muster.client.display.Table;
+import org.muster.client.display.TextTable;
 import org.muster.core.roster.Charter;
 import org.muster.core.roster.Records;
 import org.muster.core.roster.SignedRecord;
@@ -78,6 +78,6 @@ public final class Wording {
 
   /** The files come from strangers, and must not be able to redraw the terminal. */
   private static String harmless(List<String> lines) {
-    return lines.stream().map(Table::harmless).collect(joining("\n"));
+    return lines.stream().map(TextTable::harmless).collect(joining("\n"));
   }
 }

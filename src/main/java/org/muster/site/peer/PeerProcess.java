@@ -20,7 +20,7 @@ import org.muster.site.configuration.SiteConfiguration;
 
 /** The peers of one process, from its start to its graceful leave. */
 public final class PeerProcess implements Closeable {
-  /** For questions that were asked here to end. The contract gives ten seconds for all of it. */
+  /** For questions that were asked here to end. The whole leave may take ten seconds. */
   private static final Duration FINISHING_TIME = Duration.ofSeconds(4);
 
   private static final Duration REHEARSAL_TIME = Duration.ofSeconds(5);

@@ -29,7 +29,7 @@ import org.muster.site.api.Verdict;
 final class PeerQuestions implements Questions {
   private static final long PROGRESS_EVERY_MILLIS = 200;
 
-  /** After the loop should have had an outcome. The rest of the contract's second is slack. */
+  /** After the loop should have had an outcome. A reply may be a second late; the rest is slack. */
   private static final long BACKSTOP_MILLIS = 100;
 
   private final Loop loop;

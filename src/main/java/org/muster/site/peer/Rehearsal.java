@@ -84,7 +84,8 @@ final class Rehearsal {
         List.of(
             begin(done -> engine.contribute(query, done)),
             begin(done -> engine.contribute(query, done)));
-    List<Bundle> contributions = asked.stream().map(c -> c.join().getRows().getBundle()).toList();
+    List<Bundle> contributions =
+        asked.stream().map(one -> one.join().getRows().getBundle()).toList();
     Bundle merged = compute(done -> engine.merge(query, contributions, done));
 
     List<List<Bundle>> outputs = new ArrayList<>();

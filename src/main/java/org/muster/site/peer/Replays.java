@@ -48,33 +48,31 @@ record Replays(String site, Questions questions, DuckDbEngine engine, Commons co
       throw new HttpException(404, "not_found", "That is not an answer's ID.");
     }
     Exchange exchange = call.exchange();
-    CompletableFuture<Runnable> reply =
-        questions
-            .fetch(call.parameter())
-            .thenComposeAsync(text -> replay(text, exchange), commons.questionThreads);
-    Replies.whenDone(exchange, reply, Runnable::run);
+    Replies.whenDone(
+        exchange,
+        questions.fetch(call.parameter()).thenComposeAsync(this::replay, commons.questionThreads),
+        exchange::reply);
   }
 
-  private CompletableFuture<Runnable> replay(Optional<ByteString> text, Exchange exchange) {
+  private CompletableFuture<JsonNode> replay(Optional<ByteString> text) {
     if (text.isEmpty()) {
-      return refuse(
-          exchange, 503, "unavailable", "No copy of this answer can be reached just now.");
+      return refuse(503, "unavailable", "No copy of this answer can be reached just now.");
     }
     try {
       SignedAnswer answer = SignedAnswer.parse(text.get());
       for (CoveredSite snapshot : answer.manifest().getCoveredList()) {
         if (snapshot.getSite().equals(site)) {
           Instant asOf = Instant.ofEpochMilli(answer.subject().asOfMillis());
-          return replay(commons.planner.plan(answer.subject().sql(), asOf), snapshot, exchange);
+          return replay(commons.planner.plan(answer.subject().sql(), asOf), snapshot);
         }
       }
-      return refuse(exchange, 409, "not_covered", "This answer does not cover " + site + ".");
+      return refuse(409, "not_covered", "This answer does not cover " + site + ".");
     } catch (IOException | InvalidQueryException problem) {
-      return refuse(exchange, 422, "query_failed", String.valueOf(problem.getMessage()));
+      return refuse(422, "query_failed", String.valueOf(problem.getMessage()));
     }
   }
 
-  private CompletableFuture<Runnable> replay(Plan plan, CoveredSite snapshot, Exchange exchange) {
+  private CompletableFuture<JsonNode> replay(Plan plan, CoveredSite snapshot) {
     Query query =
         Query.newBuilder().setPlan(plan).setIssuedAtMillis(System.currentTimeMillis()).build();
     CompletableFuture<Computed<Contribution.Rows>> computed = new CompletableFuture<>();
@@ -82,12 +80,10 @@ record Replays(String site, Questions questions, DuckDbEngine engine, Commons co
     return computed.thenComposeAsync(
         result ->
             switch (result) {
-              case Computed.Value(Contribution.Rows rows) -> {
-                JsonNode json = describe(plan, snapshot, rows);
-                yield CompletableFuture.<Runnable>completedFuture(() -> exchange.reply(json));
-              }
-              case Computed.QueryFault(String why) -> refuse(exchange, 410, "snapshot_gone", why);
-              case Computed.PeerFault(String why) -> refuse(exchange, 503, "unavailable", why);
+              case Computed.Value(Contribution.Rows rows) ->
+                  CompletableFuture.completedFuture(describe(plan, snapshot, rows));
+              case Computed.QueryFault(String why) -> refuse(410, "snapshot_gone", why);
+              case Computed.PeerFault(String why) -> refuse(503, "unavailable", why);
             },
         commons.questionThreads);
   }
@@ -119,9 +115,7 @@ record Replays(String site, Questions questions, DuckDbEngine engine, Commons co
     return json;
   }
 
-  private static CompletableFuture<Runnable> refuse(
-      Exchange exchange, int status, String code, String message) {
-    return CompletableFuture.completedFuture(
-        () -> exchange.reply(new HttpException(status, code, message)));
+  private static CompletableFuture<JsonNode> refuse(int status, String code, String message) {
+    return CompletableFuture.failedFuture(new HttpException(status, code, message));
   }
 }

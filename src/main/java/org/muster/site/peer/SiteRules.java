@@ -8,7 +8,7 @@ import java.util.Map;
 import org.muster.core.runtime.Loop;
 import org.muster.core.runtime.files.FileDisk;
 import org.muster.core.schema.IpNetwork;
-import org.muster.data.store.Limits;
+import org.muster.data.store.StoreLimits;
 import org.muster.site.audit.AuditFiles;
 import org.muster.site.configuration.SiteConfiguration;
 import org.muster.site.configuration.SiteConfiguration.Rules;
@@ -49,10 +49,10 @@ final class SiteRules {
     }
   }
 
-  static Limits storeLimits(SiteConfiguration site) {
-    Limits usual = Limits.DEFAULT;
+  static StoreLimits storeLimits(SiteConfiguration site) {
+    StoreLimits usual = StoreLimits.DEFAULT;
     int megabytes = requireNonNullElse(rules(site).memoryMegabytes(), usual.memoryMegabytes());
-    return new Limits(megabytes, usual.threads(), usual.reservedDiskBytes());
+    return new StoreLimits(megabytes, usual.threads(), usual.reservedDiskBytes());
   }
 
   static Bookkeeper openBooks(SiteConfiguration site, Loop loop) throws IOException {

@@ -57,7 +57,7 @@ final class Examination implements Cancellable {
     }
     try {
       question = books.admit(query);
-      outputs = Tracer.outputs(query.getPlan(), policy);
+      outputs = PlanTracer.outputs(query.getPlan(), policy);
       long limit = allowed(Resource.WORK_MILLIS);
       Declined.unless(limit > 0, "its site has used up this hour's work_millis");
       work = scanner.contribute(query, () -> startedAt = loop.now(), this::computed);

@@ -76,7 +76,8 @@ final class RecentQuestions {
   Question remember(String asker, long key, long issuedAt, long ageMillis) {
     forgetOld();
     return questions.computeIfAbsent(
-        new Key(asker.intern(), key), k -> new Question(k, issuedAt, loop.now() - ageMillis));
+        new Key(asker.intern(), key),
+        known -> new Question(known, issuedAt, loop.now() - ageMillis));
   }
 
   void charge(Question question, Resource resource, long amount) {

@@ -31,7 +31,7 @@ public final class Analyst {
 
   /**
    * Asks at a healthy site. If that peer dies, asks another in the time that is left, as the
-   * contract tells clients to. The wait goes on counting.
+   * documents tell clients to. The wait goes on counting.
    */
   public Inquiry ask(Question question, Terms terms, long dueMillis) {
     Duration left = terms.deadline();

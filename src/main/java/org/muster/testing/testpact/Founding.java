@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.SeededPact;
 import org.muster.core.roster.SiteDetails;
 import org.muster.data.synthetic.Scenario;
+import org.muster.site.access.Tokens;
 import org.muster.site.configuration.ConfigurationFile;
 import org.muster.site.configuration.SiteConfiguration;
 import org.muster.site.configuration.SiteConfiguration.Api;
@@ -20,7 +21,6 @@ import org.muster.site.configuration.SiteConfiguration.Identity;
 import org.muster.site.configuration.SiteConfiguration.Links;
 import org.muster.site.configuration.SiteConfiguration.Sql;
 import org.muster.site.configuration.SiteConfiguration.Synthetic;
-import org.muster.site.configuration.Tokens;
 
 /**
  * Writes the files of any of a test pact's sites, with no other site's files at hand. Sites are

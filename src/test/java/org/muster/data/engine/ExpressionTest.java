@@ -27,13 +27,8 @@ import static org.muster.data.engine.Plans.type;
 import static org.muster.data.engine.Plans.types;
 import static org.muster.data.engine.Plans.values;
 
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Measure.Function;
@@ -46,18 +41,7 @@ import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 import org.muster.data.engine.rows.QueryException;
 
-class ExpressionTest {
-  private static LocalPact pact;
-
-  @BeforeAll
-  static void start(@TempDir Path directory) throws IOException {
-    pact = new LocalPact(directory, 1);
-  }
-
-  @AfterAll
-  static void stop() {
-    pact.close();
-  }
+class ExpressionTest extends OnOneEmptySite {
 
   @Test
   void everyTypeSurvivesAnExchange() {
@@ -202,13 +186,13 @@ class ExpressionTest {
     return literal(INTEGER, value);
   }
 
-  private static String evaluate(Expression expression) {
+  private String evaluate(Expression expression) {
     Relation row = project(values(types(INTEGER), List.of("1")), expression);
     String rows = pact.run(plan(row, List.of(expression.getType())), 1);
     return rows.substring(2, rows.length() - 2);
   }
 
-  private static void assertFails(Expression expression, String message) {
+  private void assertFails(Expression expression, String message) {
     assertThatThrownBy(() -> evaluate(expression))
         .isInstanceOf(QueryException.class)
         .hasMessageContaining(message);

@@ -20,15 +20,11 @@ import static org.muster.data.engine.Plans.values;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiPredicate;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.muster.core.plan.Call.Operator;
@@ -41,18 +37,7 @@ import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 
 /** Compares every kind of join with a nested loop, on networks that overlap and repeat. */
-class JoinTest {
-  private static LocalPact pact;
-
-  @BeforeAll
-  static void start(@TempDir Path directory) throws IOException {
-    pact = new LocalPact(directory, 1);
-  }
-
-  @AfterAll
-  static void stop() {
-    pact.close();
-  }
+class JoinTest extends OnOneEmptySite {
 
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "UNRECOGNIZED")
@@ -90,7 +75,7 @@ class JoinTest {
         .isEqualTo("[[\"::1\",true],[\"::2\",false],[null,false]]");
   }
 
-  private static void check(
+  private void check(
       Join.Kind kind,
       List<String> left,
       List<String> right,

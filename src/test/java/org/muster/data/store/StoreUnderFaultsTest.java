@@ -91,7 +91,7 @@ class StoreUnderFaultsTest {
     try (SiteStore store = SiteStore.open(folder, "site")) {
       first = store.append(flows(0, 10).withKey("first"));
     }
-    try (SiteStore store = SiteStore.open(folder, "site", new Limits(64, 1, Long.MAX_VALUE))) {
+    try (SiteStore store = SiteStore.open(folder, "site", new StoreLimits(64, 1, Long.MAX_VALUE))) {
       assertThatThrownBy(() -> store.append(flows(10, 10))).hasMessageContaining("is full");
       assertThat(store.append(flows(0, 10).withKey("first"))).isEqualTo(first);
       assertThat(count(store, Table.FLOWS)).isEqualTo(10);

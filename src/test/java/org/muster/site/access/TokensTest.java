@@ -14,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.muster.site.api.Caller;
 import org.muster.site.api.Caller.Right;
 import org.muster.site.configuration.SiteConfiguration.Api;
-import org.muster.site.configuration.Tokens;
 
 class TokensTest {
   @TempDir Path folder;

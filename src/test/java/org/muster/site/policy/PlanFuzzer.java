@@ -43,11 +43,11 @@ public final class PlanFuzzer {
   public static void fuzzerTestOneInput(byte[] input) {
     try {
       Plan plan = Plan.parseFrom(bytesOf(input));
-      Tracer.outputs(plan, Policy.STANDARD);
+      PlanTracer.outputs(plan, Policy.STANDARD);
       if (isSound(plan)) {
         SITE.get().run(plan, 1);
       }
-      Tracer.outputs(plan, STRICT);
+      PlanTracer.outputs(plan, STRICT);
     } catch (InvalidProtocolBufferException | Declined | QueryException turnedAway) {
       // As it should be.
     }

@@ -34,7 +34,7 @@ class StandardPolicyTest {
         Plan plan = planner.plan(sql, now);
         Contribution sent = site.contribute(0, Query.newBuilder().setPlan(plan).build());
         assertThat(sent.hasRows()).as(sql).isTrue();
-        Map<Integer, Lineage> outputs = Tracer.outputs(plan, Policy.STANDARD);
+        Map<Integer, Lineage> outputs = PlanTracer.outputs(plan, Policy.STANDARD);
         Map<Resource, Long> rows = new EnumMap<>(Resource.class);
         for (Batch batch : sent.getRows().getBundle().getBatchesList()) {
           rows.merge(

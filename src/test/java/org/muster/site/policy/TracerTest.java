@@ -97,7 +97,7 @@ class TracerTest {
   }
 
   private static Resource finest(String sql, Policy policy) throws Declined {
-    return Tracer.outputs(plan(sql), policy).values().stream()
+    return PlanTracer.outputs(plan(sql), policy).values().stream()
         .map(Lineage::detail)
         .max(Comparator.naturalOrder())
         .orElseThrow();

@@ -43,6 +43,7 @@ public final class LineReader {
         return take();
       }
       position = 0;
+      // Emptied first, in case the read throws.
       limit = 0;
       limit = Math.max(0, in.read(buffer));
       if (limit == 0) {

@@ -14,6 +14,7 @@ final class DataRecord {
   private static final int ELEMENTS = Element.values().length;
   private static final int FLOW_DENIED = 3;
 
+  // By ordinal, since an EnumMap would box every value of every record.
   private final long[] values = new long[ELEMENTS];
   private final long[] highHalves = new long[ELEMENTS];
   private long present;
@@ -23,7 +24,6 @@ final class DataRecord {
   }
 
   /** A template may name an element twice, as for a tunnel. The first that is set counts. */
-  // An EnumMap would box every value of every record.
   void set(Element element, long value) {
     if (get(element) == 0) {
       values[element.ordinal()] = value;

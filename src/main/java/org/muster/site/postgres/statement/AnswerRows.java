@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
+import org.muster.client.display.Coverage;
 import org.muster.site.postgres.wire.ResultColumn;
 import org.muster.site.postgres.wire.ValueType;
 
@@ -44,15 +45,11 @@ final class AnswerRows {
 
   static String coverage(Answer answer) {
     Answer.Manifest manifest = answer.manifest();
-    int covered = manifest.covered().size();
-    // Rounded down, so that 100% is said only of the whole.
-    double percent = Math.floorDiv(1000L * covered, manifest.members()) / 10.0;
+
     return String.format(
         Locale.ROOT,
-        "covers %,d of %,d sites (%.1f%%); %,d missing%s; answer %s",
-        covered,
-        manifest.members(),
-        percent,
+        "covers %s; %,d missing%s; answer %s",
+        Coverage.share(manifest.covered().size(), manifest.members()),
         manifest.missing().size(),
         manifest.missing().isEmpty() ? "" : ": " + some(manifest.missing()),
         answer.id());

@@ -1,12 +1,8 @@
 package org.muster.site.postgres.statement;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.muster.site.postgres.statement.SqlText.quote;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.ImmutableSet;
-import com.google.common.io.Resources;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -21,25 +17,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
-import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
-import org.muster.core.plan.Column;
-import org.muster.core.plan.Table;
-import org.muster.core.schema.Schema;
 import org.muster.site.postgres.wire.ResultColumn;
 import org.muster.site.postgres.wire.SqlError;
 import org.muster.site.postgres.wire.SqlError.State;
 import org.muster.site.postgres.wire.ValueType;
 
 /**
- * Runs one catalogue query in a DuckDB of its own, in memory, which holds nothing but the tables of
- * {@code catalogue.sql} and can reach no file. It is the only place where a client's text is run,
- * so it takes just one SELECT, with a short list of functions.
+ * Runs one catalogue query in a DuckDB of its own, in memory, which holds nothing but the {@link
+ * CatalogueContents} and can reach no file. It is the only place where a client's text is run, so
+ * it takes just one SELECT, with a short list of functions.
  */
 final class CatalogueDatabase {
   private static final int MOST_ROWS = 100_000;
@@ -92,8 +84,8 @@ final class CatalogueDatabase {
     THREAD.execute(
         () -> {
           try (Connection connection = DriverManager.getConnection("jdbc:duckdb:", limits)) {
-            CatalogueDatabase catalogue = new CatalogueDatabase(connection);
-            result.complete(catalogue.select(sql, catalogue.fill(database, user, answer)));
+            CatalogueContents.fill(connection, database, user, answer);
+            result.complete(new CatalogueDatabase(connection).select(sql));
           } catch (SQLException | IOException | RuntimeException trouble) {
             result.completeExceptionally(trouble);
           }
@@ -108,31 +100,9 @@ final class CatalogueDatabase {
     }
   }
 
-  /** Gives the script that made the catalogue. */
-  private String fill(String database, String user, Optional<Answer> answer)
-      throws SQLException, IOException {
-    String script =
-        Resources.toString(Resources.getResource(CatalogueDatabase.class, "catalogue.sql"), UTF_8);
-    try (Statement statement = connection.createStatement()) {
-      statement.execute(
-          """
-          CREATE TABLE session AS SELECT %s AS database_name, %s AS user_name;
-          CREATE TABLE types AS FROM (VALUES %s) t (oid, short_name, sql_name, length);
-          CREATE TABLE fields AS FROM (VALUES %s) t (relation, table_name, number, name, type, nullable);
-          """
-              .formatted(quote(database), quote(user), types(), fields()));
-      statement.execute(script);
-      if (answer.isPresent()) {
-        statement.execute("INSERT INTO muster_manifest VALUES " + manifest(answer.get()));
-      }
-      statement.execute("SET lock_configuration = true");
-    }
-    return script;
-  }
-
-  private Result select(String sql, String script) throws SQLException, IOException {
+  private Result select(String sql) throws SQLException, IOException {
     String bounded = "SELECT * FROM (\n" + sql + "\n) LIMIT " + (MOST_ROWS + 1);
-    checkFunctions(bounded, script);
+    checkFunctions(bounded);
     try (Statement statement = connection.createStatement()) {
       statement.setQueryTimeout(LONGEST_SECONDS);
       try (ResultSet results = statement.executeQuery(bounded)) {
@@ -153,7 +123,7 @@ final class CatalogueDatabase {
     }
   }
 
-  private void checkFunctions(String sql, String script) throws SQLException, IOException {
+  private void checkFunctions(String sql) throws SQLException, IOException {
     try (PreparedStatement parse =
         connection.prepareStatement("SELECT json_serialize_sql(?::VARCHAR)::VARCHAR")) {
       parse.setString(1, sql);
@@ -165,9 +135,7 @@ final class CatalogueDatabase {
         }
         for (String function : tree.findValuesAsText("function_name")) {
           boolean operator = !function.matches(".*\\w.*");
-          if (!operator
-              && !FUNCTIONS.contains(function)
-              && !script.contains("MACRO " + function + "(")) {
+          if (!operator && !FUNCTIONS.contains(function) && !CatalogueContents.hasMacro(function)) {
             throw new SQLException("It has no function " + function + ".");
           }
         }
@@ -207,54 +175,5 @@ final class CatalogueDatabase {
       return AnswerRows.timestamp(time.toInstant(ZoneOffset.UTC).toString());
     }
     return results.getString(column);
-  }
-
-  private static String types() {
-    StringJoiner rows = new StringJoiner(", ");
-    for (ValueType type : ValueType.values()) {
-      rows.add(row(type.oid(), type.shortName(), type.sqlName(), type.length()));
-    }
-    return rows.toString();
-  }
-
-  private static String fields() {
-    StringJoiner rows = new StringJoiner(", ");
-    for (Table table : List.of(Table.FLOWS, Table.FIREWALL, Table.BLOCKLIST, Table.SITES)) {
-      int number = 0;
-      for (Column column : Schema.columns(table)) {
-        int type = ValueType.ofColumn(column.getTypeName()).oid();
-        boolean nullable = column.getType().getNullable();
-        rows.add(
-            row(table.getNumber(), Schema.name(table), ++number, column.getName(), type, nullable));
-      }
-    }
-    return rows.toString();
-  }
-
-  private static String manifest(Answer answer) {
-    StringJoiner rows = new StringJoiner(", ");
-    for (Answer.Covered site : answer.manifest().covered()) {
-      rows.add(
-          row(
-              site.site(),
-              true,
-              null,
-              site.snapshot(),
-              site.sequence(),
-              site.newestRecord(),
-              site.retainedFrom()));
-    }
-    for (Answer.Missing site : answer.manifest().missing()) {
-      rows.add(row(site.site(), false, site.reason(), null, null, null, null));
-    }
-    return rows.toString();
-  }
-
-  private static String row(@Nullable Object... values) {
-    StringJoiner row = new StringJoiner(", ", "(", ")");
-    for (Object value : values) {
-      row.add(value instanceof String text ? quote(text) : String.valueOf(value));
-    }
-    return row.toString();
   }
 }

@@ -11,6 +11,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.muster.core.query.Terms;
 import org.muster.core.schema.Timestamps;
+import org.muster.site.api.Questions;
 import org.muster.site.postgres.wire.SqlError;
 import org.muster.site.postgres.wire.SqlError.State;
 
@@ -38,7 +39,7 @@ public final class Settings {
   private static final ImmutableMap<String, String> DEFAULTS =
       ImmutableMap.of(
           MIN_COVERAGE,
-          "0.9",
+          Double.toString(Questions.DEFAULT_MIN_COVERAGE),
           REQUIRE_SITES,
           "",
           MAX_LAG,
@@ -46,7 +47,7 @@ public final class Settings {
           AS_OF,
           "",
           TIMEOUT,
-          "20s",
+          Questions.DEFAULT_DEADLINE_MILLIS / 1000 + "s",
           "search_path",
           "public",
           "application_name",
@@ -58,7 +59,6 @@ public final class Settings {
           "max_identifier_length",
           "63");
 
-  private static final long LONGEST_DEADLINE_MILLIS = 600_000;
   private static final int MOST_SETTINGS = 100;
   private static final Pattern DURATION = Pattern.compile("(\\d{1,9}(?:\\.\\d+)?) *([a-z]*)");
   private static final ImmutableMap<String, Long> UNIT_MILLIS =
@@ -117,8 +117,8 @@ public final class Settings {
             .setMinCoverage(share(show(MIN_COVERAGE)))
             .setDeadlineMillis(
                 timeout == 0
-                    ? millis(DEFAULTS.getOrDefault(TIMEOUT, ""))
-                    : Math.min(timeout, LONGEST_DEADLINE_MILLIS))
+                    ? Questions.DEFAULT_DEADLINE_MILLIS
+                    : Math.min(timeout, Questions.MAX_DEADLINE_MILLIS))
             .addAllRequireSites(
                 Splitter.on(',').trimResults().omitEmptyStrings().split(show(REQUIRE_SITES)));
     if (!show(MAX_LAG).isEmpty()) {

@@ -31,7 +31,7 @@ final class Dealer {
   }
 
   static Parcel parcel(
-      Query query, Flow flow, Provenance provenance, Volume volume, long destination) {
+      Query query, ModelExchange flow, Provenance provenance, Volume volume, long destination) {
     long bytes = BATCH_HEADER_BYTES + volume.rows() * flow.bytesPerRow();
     return new Parcel(bytes, query.getIssuedAtMillis(), provenance, volume, destination);
   }
@@ -55,7 +55,7 @@ final class Dealer {
   }
 
   void deal(int exchange, Provenance provenance, Volume volume) {
-    Flow flow = shape.flows().get(exchange);
+    ModelExchange flow = shape.flows().get(exchange);
     Exchange.Distribution distribution = flow.distribution();
     int partitions = distribution == Exchange.Distribution.GATHER ? 1 : slices.size();
     List<Provenance> shares = provenance.deal(partitions, random);

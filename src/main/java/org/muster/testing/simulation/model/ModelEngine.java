@@ -90,7 +90,7 @@ public final class ModelEngine implements Engine {
         () -> {
           Dealer dealer = new Dealer(query, layout, loop.random());
           for (int exchange = 0; exchange < shape.flows().size(); exchange++) {
-            Flow flow = shape.flows().get(exchange);
+            ModelExchange flow = shape.flows().get(exchange);
             if (flow.stage() == stage) {
               Volume survivors = input.volume().times(flow.survival());
               dealer.deal(exchange, input.provenance().through(exchange), survivors);
@@ -153,7 +153,7 @@ public final class ModelEngine implements Engine {
     }
     Bundle.Builder bundle = Bundle.newBuilder();
     for (int exchange = 0; exchange < shape.flows().size(); exchange++) {
-      Flow flow = shape.flows().get(exchange);
+      ModelExchange flow = shape.flows().get(exchange);
       if (flow.stage() == 0) {
         Provenance provenance = Provenance.of(query.getSql(), snapshot, exchange);
         double size = flow.grows() ? site.size() : site.scale();
@@ -171,7 +171,7 @@ public final class ModelEngine implements Engine {
     Shape shape = Shape.of(query.getSql());
     Bundle.Builder merged = Bundle.newBuilder();
     for (int exchange = 0; exchange < shape.flows().size(); exchange++) {
-      Flow flow = shape.flows().get(exchange);
+      ModelExchange flow = shape.flows().get(exchange);
       if (flow.stage() == 0) {
         Total total = total(bundles, Integer.valueOf(exchange)::equals);
         Volume volume = total.volume().mergedTo(flow.commonKeys());
@@ -185,7 +185,7 @@ public final class ModelEngine implements Engine {
   }
 
   private static Total input(Shape shape, int stage, List<Bundle> slices) {
-    Flow.Reader reader = shape.reader(stage);
+    ModelExchange.Reader reader = shape.reader(stage);
     Total total = total(slices, reader.reads()::contains);
     checkArgument(
         !reader.single() || Dealer.isForPartitionZero(total.destination()),

@@ -3,10 +3,10 @@ package org.muster.testing.simulation.model;
 import static org.muster.core.plan.Exchange.Distribution.BROADCAST;
 import static org.muster.core.plan.Exchange.Distribution.GATHER;
 import static org.muster.core.plan.Exchange.Distribution.HASH;
-import static org.muster.testing.simulation.model.Flow.Reader.everywhere;
-import static org.muster.testing.simulation.model.Flow.Reader.once;
-import static org.muster.testing.simulation.model.Flow.fromSites;
-import static org.muster.testing.simulation.model.Flow.fromStage;
+import static org.muster.testing.simulation.model.ModelExchange.Reader.everywhere;
+import static org.muster.testing.simulation.model.ModelExchange.Reader.once;
+import static org.muster.testing.simulation.model.ModelExchange.fromSites;
+import static org.muster.testing.simulation.model.ModelExchange.fromStage;
 
 import com.google.common.collect.ImmutableList;
 import java.util.List;
@@ -83,10 +83,14 @@ public enum Shape {
 
   private final int percent;
   private final double scanMillis;
-  private final ImmutableList<Flow> flows;
-  private final ImmutableList<Flow.Reader> readers;
+  private final ImmutableList<ModelExchange> flows;
+  private final ImmutableList<ModelExchange.Reader> readers;
 
-  Shape(int percent, double scanMillis, List<Flow> flows, List<Flow.Reader> readers) {
+  Shape(
+      int percent,
+      double scanMillis,
+      List<ModelExchange> flows,
+      List<ModelExchange.Reader> readers) {
     this.percent = percent;
     this.scanMillis = scanMillis;
     this.flows = ImmutableList.copyOf(flows);
@@ -114,10 +118,10 @@ public enum Shape {
   /** The stages and exchanges, without relations, which only an engine would read. */
   public Plan plan() {
     Plan.Builder plan = Plan.newBuilder().addStages(Stage.getDefaultInstance());
-    for (Flow.Reader reader : readers) {
+    for (ModelExchange.Reader reader : readers) {
       plan.addStages(Stage.newBuilder().setSingle(reader.single()).addAllReads(reader.reads()));
     }
-    for (Flow flow : flows) {
+    for (ModelExchange flow : flows) {
       plan.addExchanges(
           Exchange.newBuilder().setStage(flow.stage()).setDistribution(flow.distribution()));
     }
@@ -155,11 +159,11 @@ public enum Shape {
     return scanMillis;
   }
 
-  List<Flow> flows() {
+  List<ModelExchange> flows() {
     return flows;
   }
 
-  Flow.Reader reader(int stage) {
+  ModelExchange.Reader reader(int stage) {
     return readers.get(stage - 1);
   }
 

@@ -17,7 +17,7 @@ public final class Narrator implements Auditor {
     pact.world()
         .network()
         .observe(
-            new Traffic(
+            new FramePurposes(
                 (from, to, purpose, frame) ->
                     pact.tell(
                         from

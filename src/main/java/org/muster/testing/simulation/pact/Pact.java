@@ -28,14 +28,14 @@ public final class Pact {
   private static final int DRAWS = 100;
 
   private final World world;
-  private final Profile profile;
+  private final PactSize profile;
   private final SeededPact keys;
   private final List<Site> sites = new ArrayList<>();
   private final Map<String, Site> sitesByName = new HashMap<>();
   private Consumer<String> log = _ -> {};
 
   /** The founders start within a few seconds of the world's beginning. */
-  public Pact(World world, Profile profile) {
+  public Pact(World world, PactSize profile) {
     this.world = world;
     this.profile = profile;
     keys = new SeededPact("simulation", profile.sites(), Pact::details);
@@ -138,7 +138,7 @@ public final class Pact {
     Site site =
         new Site(
             this,
-            world.addHost(name, Profile.megabits(number)),
+            world.addHost(name, PactSize.megabits(number)),
             new ModelSite(
                 name, SiteLogs.size(number), profile.scale(), profile.cores(), world::now),
             admission);
@@ -149,7 +149,7 @@ public final class Pact {
 
   private static SiteDetails details(int number) {
     return SeededPact.plainDetails(number).toBuilder()
-        .setLinkMegabits(Profile.megabits(number))
+        .setLinkMegabits(PactSize.megabits(number))
         .build();
   }
 }

@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.muster.core.runtime.Cancellable;
 import org.muster.testing.simulation.model.Ballast;
+import org.muster.testing.simulation.pact.FramePurposes;
 import org.muster.testing.simulation.pact.Site;
-import org.muster.testing.simulation.pact.Traffic;
 
 /** Frames, bytes and processor time, from its making until it is reported. */
 final class Costs {
@@ -37,7 +37,7 @@ final class Costs {
             .world
             .network()
             .observe(
-                new Traffic(
+                new FramePurposes(
                     (_, _, purpose, frame) ->
                         sizesByPurpose
                             .computeIfAbsent(purpose, _ -> new LongSummaryStatistics())
@@ -51,13 +51,13 @@ final class Costs {
     LongSummaryStatistics bytes = perSite(site -> bytesOf(site) - startOf(site).bytes());
     LongSummaryStatistics busy =
         perSite(site -> Math.round(site.model().busyMillis() - startOf(site).busyMillis()));
-    trial.find(
+    trial.note(
         "  a peer's traffic, in and out: mean %.1f Mbit/s, busiest %.1f; cores: mean %.3f, busiest %.3f",
         bytes.getAverage() / 125 / millis,
         bytes.getMax() / 125.0 / millis,
         busy.getAverage() / millis,
         busy.getMax() / millis);
-    trial.find(
+    trial.note(
         "  for each query: %.0f frames, %.1f MB, %.1f core-seconds",
         sizesByPurpose.values().stream().mapToLong(LongSummaryStatistics::getCount).sum() / queries,
         bytes.getSum() / 2e6 / queries,
@@ -70,7 +70,7 @@ final class Costs {
             .toList();
     for (String purpose : commonest) {
       LongSummaryStatistics sizes = sizesOf(purpose);
-      trial.find(
+      trial.note(
           "    %-22s %8.0f frames %9.2f MB",
           purpose, sizes.getCount() / queries, sizes.getSum() / 1e6 / queries);
     }

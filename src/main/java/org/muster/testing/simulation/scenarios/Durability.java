@@ -57,7 +57,7 @@ final class Durability {
     }
     losing.cancel();
     trial.demandEveryAnswer();
-    trial.find(
+    trial.note(
         "%d disks were lost in %d minutes, and all %d answers fetched; the fewest copies seen: %d",
         lost.size(), millis / 60_000, trial.clients.answerIds().size(), fewest);
   }
@@ -71,7 +71,7 @@ final class Durability {
     trial.demandEveryAnswer();
     trial.world.runFor(REPAIR_MILLIS);
     IntSummaryStatistics repaired = copies();
-    trial.find(
+    trial.note(
         "%d sites were destroyed at once, and all answers fetched; copies left: %.1f, at least %d;"
             + " after a minute's repair: %.1f, at least %d",
         victims.size(), left.getAverage(), left.getMin(), repaired.getAverage(), repaired.getMin());

@@ -13,9 +13,9 @@ import org.muster.core.transport.Frame;
 import org.muster.testing.simulation.model.Shape;
 import org.muster.testing.simulation.pact.Faults;
 import org.muster.testing.simulation.pact.Faults.Outage;
+import org.muster.testing.simulation.pact.FramePurposes;
 import org.muster.testing.simulation.pact.Reply;
 import org.muster.testing.simulation.pact.Site;
-import org.muster.testing.simulation.pact.Traffic;
 import org.muster.testing.simulation.promises.BrokenPromise;
 
 /**
@@ -114,7 +114,7 @@ final class FanInCollapse {
   private Ambush ask(Step step, Blow blow) {
     Site asker = trial.anyServing();
     Ambush ambush = new Ambush(asker, step, blow);
-    Cancellable watching = trial.world.network().observe(new Traffic(ambush));
+    Cancellable watching = trial.world.network().observe(new FramePurposes(ambush));
     Reply reply = trial.ask(asker, shape);
     watching.cancel();
     BrokenPromise.unless(
@@ -126,7 +126,7 @@ final class FanInCollapse {
   }
 
   /** Finds the role's peer in one query, and strikes it at one step. */
-  private final class Ambush implements Traffic.Listener {
+  private final class Ambush implements FramePurposes.Listener {
     private final Site asker;
     private final Step step;
     private final Blow blow;
@@ -153,7 +153,7 @@ final class FanInCollapse {
         victim = trial.pact.site(to);
         appointer = from;
       }
-      if (victim == null || struck || !Traffic.belongsToAQuery(purpose)) {
+      if (victim == null || struck || !FramePurposes.belongsToAQuery(purpose)) {
         return;
       }
       if (to.equals(victim.name())) {

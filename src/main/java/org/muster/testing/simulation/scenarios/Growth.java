@@ -10,7 +10,7 @@ import org.muster.core.runtime.Cancellable;
 import org.muster.testing.simulation.model.Ballast;
 import org.muster.testing.simulation.model.Shape;
 import org.muster.testing.simulation.pact.Churn;
-import org.muster.testing.simulation.pact.Traffic;
+import org.muster.testing.simulation.pact.FramePurposes;
 
 /** The two figures that must grow slowly with the pact: the wait, and the busiest peer's bytes. */
 final class Growth {
@@ -30,7 +30,7 @@ final class Growth {
       busiest.add(busiestPeersBytes(trial));
     }
     long median = Tally.quantile(busiest, 0.5);
-    trial.find(
+    trial.note(
         "one flagship question, the manifest aside: the busiest peer moves %.1f MB, or %.0f kB times"
             + " the square root of %d",
         median / 1e6, median / 1e3 / Math.sqrt(sites), sites);
@@ -39,7 +39,7 @@ final class Growth {
     Load load = new Load(trial);
     load.openLoop(1, Attack.WARM_UP_MILLIS);
     Tally tally = new Tally(trial);
-    Steps steps = new Steps(trial);
+    WaitBreakdown steps = new WaitBreakdown(trial);
     load.openLoop(Attack.QUERIES_PER_SECOND, run.millis(120));
     tally.close();
     tally.report("steady");
@@ -51,8 +51,8 @@ final class Growth {
   private static long busiestPeersBytes(Trial trial) {
     Map<String, Long> bytesBySite = new HashMap<>();
     Ballast ballast = new Ballast();
-    Traffic traffic =
-        new Traffic(
+    FramePurposes traffic =
+        new FramePurposes(
             (from, to, purpose, frame) -> {
               long bytes = MANIFEST.contains(purpose) ? 0 : ballast.weigh(frame, 0).bytes();
               bytesBySite.merge(from, bytes, Long::sum);

@@ -39,7 +39,7 @@ final class JoinKeySkew {
           "the busiest of %d reducers took in %.2f times the mean",
           rows.getCount(),
           imbalance);
-      trial.find(
+      trial.note(
           "%d rows over %d reducers; the busiest took in %.3f times the mean",
           rows.getSum(), rows.getCount(), imbalance);
     }

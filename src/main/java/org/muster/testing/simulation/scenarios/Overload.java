@@ -44,7 +44,7 @@ final class Overload {
       Window window = new Window(CALIBRATION_MILLIS);
       load.closedLoop(analysts, RAMP_MILLIS + CALIBRATION_MILLIS);
       trial.awaitReplies();
-      trial.find("%d analysts: %.1f answers a second", analysts, window.answersPerSecond());
+      trial.note("%d analysts: %.1f answers a second", analysts, window.answersPerSecond());
       best = Math.max(best, window.answersPerSecond());
     }
     return best;
@@ -65,7 +65,7 @@ final class Overload {
         "%.1f answers a second of %.1f at best; %d prompt 429s and %d slow misses; the most state at a peer was %d entries, then %d"
             .formatted(window.answersPerSecond(), best, window.prompt, window.slow, early, late);
     tally.report("three times the best rate");
-    trial.find("  %s", outcome);
+    trial.note("  %s", outcome);
     BrokenPromise.unless(
         window.answersPerSecond() >= LEAST_SHARE_OF_BEST * best
             && window.slow <= MOST_SLOW_MISSES * (window.prompt + window.slow)

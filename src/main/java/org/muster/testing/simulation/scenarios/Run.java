@@ -4,7 +4,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.muster.testing.simulation.pact.Narrator;
-import org.muster.testing.simulation.pact.Profile;
+import org.muster.testing.simulation.pact.PactSize;
 
 /**
  * What a scenario is given: the setup, where its findings go, and whether every event goes there
@@ -33,7 +33,7 @@ record Run(Setup setup, Consumer<String> log, boolean narrated) {
   Trial found(int sites, double scale, double coresUnlessSet) {
     Trial trial =
         new Trial(
-            setup.seed(), new Profile(sites, scale, setup.cores().orElse(coresUnlessSet)), log);
+            setup.seed(), new PactSize(sites, scale, setup.cores().orElse(coresUnlessSet)), log);
     if (narrated) {
       Narrator.attach(trial.pact, trial.clients, log);
     }

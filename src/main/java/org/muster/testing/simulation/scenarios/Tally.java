@@ -93,10 +93,10 @@ final class Tally implements Auditor {
   }
 
   void report(String phase) {
-    trial.find(
+    trial.note(
         "%s: %d answers, %d misses %s; %s",
         phase, answers(), misses(), reasonsForMisses(), describe(waits) + slowest);
-    trial.find(
+    trial.note(
         "  healthy sites covered: %.3f%% in all, %.3f%% at worst %s",
         100.0 * healthyCovered / Math.max(1, healthy), 100 * worstCoverage, worstAnswer);
   }
@@ -104,7 +104,7 @@ final class Tally implements Auditor {
   void reportShapes() {
     waitsByShape.forEach(
         (shape, its) ->
-            trial.find("  %-22s %4d answers; %s", shape.label(), its.size(), describe(its)));
+            trial.note("  %-22s %4d answers; %s", shape.label(), its.size(), describe(its)));
   }
 
   static long quantile(List<Long> values, double quantile) {

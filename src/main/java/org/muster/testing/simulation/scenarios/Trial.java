@@ -9,7 +9,7 @@ import org.muster.testing.simulation.model.Shape;
 import org.muster.testing.simulation.pact.Clients;
 import org.muster.testing.simulation.pact.Faults;
 import org.muster.testing.simulation.pact.Pact;
-import org.muster.testing.simulation.pact.Profile;
+import org.muster.testing.simulation.pact.PactSize;
 import org.muster.testing.simulation.pact.Reply;
 import org.muster.testing.simulation.pact.Site;
 import org.muster.testing.simulation.promises.Progress;
@@ -30,7 +30,7 @@ final class Trial {
   private final Progress progress;
   private final Consumer<String> findings;
 
-  Trial(long seed, Profile profile, Consumer<String> findings) {
+  Trial(long seed, PactSize profile, Consumer<String> findings) {
     this.findings = findings;
     world = new World(seed);
     pact = new Pact(world, profile);
@@ -65,7 +65,7 @@ final class Trial {
   }
 
   @FormatMethod
-  void find(String format, Object... arguments) {
+  void note(String format, Object... arguments) {
     findings.accept(String.format(Locale.ROOT, format, arguments));
   }
 

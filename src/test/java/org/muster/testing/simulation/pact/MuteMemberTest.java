@@ -70,7 +70,7 @@ class MuteMemberTest {
   }
 
   private static Pact readyPact(int sites) {
-    Pact pact = new Pact(new World(sites), new Profile(sites, 0.01, 1));
+    Pact pact = new Pact(new World(sites), new PactSize(sites, 0.01, 1));
     pact.world().runFor(30_000);
     assertThat(pact.sites()).allMatch(site -> site.stack().isReady());
     return pact;

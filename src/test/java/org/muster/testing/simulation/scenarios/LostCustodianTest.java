@@ -11,9 +11,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.muster.testing.simulation.model.Shape;
 import org.muster.testing.simulation.pact.Faults.Outage;
+import org.muster.testing.simulation.pact.FramePurposes;
 import org.muster.testing.simulation.pact.Reply;
 import org.muster.testing.simulation.pact.Site;
-import org.muster.testing.simulation.pact.Traffic;
 
 /** What keeps a slow cell or a lost custodian from costing a heavy query a whole round. */
 class LostCustodianTest {
@@ -64,8 +64,8 @@ class LostCustodianTest {
     assertThat(trial.pact.counters()).containsEntry("rounds", 2L);
   }
 
-  private void watch(Traffic.Listener listener) {
-    trial.world.network().observe(new Traffic(listener));
+  private void watch(FramePurposes.Listener listener) {
+    trial.world.network().observe(new FramePurposes(listener));
   }
 
   private boolean isAway(String site) {

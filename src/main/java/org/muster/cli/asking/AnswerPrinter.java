@@ -1,0 +1,22 @@
+package org.muster.cli.asking;
+
+import java.io.PrintWriter;
+import org.muster.client.Answer;
+import org.muster.client.display.Coverage;
+import org.muster.client.display.Format;
+import picocli.CommandLine;
+
+/** Prints an answer, and what it covers. */
+final class AnswerPrinter {
+  private AnswerPrinter() {}
+
+  /** The coverage is always printed; to standard error where it would spoil CSV or JSON. */
+  static void print(CommandLine command, Answer answer, Format format, boolean wholeManifest) {
+    command.getOut().append(format.render(answer)).flush();
+    PrintWriter notes = format.isForPrograms() ? command.getErr() : command.getOut().append('\n');
+    if (wholeManifest) {
+      notes.println(Coverage.manifest(answer.manifest()));
+    }
+    notes.append(Coverage.summary(answer)).flush();
+  }
+}

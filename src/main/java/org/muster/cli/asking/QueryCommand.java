@@ -1,0 +1,70 @@
+package org.muster.cli.asking;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.muster.cli.options.PeerOptions;
+import org.muster.client.Answer;
+import org.muster.client.MusterClient;
+import org.muster.client.PeerException;
+import org.muster.client.display.Errors;
+import org.muster.client.display.Format;
+import org.muster.client.display.ProgressLine;
+import org.muster.client.display.StatusLine;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "query",
+    description = "Ask the pact one question.",
+    exitCodeListHeading = "Exit codes:%n",
+    exitCodeList = {"0:answered", "3:refused", "2:bad query or usage", "1:anything else"})
+public final class QueryCommand implements Callable<Integer> {
+  private static final int REFUSED = 3;
+
+  @Spec private CommandSpec spec;
+  @Mixin private PeerOptions peer;
+  @Mixin private TermsOptions terms;
+
+  @Option(
+      names = "--format",
+      defaultValue = "table",
+      description = "table (the default), vertical, csv or json.")
+  private Format format;
+
+  @Option(names = "--manifest", description = "Also list every site, with its snapshot.")
+  private boolean wholeManifest;
+
+  @Parameters(paramLabel = "SQL", description = "One SELECT, or - to read it from standard input.")
+  private String text;
+
+  @Override
+  public Integer call() throws IOException {
+    CommandLine command = spec.commandLine();
+    MusterClient client = peer.client();
+    String sql = text.equals("-") ? new String(System.in.readAllBytes(), UTF_8) : text;
+    try {
+      Answer answer =
+          ProgressLine.ask(client, terms.question(sql), command.getErr(), StatusLine.isTerminal());
+      AnswerPrinter.print(command, answer, format, wholeManifest);
+      return ExitCode.OK;
+    } catch (PeerException error) {
+      if (format == Format.JSON) {
+        command.getOut().println(error.json());
+      }
+      command.getErr().append(Errors.explain(error, sql)).flush();
+      return switch (error.code()) {
+        case "refused" -> REFUSED;
+        case "invalid_query", "query_failed" -> ExitCode.USAGE;
+        default -> ExitCode.SOFTWARE;
+      };
+    }
+  }
+}

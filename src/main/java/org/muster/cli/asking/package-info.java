@@ -1,0 +1,2 @@
+/** An analyst's commands: asking, fetching and verifying. */
+package org.muster.cli.asking;

@@ -1,0 +1,81 @@
+package org.muster.cli.operating;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.muster.client.display.TextTable;
+import org.muster.site.audit.AuditEntry;
+import org.muster.site.audit.AuditFiles;
+import org.muster.site.configuration.ConfigurationFile;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "audit", description = "Show who asked this site what, and what left it.")
+public final class AuditCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--config", required = true, description = "The site's configuration file.")
+  private Path configuration;
+
+  @Option(names = "--last", description = "How far back, as in 15m or 48h. Default: 24h.")
+  private Duration last = Duration.ofHours(24);
+
+  @Option(names = "--site", description = "Only this site's questions.")
+  private @Nullable String site;
+
+  @Option(names = "--json", description = "One line of JSON for each entry, with every field.")
+  private boolean json;
+
+  @Override
+  public Integer call() throws IOException {
+    PrintWriter out = spec.commandLine().getOut();
+    AuditFiles.under(ConfigurationFile.read(configuration).stateDir())
+        .read(
+            Instant.now().minus(last),
+            entry -> {
+              if (site == null || site.equals(entry.asked().site())) {
+                out.println(json ? AuditFiles.format(entry) : describe(entry));
+              }
+            });
+    return ExitCode.OK;
+  }
+
+  private static String describe(AuditEntry entry) {
+    AuditEntry.Asked asked = entry.asked();
+    StringBuilder text = new StringBuilder();
+    text.append(
+        "%s  %s at %s  %s"
+            .formatted(
+                entry.at(),
+                oneLine(asked.analyst()),
+                asked.site(),
+                Ascii.toLowerCase(entry.outcome().name())));
+    if (entry.reason() != null) {
+      text.append(": ").append(oneLine(entry.reason()));
+    }
+    if (entry.receipts() != null) {
+      text.append(" the rows of %d sites".formatted(entry.receipts().size()));
+    }
+    if (entry.release() instanceof AuditEntry.Release release) {
+      text.append(" %,d bytes of snapshot %s".formatted(release.bytes(), release.snapshot()));
+      for (AuditEntry.Output output : release.outputs()) {
+        text.append(
+            "\n    %,d %s from %s".formatted(output.rows(), output.detail(), output.columns()));
+      }
+    }
+    return text.append("\n    ").append(oneLine(asked.sql())).toString();
+  }
+
+  private static String oneLine(String foreignText) {
+    return TextTable.harmless(CharMatcher.whitespace().trimAndCollapseFrom(foreignText, ' '));
+  }
+}

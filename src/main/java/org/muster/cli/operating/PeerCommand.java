@@ -1,0 +1,58 @@
+package org.muster.cli.operating;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.muster.core.identity.Signatures;
+import org.muster.site.configuration.ConfigurationFile;
+import org.muster.site.configuration.SiteConfiguration;
+import org.muster.site.peer.PeerProcess;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "peer", description = "Run a site in the foreground. SIGTERM is a graceful leave.")
+public final class PeerCommand implements Callable<Integer> {
+  /** All that was acknowledged is on disk already, so leaving can be cut short. */
+  private static final Duration LONGEST_LEAVE = Duration.ofSeconds(8);
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "CONFIGURATION",
+      description = "The site's file. Several, or a folder of them, run in this one process.")
+  private List<Path> paths;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Signatures.preferNativeProvider();
+    List<SiteConfiguration> sites = new ArrayList<>();
+    for (Path path : paths) {
+      for (Path file : ConfigurationFile.within(path)) {
+        sites.add(ConfigurationFile.read(file));
+      }
+    }
+    if (sites.isEmpty()) {
+      throw new IOException("There is no *.toml file in " + paths.getFirst() + ".");
+    }
+    PeerProcess process = PeerProcess.start(sites);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(process), "leave"));
+    Thread.currentThread().join();
+    return ExitCode.OK;
+  }
+
+  private static void leave(PeerProcess process) {
+    CompletableFuture.delayedExecutor(LONGEST_LEAVE.toMillis(), TimeUnit.MILLISECONDS)
+        .execute(() -> Runtime.getRuntime().halt(ExitCode.SOFTWARE));
+    try {
+      process.close();
+    } catch (IOException trouble) {
+      LoggerFactory.getLogger(PeerCommand.class).warn("While leaving: {}", trouble.getMessage());
+    }
+  }
+}

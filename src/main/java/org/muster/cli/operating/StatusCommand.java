@@ -1,0 +1,73 @@
+package org.muster.cli.operating;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import org.muster.cli.options.PeerOptions;
+import org.muster.client.MusterClient;
+import org.muster.client.PeerException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "status",
+    description = "Say how a site is, and what is wrong. Exit 0 if it is ready.")
+public final class StatusCommand implements Callable<Integer> {
+  private static final Duration GAP = Duration.ofMillis(200);
+
+  @Spec private CommandSpec spec;
+  @Mixin private PeerOptions peer;
+
+  @Option(names = "--wait", description = "Give the peer this long to become ready, as in 60s.")
+  private Duration patience = Duration.ZERO;
+
+  @Option(names = "--json", description = "Print the peer's reply as it is.")
+  private boolean json;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    JsonNode health = await(peer.client());
+    boolean ready = health.path("ready").asBoolean();
+    PrintWriter out = spec.commandLine().getOut();
+    if (json) {
+      out.println(health);
+    } else {
+      out.printf(
+          "%s is %s. Members: %d; linked to %d.%n",
+          health.path("site").asText(),
+          ready ? "ready" : "not ready",
+          health.path("members").asInt(),
+          health.path("links").asInt());
+      health.path("problems").forEach(one -> out.println("- " + one.path("message").asText()));
+      if (health.path("problems").isEmpty()) {
+        out.println(ready ? "Nothing is wrong." : "It is catching up with the other members.");
+      }
+    }
+    return ready ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private JsonNode await(MusterClient client) throws IOException, InterruptedException {
+    Instant end = Instant.now().plus(patience);
+    while (true) {
+      boolean last = !Instant.now().isBefore(end);
+      try {
+        JsonNode health = client.get("/v1/health");
+        if (last || health.path("ready").asBoolean()) {
+          return health;
+        }
+      } catch (IOException trouble) {
+        if (last || trouble instanceof PeerException) {
+          throw trouble;
+        }
+      }
+      Thread.sleep(GAP);
+    }
+  }
+}

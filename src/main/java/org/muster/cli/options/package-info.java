@@ -1,0 +1,2 @@
+/** The options that commands of several kinds share. */
+package org.muster.cli.options;

@@ -1,0 +1,162 @@
+package org.muster.cli.testing;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.muster.testing.chaos.BlackoutDrill;
+import org.muster.testing.chaos.Chaos;
+import org.muster.testing.chaos.ChurnDrill;
+import org.muster.testing.chaos.Drill;
+import org.muster.testing.chaos.FanInDrill;
+import org.muster.testing.chaos.Finding;
+import org.muster.testing.chaos.OverloadDrill;
+import org.muster.testing.chaos.SkewDrill;
+import org.muster.testing.chaos.SoakDrill;
+import org.muster.testing.fleet.Fleet;
+import org.muster.testing.fleet.LocalFleet;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "chaos",
+    sortOptions = false,
+    description = {
+      "Harm a pact of real processes under load, and check what clients saw against each promise.",
+      "With --hosts it injects nothing: it loads a pact that `muster share --empty` runs, while you do the harm."
+    },
+    exitCodeListHeading = "Exit codes:%n",
+    exitCodeList = {
+      "0:every promise held",
+      "4:only promises about time were broken",
+      "1:anything else"
+    })
+public final class ChaosCommand implements Callable<Integer> {
+  private static final int TOO_SLOW = 4;
+
+  /** The drills, each with the size of pact that it needs. */
+  enum Name {
+    CHURN(16, 1, 0.01),
+    HOLES(60, 1, 0.01),
+    FANIN(16, 1, 0.1),
+    SKEW(160, 20, 0.01),
+    BLACKOUT(20, 1, 0.01),
+    SOAK(12, 1, 0.01),
+    OVERLOAD(12, 1, 0.2);
+
+    private final int sites;
+    private final int sitesPerProcess;
+    private final double scale;
+
+    Name(int sites, int sitesPerProcess, double scale) {
+      this.sites = sites;
+      this.sitesPerProcess = sitesPerProcess;
+      this.scale = scale;
+    }
+  }
+
+  @Spec private CommandSpec spec;
+
+  @Parameters(
+      defaultValue = "churn",
+      paramLabel = "DRILL",
+      description = {
+        "churn (the default): crashes, leaves, stalls, cuts and joins.",
+        "holes: the attack's churn, with long absences.",
+        "fanin: the root or a custodian struck at each step.",
+        "skew: a join whose hot keys must be shared out.",
+        "blackout: every peer killed at once.",
+        "soak: a steady load with churn, while no peer may grow. Give it --seconds 3600.",
+        "overload: three times the load that it can serve."
+      })
+  private Name name;
+
+  @Option(names = "--seconds", defaultValue = "60", description = "How long the load lasts (60).")
+  private int seconds;
+
+  @Option(names = "--analysts", defaultValue = "8", description = "How many ask back to back (8).")
+  private int analysts;
+
+  @Option(
+      names = "--churn",
+      description = "The percentage of sites struck each minute (100; for holes, 5; for soak, 40).")
+  private @Nullable Double churnPercent;
+
+  @Option(
+      names = "--destroyed",
+      split = ",",
+      paramLabel = "INDEX",
+      description = "With --hosts: the machines that will not come back.")
+  private List<Integer> destroyed = new ArrayList<>();
+
+  @Option(
+      names = "--out",
+      defaultValue = "target/chaos",
+      description = "Where the history and the logs go (target/chaos).")
+  private Path folder;
+
+  @Mixin private FleetOptions pact;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    List<Finding> findings = pact.hasHosts() ? watch() : drill();
+    PrintWriter out = spec.commandLine().getOut();
+    findings.forEach(finding -> out.println(finding.text()));
+    List<Finding> broken = findings.stream().filter(finding -> !finding.holds()).toList();
+    out.printf(
+        "%d of %d checks failed. The history is in %s.%n", broken.size(), findings.size(), folder);
+    if (broken.isEmpty()) {
+      return ExitCode.OK;
+    }
+    return broken.stream().allMatch(Finding::timed) ? TOO_SLOW : ExitCode.SOFTWARE;
+  }
+
+  private List<Finding> watch() throws IOException, InterruptedException {
+    Fleet fleet = pact.fleet();
+    BitSet survivors = fleet.founderSites();
+    fleet.founderSites().stream()
+        .filter(site -> destroyed.contains(fleet.machineOf(fleet.processOf(site))))
+        .forEach(survivors::clear);
+    return new Chaos(pact.scenario(), folder, spec.commandLine().getErr())
+        .watch(fleet, survivors, Duration.ofSeconds(seconds), analysts);
+  }
+
+  private List<Finding> drill() throws IOException, InterruptedException {
+    Fleet fleet = pact.fleet(name.sites, name.sitesPerProcess);
+    Chaos chaos = new Chaos(pact.scenario(name.scale), folder, spec.commandLine().getErr());
+    Drill drill = chosen();
+    List<String> javaOptions = new ArrayList<>(drill.javaOptions());
+    javaOptions.addAll(pact.javaOptions());
+    try (LocalFleet local =
+        new LocalFleet(
+            fleet, fleet.design(null, javaOptions), Optional.of(folder.resolve("logs")))) {
+      return chaos.drill(local, List.of(drill));
+    }
+  }
+
+  private Drill chosen() {
+    Duration length = Duration.ofSeconds(seconds);
+    return switch (name) {
+      case CHURN -> ChurnDrill.rough(requireNonNullElse(churnPercent, 100.0), length, analysts);
+      case HOLES -> ChurnDrill.holes(requireNonNullElse(churnPercent, 5.0), length, analysts);
+      case FANIN -> FanInDrill.atEveryStep();
+      case SKEW -> new SkewDrill();
+      case BLACKOUT -> new BlackoutDrill(length, analysts);
+      case SOAK -> new SoakDrill(requireNonNullElse(churnPercent, 40.0), length, folder);
+      case OVERLOAD -> new OverloadDrill(length);
+    };
+  }
+}

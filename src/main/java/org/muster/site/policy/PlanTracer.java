@@ -1,0 +1,256 @@
+package org.muster.site.policy;
+
+import static org.muster.site.policy.ExpressionTracer.column;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.muster.core.plan.Aggregate;
+import org.muster.core.plan.Call;
+import org.muster.core.plan.Exchange;
+import org.muster.core.plan.Expression;
+import org.muster.core.plan.Join;
+import org.muster.core.plan.Literal;
+import org.muster.core.plan.Measure;
+import org.muster.core.plan.Plan;
+import org.muster.core.plan.Project;
+import org.muster.core.plan.Relation;
+import org.muster.core.plan.Scan;
+import org.muster.core.plan.SortKey;
+import org.muster.core.plan.Table;
+import org.muster.core.plan.Values;
+import org.muster.core.plan.Window;
+import org.muster.core.plan.WindowCall;
+
+/**
+ * Follows stored columns through the part of a plan that runs at a site, to the rows that leave.
+ */
+final class PlanTracer {
+  /** Joins of shared relations could otherwise double the width again and again. */
+  private static final int MAX_COLUMNS = 4096;
+
+  private static final String MALFORMED = "the plan is malformed";
+
+  private final Policy policy;
+  private final ExpressionTracer expressions;
+  private final List<List<Lineage>> shared = new ArrayList<>();
+
+  private PlanTracer(Policy policy) {
+    this.policy = policy;
+    this.expressions = new ExpressionTracer(policy);
+  }
+
+  /** What a whole row gives away, for each exchange that leaves the site. */
+  static SortedMap<Integer, Lineage> outputs(Plan plan, Policy policy) throws Declined {
+    Declined.unless(plan.getStagesCount() > 0, MALFORMED);
+    PlanTracer tracer = new PlanTracer(policy);
+    for (Relation relation : plan.getStages(0).getSharedList()) {
+      tracer.shared.add(tracer.trace(relation));
+    }
+    SortedMap<Integer, Lineage> outputs = new TreeMap<>();
+    for (int number = 0; number < plan.getExchangesCount(); number++) {
+      if (plan.getExchanges(number).getStage() == 0) {
+        outputs.put(number, tracer.output(plan.getExchanges(number)));
+      }
+    }
+    return outputs;
+  }
+
+  private Lineage output(Exchange exchange) throws Declined {
+    List<Lineage> columns = trace(exchange.getSource());
+    Declined.unless(columns.size() == exchange.getTypesCount(), MALFORMED);
+    Lineage row = Lineage.CONSTANT;
+    for (int position = 0; position < columns.size(); position++) {
+      policy.ownHosts().checkType(columns.get(position), exchange.getTypes(position));
+      row = row.and(expressions.use(columns.get(position)));
+    }
+    return row;
+  }
+
+  /** A new list, which the caller may change. */
+  private List<Lineage> trace(Relation relation) throws Declined {
+    List<Lineage> columns =
+        switch (relation.getKindCase()) {
+          case SCAN -> scan(relation.getScan());
+          case SHARED -> shared(relation.getShared());
+          case VALUES -> values(relation.getValues());
+          case FILTER -> {
+            List<Lineage> input = trace(relation.getFilter().getInput());
+            require(relation.getFilter().getCondition(), input);
+            yield input;
+          }
+          case PROJECT -> project(relation.getProject());
+          case AGGREGATE -> aggregate(relation.getAggregate());
+          case JOIN -> join(relation.getJoin());
+          case SORT -> {
+            List<Lineage> input = trace(relation.getSort().getInput());
+            sortKeys(relation.getSort().getKeysList(), input);
+            yield input;
+          }
+          case UNION -> union(relation.getUnion().getInputsList());
+          case WINDOW -> window(relation.getWindow());
+          case RECEIVE, KIND_NOT_SET -> throw new Declined(MALFORMED);
+        };
+    Declined.unless(columns.size() <= MAX_COLUMNS, MALFORMED);
+    return columns;
+  }
+
+  private static List<Lineage> scan(Scan scan) throws Declined {
+    Declined.unless(scan.getTable() != Table.UNRECOGNIZED, MALFORMED);
+    List<StoredColumn> stored = StoredColumn.of(scan.getTable());
+    List<Lineage> columns = new ArrayList<>();
+    for (int position : scan.getColumnsList()) {
+      Declined.unless(position >= 0 && position < stored.size(), MALFORMED);
+      columns.add(Lineage.of(stored.get(position)));
+    }
+    return columns;
+  }
+
+  private List<Lineage> shared(int number) throws Declined {
+    Declined.unless(number >= 0 && number < shared.size(), MALFORMED);
+    return new ArrayList<>(shared.get(number));
+  }
+
+  private List<Lineage> values(Values values) throws Declined {
+    for (Values.Row row : values.getRowsList()) {
+      for (Literal value : row.getValuesList()) {
+        policy.ownHosts().checkLiteral(value);
+      }
+    }
+    return new ArrayList<>(Collections.nCopies(values.getTypesCount(), Lineage.CONSTANT));
+  }
+
+  private List<Lineage> project(Project project) throws Declined {
+    List<Lineage> input = trace(project.getInput());
+    List<Lineage> columns = new ArrayList<>();
+    for (Expression expression : project.getExpressionsList()) {
+      columns.add(expressions.trace(expression, input));
+    }
+    return columns;
+  }
+
+  private List<Lineage> aggregate(Aggregate aggregate) throws Declined {
+    List<Lineage> input = trace(aggregate.getInput());
+    List<Lineage> columns = new ArrayList<>();
+    for (int key : aggregate.getKeysList()) {
+      columns.add(expressions.use(column(input, key)));
+    }
+    for (Measure measure : aggregate.getMeasuresList()) {
+
+      columns.add(measure(measure, input).aggregated());
+    }
+    return columns;
+  }
+
+  private Lineage measure(Measure measure, List<Lineage> input) throws Declined {
+    Lineage result = sortKeys(measure.getOrderByList(), input);
+    for (int position : measure.getArgumentsList()) {
+      Lineage argument = expressions.use(column(input, position));
+      // How many values there are says nothing of which, unless they were picked for that.
+      boolean counted = measure.getFunction() == Measure.Function.COUNT && argument.plain() != null;
+      result = result.and(counted ? argument.without(argument.traits()) : argument);
+    }
+    if (measure.getFunction() == Measure.Function.COUNT) {
+      result = result.without(Lineage.ADDRESS);
+    }
+    policy.ownHosts().checkType(result, measure.getType());
+    return measure.hasFilter()
+        ? result.and(expressions.use(column(input, measure.getFilter())))
+        : result;
+  }
+
+  private List<Lineage> join(Join join) throws Declined {
+    List<Lineage> columns = trace(join.getLeft());
+    int leftColumns = columns.size();
+    columns.addAll(trace(join.getRight()));
+    Lineage match = Lineage.CONSTANT;
+    for (Expression condition : join.getConditionsList()) {
+      match = match.and(require(condition, columns));
+    }
+    switch (join.getKind()) {
+      case INNER, LEFT, RIGHT, FULL -> {}
+      case SEMI, ANTI -> columns.subList(leftColumns, columns.size()).clear();
+      case MARK -> {
+        columns.subList(leftColumns, columns.size()).clear();
+        columns.add(match);
+      }
+      case UNRECOGNIZED -> throw new Declined(MALFORMED);
+    }
+    return columns;
+  }
+
+  /**
+   * Rows that pass a condition on several columns tell of each through the others. Otherwise a join
+   * with a list of constants would turn an address into a harmless-looking number.
+   */
+  private Lineage require(Expression condition, List<Lineage> columns) throws Declined {
+    if (condition.hasCall() && condition.getCall().getOperator() == Call.Operator.AND) {
+      Lineage all = Lineage.CONSTANT;
+      for (Expression part : condition.getCall().getArgumentsList()) {
+        all = all.and(require(part, columns));
+      }
+      return all;
+    }
+    Lineage tested = expressions.use(expressions.trace(condition, columns));
+    BitSet mentioned = new BitSet();
+    mention(condition, mentioned);
+    mentioned.stream()
+        .filter(position -> columns.get(position).isAnonymous())
+        .forEach(position -> columns.set(position, columns.get(position).tiedTo(tested)));
+    return tested;
+  }
+
+  private static void mention(Expression expression, BitSet columns) {
+    if (expression.hasColumn()) {
+      columns.set(expression.getColumn());
+    }
+    expression.getCall().getArgumentsList().forEach(argument -> mention(argument, columns));
+  }
+
+  private List<Lineage> union(List<Relation> inputs) throws Declined {
+    Declined.unless(!inputs.isEmpty(), MALFORMED);
+    List<Lineage> columns = trace(inputs.getFirst());
+    for (Relation input : inputs.subList(1, inputs.size())) {
+      List<Lineage> more = trace(input);
+      Declined.unless(more.size() == columns.size(), MALFORMED);
+      for (int position = 0; position < more.size(); position++) {
+        Lineage one = columns.get(position);
+        Lineage other = more.get(position);
+        if (!one.equals(other)) {
+          columns.set(position, expressions.use(one).and(expressions.use(other)));
+        }
+      }
+    }
+    return columns;
+  }
+
+  private List<Lineage> window(Window window) throws Declined {
+    List<Lineage> input = trace(window.getInput());
+    List<Lineage> columns = new ArrayList<>(input);
+    for (WindowCall call : window.getCallsList()) {
+      // A row's number within a window identifies it as well as what the window is sorted by.
+      Lineage result = sortKeys(call.getOrderByList(), input);
+      for (int key : call.getPartitionByList()) {
+        result = result.and(expressions.use(column(input, key)));
+      }
+      result = result.without(Lineage.ADDRESS).and(measure(call.getMeasure(), input));
+      for (Expression argument : call.getArgumentsList()) {
+        result = result.and(expressions.use(expressions.trace(argument, input)));
+      }
+      policy.ownHosts().checkType(result, call.getType());
+      columns.add(result.and(new Lineage(null, 0, Lineage.FINGERPRINT)));
+    }
+    return columns;
+  }
+
+  private Lineage sortKeys(List<SortKey> keys, List<Lineage> input) throws Declined {
+    Lineage order = Lineage.CONSTANT;
+    for (SortKey key : keys) {
+      order = order.and(expressions.use(column(input, key.getColumn())));
+    }
+    return order;
+  }
+}
