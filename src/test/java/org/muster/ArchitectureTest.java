@@ -76,6 +76,11 @@ class ArchitectureTest {
     forbid(packages("testing.reference"), packages("data.sql data.engine protocol.dataflow"));
   }
 
+  @Test
+  void nothingWaitsForAChildByItsNumberWhichMayBeAStrangersByThen() {
+    noClasses().should().callMethod(Process.class, "onExit").check(CODE);
+  }
+
   private static void forbid(String[] users, String... used) {
     noClasses()
         .that()

@@ -18,6 +18,7 @@ import java.util.regex.Pattern;
 import org.muster.core.roster.SeededPact;
 import org.muster.testing.fleet.Counters;
 import org.muster.testing.fleet.LocalFleet;
+import org.muster.testing.testpact.Children;
 
 /** Reads what the first few peers of a pact hold, from outside them. It needs Linux and a JDK. */
 final class Footprints {
@@ -99,12 +100,10 @@ final class Footprints {
   private long liveHeapBytes(String pid, String name) throws IOException {
     Path histogram = Files.createDirectories(folder.resolve("heaps")).resolve(name);
     Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
-    new ProcessBuilder(jcmd.toString(), pid, "GC.class_histogram")
+    Children.awaitExit(new ProcessBuilder(jcmd.toString(), pid, "GC.class_histogram")
         .redirectErrorStream(true)
         .redirectOutput(histogram.toFile())
-        .start()
-        .onExit()
-        .join();
+        .start());
     Matcher total = HISTOGRAM_TOTAL.matcher(Files.readString(histogram));
     if (!total.find()) {
       throw new IOException("A peer's heap could not be measured: see " + histogram + ".");

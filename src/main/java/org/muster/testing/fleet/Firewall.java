@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Optional;
+import org.muster.testing.testpact.Children;
 
 /**
  * Cuts a loopback "machine" off from the others, with nftables. Packets vanish without a reset, as
@@ -59,7 +60,7 @@ public final class Firewall implements AutoCloseable {
       input.write(script.getBytes(UTF_8));
     }
     String output = new String(nft.getInputStream().readAllBytes(), UTF_8);
-    if (nft.onExit().join().exitValue() != 0) {
+    if (Children.awaitExit(nft) != 0) {
       throw new IOException("nft failed: " + output.strip());
     }
   }

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.muster.core.roster.SeededPact;
+import org.muster.testing.testpact.Children;
 import org.muster.testing.testpact.Founding;
 import org.muster.testing.testpact.PactDesign;
 import org.muster.testing.testpact.SiteProcess;
@@ -176,7 +177,7 @@ public final class Share {
   synchronized void kill(int process) throws IOException {
     Process child = started.remove(process);
     if (child != null) {
-      child.destroyForcibly().onExit().join();
+      Children.awaitExit(child.destroyForcibly());
     }
     files(process).kill();
   }

@@ -91,7 +91,7 @@ public record SiteProcess(List<String> command, Path pidFile, Path logFile) {
   private static void signal(String name, Collection<ProcessHandle> processes) throws IOException {
     List<String> words = new ArrayList<>(List.of("sh", "-c", "kill -" + name + " \"$@\"", "kill"));
     processes.forEach(process -> words.add(Long.toString(process.pid())));
-    new ProcessBuilder(words).redirectError(Redirect.DISCARD).start().onExit().join();
+    Children.awaitExit(new ProcessBuilder(words).redirectError(Redirect.DISCARD).start());
   }
 
   private static void awaitEnd(Collection<ProcessHandle> processes) throws IOException {

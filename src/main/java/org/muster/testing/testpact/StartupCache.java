@@ -101,7 +101,7 @@ public final class StartupCache {
             .redirectErrorStream(true)
             .redirectOutput(Redirect.DISCARD)
             .start();
-    if (java.onExit().join().exitValue() != 0) {
+    if (Children.awaitExit(java) != 0) {
       throw new IOException("The JVM could not build it from the recording");
     }
     Files.setLastModifiedTime(next, Files.getLastModifiedTime(PeerCommandLine.jar()));
