@@ -6,8 +6,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.muster.core.identity.Signatures;
 import org.muster.site.configuration.ConfigurationFile;
 import org.muster.site.configuration.SiteConfiguration;
@@ -16,6 +14,7 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Parameters;
+import com.google.common.util.concurrent.Uninterruptibles;
 
 @Command(name = "peer", description = "Run a site in the foreground. SIGTERM is a graceful leave.")
 public final class PeerCommand implements Callable<Integer> {
@@ -47,8 +46,15 @@ public final class PeerCommand implements Callable<Integer> {
   }
 
   private static void leave(PeerProcess process) {
-    CompletableFuture.delayedExecutor(LONGEST_LEAVE.toMillis(), TimeUnit.MILLISECONDS)
-        .execute(() -> Runtime.getRuntime().halt(ExitCode.SOFTWARE));
+    // A thread of its own, since any pool may be what is stuck.
+    Thread.ofPlatform()
+        .name("halt")
+        .daemon()
+        .start(
+            () -> {
+              Uninterruptibles.sleepUninterruptibly(LONGEST_LEAVE);
+              Runtime.getRuntime().halt(ExitCode.SOFTWARE);
+            });
     try {
       process.close();
     } catch (IOException trouble) {
