@@ -33,18 +33,21 @@ public final class Exchange {
   private final Channel channel;
   private final HttpRequest head;
   private final Body body;
+  private final boolean isLast;
   private final Runnable whenReplied;
   private boolean replied;
   private final CompletableFuture<Boolean> abandoned = new CompletableFuture<>();
   private volatile boolean streaming;
 
   /**
+   * @param isLast whether the reply ends the connection
    * @param whenReplied runs on the connection's thread, just before the reply's end is sent
    */
-  Exchange(Channel channel, HttpRequest head, Body body, Runnable whenReplied) {
+  Exchange(Channel channel, HttpRequest head, Body body, boolean isLast, Runnable whenReplied) {
     this.channel = channel;
     this.head = head;
     this.body = body;
+    this.isLast = isLast;
     this.whenReplied = whenReplied;
   }
 
@@ -146,7 +149,8 @@ public final class Exchange {
         UTF_8.encode("\n\n"));
   }
 
-  private static HttpResponse withHeaders(HttpResponse response, String contentType) {
+  private HttpResponse withHeaders(HttpResponse response, String contentType) {
+    HttpUtil.setKeepAlive(response, !isLast);
     response
         .headers()
         .set(HttpHeaderNames.CONTENT_TYPE, contentType)

@@ -1,5 +1,6 @@
 package org.muster.site.http;
 
+import com.google.common.base.Stopwatch;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -23,6 +24,9 @@ import org.slf4j.LoggerFactory;
 /**
  * One client's requests, one at a time. Whenever it is the client's turn, a clock runs, which
  * trickling bytes does not reset.
+ *
+ * <p>An old connection ends with its next reply. Some clients use their pooled connections in turn,
+ * so those that one slow moment made them open would never be idle.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
@@ -42,6 +46,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final RequestRouter router;
   private final Path spoolFolder;
   private final Duration patience;
+  private final Stopwatch age = Stopwatch.createStarted();
 
   private @Nullable Arriving arriving;
   private @Nullable Exchange unanswered;
@@ -75,7 +80,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     Body body = new Body(spoolFolder);
-    Exchange exchange = new Exchange(context.channel(), head, body, () -> replied(context, body));
+    boolean isLast = age.elapsed().compareTo(patience.multipliedBy(2)) > 0;
+    Exchange exchange = new Exchange(context.channel(), head, body, isLast, () -> replied(context, body));
     unanswered = exchange;
     try {
       if (head.decoderResult().isFailure()) {

@@ -24,6 +24,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.site.http.RequestRouter.Action;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.util.List;
 
 @Timeout(60)
 class HttpServerTest {
@@ -99,6 +102,22 @@ class HttpServerTest {
       socket.getOutputStream().write(post("/never", "", "close").getBytes(US_ASCII));
     }
     abandoned.await();
+  }
+
+  @Test
+  void aConnectionThatIsNeverIdleIsEndedByAReplyThatSaysSo() throws Exception {
+    try (Socket socket = connect()) {
+      var replies = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
+      List<String> headers;
+      do {
+        Thread.sleep(100);
+        socket.getOutputStream().write(post("/hash", "", "keep-alive").getBytes(US_ASCII));
+        headers = replies.lines().takeWhile(line -> !line.isEmpty()).toList();
+        assertThat(headers).startsWith("HTTP/1.1 200 OK");
+        assertThat(replies.skip(64)).isEqualTo(64);
+      } while (!headers.contains("connection: close"));
+      assertThat(replies.read()).isEqualTo(-1);
+    }
   }
 
   /** All that comes back until the server closes. */
