@@ -1,6 +1,11 @@
 package org.muster.site.peer;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.lang.management.MemoryUsage;
 import java.time.Duration;
 
 /**
@@ -8,38 +13,85 @@ import java.time.Duration;
  *
  * <p>A query that waits in a queue outlives the young generation. The serial collector would rather
  * grow the old one to its limit than collect it, so a busy peer that needs 100 MB would come to
- * hold a quarter of its machine's memory. A calm peer gets there too, by megabytes a minute.
+ * hold a quarter of its machine's memory. A calm peer gets there too, by megabytes a minute. What
+ * the old generation has gained it seldom gives back, so it is collected before it has to grow.
  */
 final class OldGarbage implements Runnable {
   private static final long LEAST_SLACK_BYTES = 256 << 20;
 
-  /** A larger heap takes longer to collect, so it may creep for longer. */
-  private static final Duration GAP_PER_MEGABYTE = Duration.ofSeconds(2);
+  /** The rest is for what is promoted before the next look. */
+  private static final double NEARLY_FULL = 0.85;
 
-  private final Runtime runtime = Runtime.getRuntime();
+  /** A larger heap takes longer to collect, so it may creep for longer. */
+  private static final Duration GAP_PER_MEGABYTE = Duration.ofSeconds(1);
+
+  /** The JVM's, or a model of it. */
+  interface Heap {
+    MemoryUsage whole();
+
+    MemoryUsage old();
+
+    void collect();
+  }
+
+  private final Heap heap;
 
   /** A heap that was made large from the start is meant to be used. */
-  private final long slackBytes = Math.max(LEAST_SLACK_BYTES, runtime.totalMemory());
+  private final long slackBytes;
 
-  private final Stopwatch sinceCollection = Stopwatch.createStarted();
+  private final Stopwatch sinceCollection;
+  private MemoryUsage afterCollection;
   private long aliveBytes;
-  private long heapBytes = runtime.totalMemory();
+
+  OldGarbage() {
+    this(new RealHeap(), Ticker.systemTicker());
+  }
+
+  OldGarbage(Heap heap, Ticker ticker) {
+    this.heap = heap;
+    afterCollection = heap.whole();
+    slackBytes = Math.max(LEAST_SLACK_BYTES, afterCollection.getCommitted());
+    sinceCollection = Stopwatch.createStarted(ticker);
+  }
 
   /** To be run every few seconds. */
   @Override
   public void run() {
-    Duration gap = GAP_PER_MEGABYTE.multipliedBy(heapBytes >> 20);
-    boolean creeping =
-        runtime.totalMemory() > heapBytes && sinceCollection.elapsed().compareTo(gap) > 0;
-    if (creeping || usedBytes() > slackBytes + 2 * aliveBytes) {
-      runtime.gc();
-      aliveBytes = usedBytes();
-      heapBytes = runtime.totalMemory();
+    Duration gap = GAP_PER_MEGABYTE.multipliedBy(afterCollection.getCommitted() >> 20);
+    boolean isDue = sinceCollection.elapsed().compareTo(gap) > 0 && isAboutToGrow(heap.old());
+    if (isDue || heap.whole().getUsed() > slackBytes + 2 * aliveBytes) {
+      heap.collect();
+      afterCollection = heap.whole();
+      aliveBytes = afterCollection.getUsed();
       sinceCollection.reset().start();
     }
   }
 
-  private long usedBytes() {
-    return runtime.totalMemory() - runtime.freeMemory();
+  private static boolean isAboutToGrow(MemoryUsage old) {
+    return old.getCommitted() < old.getMax() && old.getUsed() > NEARLY_FULL * old.getCommitted();
+  }
+
+  private static final class RealHeap implements Heap {
+    /** Of a heap's pools, only the old one takes a threshold. */
+    private final MemoryPoolMXBean old =
+        ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+            .toList()
+            .getLast();
+
+    @Override
+    public MemoryUsage whole() {
+      return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
+    }
+
+    @Override
+    public MemoryUsage old() {
+      return old.getUsage();
+    }
+
+    @Override
+    public void collect() {
+      ManagementFactory.getMemoryMXBean().gc();
+    }
   }
 }
