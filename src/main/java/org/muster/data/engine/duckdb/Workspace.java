@@ -16,6 +16,7 @@ import org.duckdb.DuckDBDriver;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import com.google.common.base.Ticker;
 
 /**
  * One worker's own database, in memory and without tables, for work on rows from elsewhere. It can
@@ -27,7 +28,9 @@ public final class Workspace implements AutoCloseable {
   private static final String SPILL_LIMIT = "8GiB";
 
   private static final int MOST_STATEMENTS = 40;
-  private static final Duration IDLE = Duration.ofSeconds(60);
+
+  /** A kept statement holds a megabyte or two. Planning a rare one again takes a millisecond. */
+  private static final Duration IDLE = Duration.ofSeconds(5);
 
   /**
    * Each statement leaves about a kilobyte of dead entries in DuckDB's eviction queues, which it
@@ -35,17 +38,27 @@ public final class Workspace implements AutoCloseable {
    */
   private static final int USES_OF_A_DATABASE = 4_000;
 
+  /** At a calm site those uses take half an hour, over which memory would rise and rise. */
+  private static final Duration LIFE_OF_A_DATABASE = Duration.ofMinutes(3);
+
   private record Prepared(PreparedStatement statement, long usedAtNanos) {}
 
   private final SequencedMap<String, Prepared> statements = new LinkedHashMap<>();
   private final Path spillDirectory;
   private final Semaphore heapKilobytes;
+  private final Ticker ticker;
   private int reservedKilobytes;
+  private long openedAtNanos;
   private int uses;
   private @Nullable Connection connection;
 
   /** All the workers of a process share one allowance of heap, with a permit for each kilobyte. */
   public Workspace(Path spillDirectory, Semaphore heapKilobytes) {
+    this(spillDirectory, heapKilobytes, Ticker.systemTicker());
+  }
+
+  Workspace(Path spillDirectory, Semaphore heapKilobytes, Ticker ticker) {
+    this.ticker = ticker;
     this.heapKilobytes = heapKilobytes;
     this.spillDirectory = spillDirectory;
   }
@@ -67,7 +80,7 @@ public final class Workspace implements AutoCloseable {
         known != null && !known.statement.isClosed()
             ? known.statement
             : database.prepareStatement(sql);
-    statements.put(sql, new Prepared(statement, System.nanoTime()));
+    statements.put(sql, new Prepared(statement, ticker.read()));
     return statement;
   }
 
@@ -78,12 +91,12 @@ public final class Workspace implements AutoCloseable {
   public void tidy() {
     heapKilobytes.release(reservedKilobytes);
     reservedKilobytes = 0;
-    if (uses >= USES_OF_A_DATABASE) {
+    if (uses >= USES_OF_A_DATABASE || ticker.read() - openedAtNanos > LIFE_OF_A_DATABASE.toNanos()) {
       close();
     }
     while (statements.size() > MOST_STATEMENTS
         || (!statements.isEmpty()
-            && System.nanoTime() - statements.firstEntry().getValue().usedAtNanos
+            && ticker.read() - statements.firstEntry().getValue().usedAtNanos
                 > IDLE.toNanos())) {
       try {
         statements.pollFirstEntry().getValue().statement.close();
@@ -114,6 +127,7 @@ public final class Workspace implements AutoCloseable {
         throw e;
       }
       connection = opened;
+      openedAtNanos = ticker.read();
     }
     uses++;
     return connection;
