@@ -1,5 +1,6 @@
 package org.muster.cli.operating;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,7 +15,6 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Parameters;
-import com.google.common.util.concurrent.Uninterruptibles;
 
 @Command(name = "peer", description = "Run a site in the foreground. SIGTERM is a graceful leave.")
 public final class PeerCommand implements Callable<Integer> {

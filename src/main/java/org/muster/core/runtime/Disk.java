@@ -2,8 +2,11 @@ package org.muster.core.runtime;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** A folder of small, whole files. Every method blocks: call it at start or through offload. */
 public interface Disk {
@@ -12,6 +15,16 @@ public interface Disk {
 
   Optional<ByteString> read(String name) throws IOException;
 
+  boolean has(String name);
+
+  /** In no order, and without holding them all in memory. */
+  void forEachName(String prefix, Consumer<String> action) throws IOException;
+
   /** Sorted. */
-  List<String> names() throws IOException;
+  default List<String> names() throws IOException {
+    List<String> names = new ArrayList<>();
+    forEachName("", names::add);
+    Collections.sort(names);
+    return names;
+  }
 }

@@ -125,7 +125,7 @@ public final class Answers {
         };
     List<String> sites =
         new ArrayList<>(keepers.nearest(Keepers.shelfOf(locator), 2 * Keepers.COPIES));
-    if (shelves.holds(locator)) {
+    if (shelves.mayHold(locator)) {
       sites.addFirst(overlay.self());
     }
     scope.add(new Lookup(overlay, Procedures.GET, locator, isSound, afterKeepers).start(sites));

@@ -20,6 +20,7 @@ import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
 import org.muster.protocol.overlay.ReplyListener;
+import org.muster.protocol.overlay.Responder;
 
 /**
  * Keeps every answer on enough disks. Each holder offers digests of its shelves to their keepers,
@@ -36,7 +37,6 @@ final class Repair {
   private static final int TURNS_TO_OFFER_TO_ALL = 3;
 
   private static final int OFFERED_TO_ALL_UP_TO = 8;
-  private static final int SCRUBBED_EACH_TURN = 32;
   private static final int ASKED_AT_START = 24;
   private static final int FETCHES_AT_ONCE = 8;
   private static final int MOST_WANTED = 100_000;
@@ -47,10 +47,14 @@ final class Repair {
   private final Overlay overlay;
   private final Keepers keepers;
   private final Shelves shelves;
+  private final Scrubber scrubber;
   private final Map<String, String> sourceByWanted = new LinkedHashMap<>();
   private final Set<String> fetching = new HashSet<>();
   private long turns;
-  private int openCalls;
+
+  /** Calls to other sites, and looks at the disk. */
+  private int awaited;
+
   private boolean started;
   private boolean caughtUp;
 
@@ -58,6 +62,7 @@ final class Repair {
     this.overlay = overlay;
     this.keepers = keepers;
     this.shelves = shelves;
+    this.scrubber = new Scrubber(shelves);
     Calls calls = overlay.calls();
     calls.serve(
         Procedures.OFFER,
@@ -69,7 +74,7 @@ final class Repair {
         Procedures.ASK_FOR_OFFER,
         (_, responder) ->
             responder.reply(offers().getOrDefault(responder.caller(), Offer.newBuilder()).build()));
-    calls.serve(Procedures.LIST, (request, responder) -> responder.reply(list(request)));
+    calls.serve(Procedures.LIST, this::list);
   }
 
   void start() {
@@ -96,7 +101,7 @@ final class Repair {
 
   private void turn() {
     overlay.loop().schedule(TURN_MILLIS, this::turn);
-    shelves.scrub(SCRUBBED_EACH_TURN);
+    scrubber.turn();
     Map<String, Offer.Builder> offers = offers();
     int stride = offers.size() > OFFERED_TO_ALL_UP_TO ? TURNS_TO_OFFER_TO_ALL : 1;
     long place = ++turns;
@@ -142,42 +147,40 @@ final class Repair {
     }
   }
 
-  private Listing list(ListRequest request) {
-    var listing = Listing.newBuilder();
-    for (int shelf : request.getShelvesList()) {
-      if (listing.getLocatorsCount() < MOST_WANTED) {
-        listing.addAllLocators(shelves.locators(shelf));
-      }
-    }
-    return listing.build();
+  private void list(ListRequest request, Responder<Listing> responder) {
+    shelves.list(
+        request.getShelvesList(),
+        MOST_WANTED,
+        locators -> responder.reply(Listing.newBuilder().addAllLocators(locators).build()));
   }
 
   private void want(String holder, Listing listing) {
-    for (String locator : listing.getLocatorsList()) {
-      if (!shelves.holds(locator)
-          && !fetching.contains(locator)
-          && AnswerCodec.isLocator(locator)
-          && sourceByWanted.size() < MOST_WANTED) {
-        sourceByWanted.put(locator, holder);
-      }
-    }
-    fetchMore();
+    awaited++;
+    shelves.findLacking(
+        listing.getLocatorsList().stream().filter(AnswerCodec::isLocator).toList(),
+        lacking -> {
+          for (String locator : lacking) {
+            if (!fetching.contains(locator) && sourceByWanted.size() < MOST_WANTED) {
+              sourceByWanted.put(locator, holder);
+            }
+          }
+          awaited--;
+          fetchMore();
+        });
   }
 
   private void fetchMore() {
     while (fetching.size() < FETCHES_AT_ONCE && !sourceByWanted.isEmpty()) {
       String locator = sourceByWanted.keySet().iterator().next();
       String holder = Optional.ofNullable(sourceByWanted.remove(locator)).orElseThrow();
-      if (!shelves.holds(locator)) {
-        fetching.add(locator);
-        call(
-            holder,
-            Procedures.GET,
-            CopyRequest.newBuilder().setLocator(locator).build(),
-            copy -> keep(locator, copy));
-      }
+      fetching.add(locator);
+      call(
+          holder,
+          Procedures.GET,
+          CopyRequest.newBuilder().setLocator(locator).build(),
+          copy -> keep(locator, copy));
     }
-    caughtUp |= started && openCalls == 0 && fetching.isEmpty();
+    caughtUp |= started && awaited == 0 && fetching.isEmpty();
   }
 
   private void keep(String locator, Optional<Copy> copy) {
@@ -209,7 +212,7 @@ final class Repair {
         reply -> {
           call.cancel();
           done.accept(reply);
-          openCalls--;
+          awaited--;
           fetchMore();
         };
     var listener =
@@ -224,7 +227,7 @@ final class Repair {
             end.accept(Optional.empty());
           }
         };
-    openCalls++;
+    awaited++;
     call.add(overlay.calls().call(site, procedure, request, Calls.BACKGROUND, listener));
     long limit = procedure.equals(Procedures.GET) ? LONGEST_FETCH_MILLIS : TURN_MILLIS;
     call.add(overlay.loop().schedule(limit, listener::silent));

@@ -1,21 +1,21 @@
 package org.muster.protocol.answers;
 
-import com.google.common.hash.Hashing;
+import static java.util.stream.Collectors.toSet;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Disk;
@@ -24,58 +24,97 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The copies on this peer's disk, one file for each: a version, a checksum and the ciphertext. A
- * copy that fails its checksum is forgotten, which is all that repair needs to replace it.
+ * The copies on this peer's disk. A copy that fails its checksum no longer counts as held, which is
+ * all that repair needs to replace it.
  */
 final class Shelves {
   private static final Logger LOG = LoggerFactory.getLogger(Shelves.class);
-  private static final ByteString VERSION = ByteString.copyFromUtf8("muster-answer-1\n");
-  private static final int HEADER_BYTES = VERSION.size() + Integer.BYTES;
-
   private static final int MOST_WRITES = 4;
 
   private record Waiting(ByteString ciphertext, long since) {}
 
+  private record Written(boolean isNew, Optional<IOException> trouble) {}
+
   private final Loop loop;
-  private final Disk disk;
-  private final NavigableSet<String> locators = new TreeSet<>();
-  private final SortedMap<Integer, Long> digests = new TreeMap<>();
+  private final CopyFiles files;
+  private final Inventory inventory = new Inventory();
   private final Map<String, List<Consumer<Boolean>>> writing = new HashMap<>();
 
   /** Those of {@link #writing} that have not been handed to the disk yet. */
   private final SequencedMap<String, Waiting> waiting = new LinkedHashMap<>();
 
-  private String lastScrubbed = "";
+  /** Shelves that are being counted, and have not been written to meanwhile. */
+  private final Set<Integer> undisturbed = new HashSet<>();
+
   private boolean failing;
 
   Shelves(Loop loop, Disk disk) {
     this.loop = loop;
-    this.disk = disk;
+    this.files = new CopyFiles(disk);
     try {
-      disk.names().stream().filter(AnswerCodec::isLocator).forEach(this::toggle);
+      files.forEach("", inventory::add);
     } catch (IOException unreadable) {
       throw new UncheckedIOException(unreadable);
     }
   }
 
   int size() {
-    return locators.size();
+    return inventory.copies();
   }
 
-  boolean holds(String locator) {
-    return locators.contains(locator);
+  /** Only the disk knows for sure. */
+  boolean mayHold(String locator) {
+    return digests().containsKey(Keepers.shelfOf(locator));
   }
 
   /**
    * Equal at two peers when they hold the same copies of that shelf. Empty shelves are left out.
    */
-  SortedMap<Integer, Long> digests() {
-    return digests;
+  NavigableMap<Integer, Long> digests() {
+    return inventory.digests();
   }
 
-  NavigableSet<String> locators(int shelf) {
-    String prefix = "%03x".formatted(shelf);
-    return locators.subSet(prefix, true, prefix + "g", false);
+  /** The copies on those shelves. No further shelf is begun once there are enough. */
+  void list(List<Integer> shelves, int enough, Consumer<List<String>> done) {
+    List<Integer> filled = shelves.stream().distinct().filter(digests()::containsKey).toList();
+    loop.offload(
+        () -> {
+          List<String> found = new ArrayList<>();
+          for (int shelf : filled) {
+            if (found.size() < enough) {
+              files.locators(shelf).ifPresent(found::addAll);
+            }
+          }
+          return found;
+        },
+        found -> done.accept(withoutDamaged(found)));
+  }
+
+  /** Those of the copies that are not here, or are damaged. */
+  void findLacking(List<String> locators, Consumer<List<String>> done) {
+    loop.offload(
+        () -> locators.stream().filter(files::has).collect(toSet()),
+        present ->
+            done.accept(
+                locators.stream()
+                    .filter(locator -> !present.contains(locator) || inventory.isDamaged(locator))
+                    .toList()));
+  }
+
+  /** Lists one shelf, and puts its digest right if files have come or gone behind our back. */
+  void recount(int shelf, Consumer<List<String>> done) {
+    undisturbed.add(shelf);
+    loop.offload(
+        () -> files.locators(shelf),
+        found -> {
+          boolean isStill =
+              undisturbed.remove(shelf)
+                  && writing.keySet().stream().noneMatch(copy -> Keepers.shelfOf(copy) == shelf);
+          if (isStill && found.isPresent()) {
+            inventory.recount(shelf, found.get());
+          }
+          done.accept(withoutDamaged(found.orElse(List.of())));
+        });
   }
 
   /** How long the first of the copies that wait for the disk has waited. */
@@ -88,10 +127,6 @@ final class Shelves {
    * that nobody wants any more is not written, or a slow disk would never catch up.
    */
   Cancellable write(String locator, ByteString ciphertext, Consumer<Boolean> done) {
-    if (holds(locator)) {
-      done.accept(true);
-      return Cancellable.NOTHING;
-    }
     boolean isNew = !writing.containsKey(locator);
     List<Consumer<Boolean>> waiters = writing.computeIfAbsent(locator, _ -> new ArrayList<>());
     waiters.add(done);
@@ -107,28 +142,25 @@ final class Shelves {
   }
 
   void read(String locator, Consumer<Optional<ByteString>> done) {
-    if (!holds(locator)) {
+    if (!AnswerCodec.isLocator(locator) || inventory.isDamaged(locator)) {
       done.accept(Optional.empty());
       return;
     }
     loop.offload(
-        () -> readFile(locator),
-        ciphertext -> {
-          if (ciphertext.isEmpty() && holds(locator)) {
+        () -> files.read(locator),
+        found -> {
+          // A copy that is being written has not been counted yet.
+          if (found.isDamaged()
+              && !writing.containsKey(locator)
+              && inventory.markDamaged(locator)) {
             LOG.warn("The copy of answer {} is damaged, and will be fetched again", locator);
-            toggle(locator);
           }
-          done.accept(ciphertext);
+          done.accept(found.ciphertext());
         });
   }
 
-  /** Reads the next few copies in turn, so that damage is found before the copy is needed. */
-  void scrub(int count) {
-    if (count > 0 && !locators.isEmpty()) {
-      String next = locators.higher(lastScrubbed);
-      lastScrubbed = next == null ? locators.first() : next;
-      read(lastScrubbed, _ -> scrub(Math.min(count, locators.size()) - 1));
-    }
+  private List<String> withoutDamaged(List<String> locators) {
+    return locators.stream().filter(locator -> !inventory.isDamaged(locator)).toList();
   }
 
   private void writeNext() {
@@ -136,59 +168,40 @@ final class Shelves {
       Map.Entry<String, Waiting> next = waiting.pollFirstEntry();
       String locator = next.getKey();
       ByteString ciphertext = next.getValue().ciphertext();
-      loop.offload(() -> writeFile(locator, ciphertext), trouble -> written(locator, trouble));
+      boolean replacing = inventory.isDamaged(locator);
+      loop.offload(
+          () -> writeFile(locator, ciphertext, replacing), outcome -> written(locator, outcome));
     }
   }
 
-  private void written(String locator, Optional<IOException> trouble) {
-    if (trouble.isEmpty()) {
-      toggle(locator);
-    } else if (!failing) {
+  private Written writeFile(String locator, ByteString ciphertext, boolean replacing) {
+    if (!replacing && files.has(locator)) {
+      return new Written(false, Optional.empty());
+    }
+    try {
+      files.write(locator, ciphertext);
+      return new Written(true, Optional.empty());
+    } catch (IOException trouble) {
+      return new Written(!replacing && files.has(locator), Optional.of(trouble));
+    }
+  }
+
+  private void written(String locator, Written outcome) {
+    Optional<IOException> trouble = outcome.trouble();
+    undisturbed.remove(Keepers.shelfOf(locator));
+    if (outcome.isNew()) {
+      inventory.add(locator);
+    }
+    if (outcome.isNew() && trouble.isPresent()) {
+      // The file has its name, but that may not outlast a loss of power.
+      inventory.markDamaged(locator);
+    }
+    if (trouble.isPresent() && !failing) {
       LOG.warn("Answers cannot be stored here: {}", trouble.get().getMessage());
     }
     failing = trouble.isPresent();
     List<Consumer<Boolean>> waiters = List.copyOf(Objects.requireNonNull(writing.remove(locator)));
     writeNext();
     waiters.forEach(waiter -> waiter.accept(trouble.isEmpty()));
-  }
-
-  /** Notes a copy that was not held, or forgets one that was. */
-  private void toggle(String locator) {
-    if (!locators.add(locator)) {
-      locators.remove(locator);
-    }
-    long hash = Long.parseUnsignedLong(locator, locator.length() - 16, locator.length(), 16);
-    digests.merge(
-        Keepers.shelfOf(locator),
-        hash,
-        (before, change) -> before.equals(change) ? null : before ^ change);
-  }
-
-  private Optional<IOException> writeFile(String locator, ByteString ciphertext) {
-    try {
-      disk.write(locator, header(ciphertext).concat(ciphertext));
-      return Optional.empty();
-    } catch (IOException trouble) {
-      return Optional.of(trouble);
-    }
-  }
-
-  private Optional<ByteString> readFile(String locator) {
-    try {
-      return disk.read(locator)
-          .filter(
-              file ->
-                  file.size() > HEADER_BYTES
-                      && file.startsWith(header(file.substring(HEADER_BYTES))))
-          .map(file -> file.substring(HEADER_BYTES));
-    } catch (IOException unreadable) {
-      return Optional.empty();
-    }
-  }
-
-  private static ByteString header(ByteString ciphertext) {
-    return VERSION.concat(
-        ByteString.copyFrom(
-            Hashing.crc32c().hashBytes(ciphertext.asReadOnlyByteBuffer()).asBytes()));
   }
 }

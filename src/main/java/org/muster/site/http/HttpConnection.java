@@ -81,7 +81,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     Body body = new Body(spoolFolder);
     boolean isLast = age.elapsed().compareTo(patience.multipliedBy(2)) > 0;
-    Exchange exchange = new Exchange(context.channel(), head, body, isLast, () -> replied(context, body));
+    Exchange exchange =
+        new Exchange(context.channel(), head, body, isLast, () -> replied(context, body));
     unanswered = exchange;
     try {
       if (head.decoderResult().isFailure()) {

@@ -24,8 +24,8 @@ public final class HttpServer implements AutoCloseable {
 
   /**
    * @param spoolFolder where large bodies wait
-   * @param patience how long a client may take over a request's headers. A connection is
-   *     reused for twice as long, and may be idle for four times as long
+   * @param patience how long a client may take over a request's headers. A connection is reused for
+   *     twice as long, and may be idle for four times as long
    */
   public record Settings(
       InetSocketAddress address, Optional<SslContext> tls, Path spoolFolder, Duration patience) {}

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import org.muster.core.runtime.Disk;
+import org.muster.core.runtime.files.FannedDisk;
 import org.muster.core.runtime.files.FileDisk;
 import org.muster.core.runtime.netty.NettyLoop;
 import org.muster.core.transport.netty.Credentials;
@@ -127,7 +128,10 @@ final class Peer implements Closeable {
         new GuardedEngine(loop, engine, engine::contribute, SiteRules.policy(configuration), books);
     ProtocolStack.Storage storage =
         new ProtocolStack.Storage(
-            disk("roster"), disk("answers"), disk("recovery"), new StoreHistory(store));
+            disk("roster"),
+            new FannedDisk(configuration.stateDir().resolve("answers")),
+            disk("recovery"),
+            new StoreHistory(store));
     return new ProtocolStack(
         loop, transport, identity.directory(), identity.notary(), guarded, storage);
   }

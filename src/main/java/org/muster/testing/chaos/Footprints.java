@@ -100,10 +100,11 @@ final class Footprints {
   private long liveHeapBytes(String pid, String name) throws IOException {
     Path histogram = Files.createDirectories(folder.resolve("heaps")).resolve(name);
     Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
-    Children.awaitExit(new ProcessBuilder(jcmd.toString(), pid, "GC.class_histogram")
-        .redirectErrorStream(true)
-        .redirectOutput(histogram.toFile())
-        .start());
+    Children.awaitExit(
+        new ProcessBuilder(jcmd.toString(), pid, "GC.class_histogram")
+            .redirectErrorStream(true)
+            .redirectOutput(histogram.toFile())
+            .start());
     Matcher total = HISTOGRAM_TOTAL.matcher(Files.readString(histogram));
     if (!total.find()) {
       throw new IOException("A peer's heap could not be measured: see " + histogram + ".");

@@ -1,21 +1,32 @@
 package org.muster.protocol.answers;
 
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.muster.core.runtime.Cancellable;
 import org.muster.testing.simulation.world.Host;
+import org.muster.testing.simulation.world.SimulatedDisk;
 import org.muster.testing.simulation.world.World;
 
 class ShelvesTest {
+  private static final ByteString ROWS = ByteString.copyFromUtf8("rows");
+
+  private final World world = new World(1);
+  private final Host host = world.addHost("keeper");
+  private final Shelves shelves = new Shelves(host.loop(), host.disk());
+
   @Test
   void copiesThatNobodyWaitsForAnyMoreDoNotHoldUpTheRest() {
-    World world = new World(1);
-    Host host = world.addHost("keeper");
-    Shelves shelves = new Shelves(host.loop(), host.disk());
     List<Integer> stored = new ArrayList<>();
     List<Cancellable> writes = new ArrayList<>();
     for (int number = 0; number < 100; number++) {
@@ -31,5 +42,90 @@ class ShelvesTest {
     assertThat(stored).hasSize(10).allMatch(copy -> copy >= 90);
     assertThat(shelves.size()).isBetween(10, 20);
     assertThat(shelves.backlogMillis()).isZero();
+  }
+
+  @Test
+  void aCopyIsNeitherReplacedNorCountedTwiceEvenAfterARestart() {
+    String locator = locator(0);
+    write(shelves, locator, ROWS);
+    Shelves restarted = new Shelves(host.loop(), host.disk());
+    write(restarted, locator, ByteString.copyFromUtf8("forged"));
+
+    assertThat(read(restarted, locator)).contains(ROWS);
+    assertThat(restarted.size()).isEqualTo(1);
+    assertThat(restarted.digests()).isEqualTo(shelves.digests());
+  }
+
+  @Test
+  void scrubbingFindsEachDamagedOrVanishedCopyAndTheyCanBeReplaced() {
+    List<String> all = IntStream.range(0, 150).mapToObj(ShelvesTest::locator).sorted().toList();
+    String vanished = all.get(70);
+    all.stream().filter(not(vanished::equals)).forEach(locator -> write(shelves, locator, ROWS));
+    SimulatedDisk.Backup without = host.disk().backUp();
+    write(shelves, vanished, ROWS);
+    Map<Integer, Long> whole = new TreeMap<>(shelves.digests());
+    host.disk().restore(without);
+    List.of(all.getFirst(), all.get(40), all.getLast()).forEach(host.disk()::damage);
+
+    Scrubber scrubber = new Scrubber(shelves);
+    for (int turn = 0; turn < 5; turn++) {
+      scrubber.turn();
+      world.runFor(20_000);
+    }
+
+    List<String> lacking = world.await(1_000, done -> shelves.findLacking(all, done));
+    List<String> listed = world.await(1_000, done -> shelves.list(List.of(0, 1, 2), 1_000, done));
+    assertThat(lacking).containsExactly(all.getFirst(), all.get(40), vanished, all.getLast());
+    assertThat(listed).hasSize(146).doesNotContainAnyElementsOf(lacking);
+    assertThat(shelves.size()).isEqualTo(146);
+
+    lacking.forEach(locator -> write(shelves, locator, ROWS));
+    assertThat(shelves.digests()).isEqualTo(whole);
+    assertThat(all).allSatisfy(locator -> assertThat(read(shelves, locator)).contains(ROWS));
+  }
+
+  @Test
+  void aCopyThatArrivesWhileItsShelfIsCountedIsCountedOnce() {
+    for (int copy = 0; copy < 200; copy++) {
+      shelves.write(locator(copy), ROWS, _ -> {});
+      shelves.recount(Keepers.shelfOf(locator(copy)), _ -> {});
+      world.runFor(1_000);
+      assertThat(shelves.size()).isEqualTo(copy + 1);
+    }
+  }
+
+  @Test
+  void noNameOfASoundCopyStaysInMemory() {
+    WeakReference<String> name = writeAndLetGo();
+    // The simulated disk would hold the name too.
+    host.disk().wipe();
+
+    await().until(() -> isCollected(name));
+    assertThat(shelves.size()).isEqualTo(1);
+  }
+
+  private WeakReference<String> writeAndLetGo() {
+    String locator = locator(0);
+    write(shelves, locator, ROWS);
+    return new WeakReference<>(locator);
+  }
+
+  private static boolean isCollected(WeakReference<String> name) {
+    System.gc();
+    return name.refersTo(null);
+  }
+
+  /** On one of three shelves. */
+  private static String locator(int number) {
+    return "%03x%037x".formatted(number % 3, number + 1);
+  }
+
+  private void write(Shelves target, String locator, ByteString ciphertext) {
+    boolean stored = world.<Boolean>await(1_000, done -> target.write(locator, ciphertext, done));
+    assertThat(stored).isTrue();
+  }
+
+  private Optional<ByteString> read(Shelves source, String locator) {
+    return world.await(1_000, done -> source.read(locator, done));
   }
 }

@@ -5,20 +5,21 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import org.muster.core.runtime.Disk;
 
 /** One folder, which one peer owns. Thread-safe. */
@@ -41,7 +42,11 @@ public final class FileDisk implements Disk {
 
   @Override
   public void write(String name, ByteString content) throws IOException {
-    Path target = file(name);
+    write(file(name), content);
+  }
+
+  /** The target may be in a folder inside this one. */
+  void write(Path target, ByteString content) throws IOException {
     Path unfinished = folder.resolve(UNFINISHED + writes.incrementAndGet());
     try {
       try (FileChannel channel = FileChannel.open(unfinished, CREATE_NEW, WRITE)) {
@@ -53,31 +58,47 @@ public final class FileDisk implements Disk {
       Files.deleteIfExists(unfinished);
       throw e;
     }
-    sync(folder);
+    sync(requireNonNull(target.getParent()));
   }
 
   @Override
   public Optional<ByteString> read(String name) throws IOException {
+    return read(file(name));
+  }
+
+  static Optional<ByteString> read(Path file) throws IOException {
     try {
-      return Optional.of(UnsafeByteOperations.unsafeWrap(Files.readAllBytes(file(name))));
+      return Optional.of(UnsafeByteOperations.unsafeWrap(Files.readAllBytes(file)));
     } catch (NoSuchFileException e) {
       return Optional.empty();
     }
   }
 
   @Override
-  public List<String> names() throws IOException {
-    try (Stream<Path> files = Files.list(folder)) {
-      return files
-          .map(file -> file.getFileName().toString())
-          .filter(name -> !name.startsWith("."))
-          .sorted()
-          .toList();
+  public boolean has(String name) {
+    return Files.exists(file(name));
+  }
+
+  @Override
+  public void forEachName(String prefix, Consumer<String> action) throws IOException {
+    forEachName(folder, prefix, action);
+  }
+
+  static void forEachName(Path folder, String prefix, Consumer<String> action) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder)) {
+      for (Path file : files) {
+        String name = file.getFileName().toString();
+        if (name.startsWith(prefix) && !name.startsWith(".")) {
+          action.accept(name);
+        }
+      }
+    } catch (DirectoryIteratorException midway) {
+      throw midway.getCause();
     }
   }
 
   /** Names can come from other sites, so none may lead out of the folder. */
-  private Path file(String name) {
+  Path file(String name) {
     checkArgument(
         !name.isEmpty() && !name.startsWith(".") && !name.contains("/") && !name.contains("\\"),
         "Not a plain file name: %s",
@@ -95,7 +116,7 @@ public final class FileDisk implements Disk {
     }
   }
 
-  private static void sync(Path folder) throws IOException {
+  static void sync(Path folder) throws IOException {
     try (FileChannel channel = FileChannel.open(folder, READ)) {
       channel.force(true);
     }

@@ -1,5 +1,6 @@
 package org.muster.data.engine.duckdb;
 
+import com.google.common.base.Ticker;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import java.nio.file.Path;
@@ -16,7 +17,6 @@ import org.duckdb.DuckDBDriver;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import com.google.common.base.Ticker;
 
 /**
  * One worker's own database, in memory and without tables, for work on rows from elsewhere. It can
@@ -91,13 +91,13 @@ public final class Workspace implements AutoCloseable {
   public void tidy() {
     heapKilobytes.release(reservedKilobytes);
     reservedKilobytes = 0;
-    if (uses >= USES_OF_A_DATABASE || ticker.read() - openedAtNanos > LIFE_OF_A_DATABASE.toNanos()) {
+    if (uses >= USES_OF_A_DATABASE
+        || ticker.read() - openedAtNanos > LIFE_OF_A_DATABASE.toNanos()) {
       close();
     }
     while (statements.size() > MOST_STATEMENTS
         || (!statements.isEmpty()
-            && ticker.read() - statements.firstEntry().getValue().usedAtNanos
-                > IDLE.toNanos())) {
+            && ticker.read() - statements.firstEntry().getValue().usedAtNanos > IDLE.toNanos())) {
       try {
         statements.pollFirstEntry().getValue().statement.close();
       } catch (SQLException e) {

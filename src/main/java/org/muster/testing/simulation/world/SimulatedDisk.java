@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.muster.core.runtime.Disk;
 
@@ -53,6 +54,16 @@ public final class SimulatedDisk implements Disk {
   @Override
   public Optional<ByteString> read(String name) {
     return Optional.ofNullable(files.get(name));
+  }
+
+  @Override
+  public boolean has(String name) {
+    return files.containsKey(name);
+  }
+
+  @Override
+  public void forEachName(String prefix, Consumer<String> action) {
+    files.subMap(prefix, prefix + Character.MAX_VALUE).keySet().forEach(action);
   }
 
   @Override

@@ -1,0 +1,67 @@
+package org.muster.protocol.answers;
+
+import com.google.common.collect.Maps;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * All that a peer keeps in memory about its copies: a count and a digest for each shelf, and the
+ * names of the damaged ones. Answers never expire, so the other names are only on disk.
+ */
+final class Inventory {
+  /** Any more are found again by a later scrub, when these have been replaced. */
+  private static final int MOST_DAMAGED = 100_000;
+
+  private record Tally(int copies, long digest) {
+    Tally plus(Tally other) {
+      return new Tally(copies + other.copies, digest ^ other.digest);
+    }
+  }
+
+  private final NavigableMap<Integer, Tally> tallies = new TreeMap<>();
+  private final Set<String> damaged = new HashSet<>();
+
+  int copies() {
+    return tallies.values().stream().mapToInt(Tally::copies).sum();
+  }
+
+  NavigableMap<Integer, Long> digests() {
+    return Maps.transformValues(tallies, Tally::digest);
+  }
+
+  boolean isDamaged(String locator) {
+    return damaged.contains(locator);
+  }
+
+  /** For a new copy, or one that replaces a damaged one. */
+  void add(String locator) {
+    damaged.remove(locator);
+    count(locator, 1);
+  }
+
+  /** Says whether that is news. */
+  boolean markDamaged(String locator) {
+    boolean isNews = damaged.size() < MOST_DAMAGED && damaged.add(locator);
+    if (isNews) {
+      count(locator, -1);
+    }
+    return isNews;
+  }
+
+  /** Believes the disk, from which files may have vanished. */
+  void recount(int shelf, List<String> files) {
+    tallies.remove(shelf);
+    files.stream().filter(locator -> !isDamaged(locator)).forEach(locator -> count(locator, 1));
+  }
+
+  private void count(String locator, int change) {
+    long hash = Long.parseUnsignedLong(locator, locator.length() - 16, locator.length(), 16);
+    tallies.merge(
+        Keepers.shelfOf(locator),
+        new Tally(change, hash),
+        (before, step) -> before.copies + change == 0 ? null : before.plus(step));
+  }
+}
