@@ -27,7 +27,7 @@ import org.muster.protocol.overlay.Succession;
  * back before its successor is done.
  */
 final class CellSeat implements Cancellable {
-  private static final long ASK_AGAIN_MILLIS = 1_000;
+  private static final long ASK_AGAIN_MILLIS = 200;
 
   /** The root. */
   interface Listener {
@@ -91,6 +91,8 @@ final class CellSeat implements Cancellable {
       // A whole cell is too much to leave out on a suspicion that may be seconds old.
       lookedAgain = true;
       secondLooks = succession.takeSecondLooks(this::secondLookEnded);
+    } else if (!isFilled()) {
+      succession.retryAFew();
     }
   }
 

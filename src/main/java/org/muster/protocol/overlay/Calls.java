@@ -81,7 +81,7 @@ public final class Calls {
     if (!links.suspects(site)) {
       Frame frame =
           Frame.newBuilder().setRequest(request(NOTICE, procedure, request, URGENT)).build();
-      links.send(site, frame, URGENT, Router.IGNORE);
+      links.send(site, frame, URGENT);
     }
   }
 

@@ -22,6 +22,7 @@ final class Contact {
   boolean doubted;
 
   long heardAt = NEVER;
+  long hurriedAt = NEVER;
   long wantedAt;
   long dialledAt;
   long suspectedAt;

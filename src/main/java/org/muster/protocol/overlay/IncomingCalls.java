@@ -69,7 +69,7 @@ final class IncomingCalls {
       }
     }
     Frame frame = Frame.newBuilder().setProbeReply(reply).build();
-    links.sendBack(route, frame, Transport.URGENT, Router.IGNORE);
+    links.sendBy(route, frame, Transport.URGENT, Router.IGNORE);
   }
 
   private <Q extends MessageLite, R extends MessageLite> void run(
@@ -127,7 +127,7 @@ final class IncomingCalls {
       var frame = Frame.Reply.newBuilder().setCall(key.number()).setBody(body);
       // The call is held until its reply has left, or a probe would have a large one sent twice.
       queuedReply =
-          links.sendBack(
+          links.sendBy(
               route,
               Frame.newBuilder().setReply(frame).build(),
               body.size() > Calls.CONTROL_BYTES ? order : Transport.URGENT,

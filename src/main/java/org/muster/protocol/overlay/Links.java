@@ -31,6 +31,7 @@ public final class Links {
   private static final long ABSENCE_MILLIS = 3_000;
 
   private static final long LATELY_MILLIS = 15_000;
+  private static final long HURRY_MILLIS = 500;
   private static final long UNTIMED = Long.MIN_VALUE;
 
   /** The layer above. */
@@ -160,18 +161,31 @@ public final class Links {
     return contact.onlookers.add(over);
   }
 
+  /** Tries a suspected site now, rather than at its next retry, which may be seconds away. */
+  void retryNow(String site) {
+    Contact contact = contacts.get(site);
+    if (contact != null && contact.suspected && loop.now() - contact.hurriedAt >= HURRY_MILLIS) {
+      contact.hurriedAt = loop.now();
+      sendProbe(Route.direct(site), UNTIMED, List.of());
+    }
+  }
+
   /** Links to a site that may still count on the absent one, and tells it to look. */
   void standInFor(String absent, String site) {
     check(site, Long.MAX_VALUE);
     sendDoubt(absent, site);
   }
 
-  void send(String site, Frame frame, long order, Runnable left) {
-    router.send(site.equals(self) ? Route.direct(self) : wanted(site).route, frame, order, left);
+  Route routeTo(String site) {
+    return site.equals(self) ? Route.direct(self) : wanted(site).route;
+  }
+
+  void send(String site, Frame frame, long order) {
+    router.send(routeTo(site), frame, order, Router.IGNORE);
   }
 
   /** Replies go back the way the request came, which is known to work in one direction at least. */
-  Cancellable sendBack(Route route, Frame frame, long order, Runnable left) {
+  Cancellable sendBy(Route route, Frame frame, long order, Runnable left) {
     return router.send(route, frame, order, left);
   }
 
@@ -308,7 +322,7 @@ public final class Links {
   }
 
   private void sendDoubt(String about, String listener) {
-    send(listener, Frame.newBuilder().setDoubt(about).build(), Transport.URGENT, Router.IGNORE);
+    send(listener, Frame.newBuilder().setDoubt(about).build(), Transport.URGENT);
   }
 
   private final class Inbound implements Transport.Receiver {

@@ -74,7 +74,7 @@ final class OutgoingCalls {
   void reconnected() {
     for (Call<?> call : List.copyOf(calls.values())) {
       call.setSilent(false);
-      if (call.isOpen() && call.stage == Stage.HELD_BACK) {
+      if (call.isOpen() && (call.stage == Stage.HELD_BACK || call.isQueuedOnOldRoute())) {
         call.send();
       } else if (call.isOpen() && call.stage == Stage.SENT) {
         renewWithin(0);
@@ -133,6 +133,9 @@ final class OutgoingCalls {
     private final ReplyListener<R> listener;
     private final long openedAt = loop.now();
     private Stage stage = Stage.HELD_BACK;
+    private Route route = Route.direct(site);
+    private Cancellable queued = Cancellable.NOTHING;
+    private int sendings;
     private long sentAt;
     private boolean probed;
     private boolean silent;
@@ -147,7 +150,7 @@ final class OutgoingCalls {
     public void cancel() {
       if (close() && stage != Stage.HELD_BACK && !links.suspects(site)) {
         Frame cancel = Frame.newBuilder().setCancel(request.getCall()).build();
-        links.send(site, cancel, orderOfRequest(), Router.IGNORE);
+        links.send(site, cancel, orderOfRequest());
       }
     }
 
@@ -158,9 +161,16 @@ final class OutgoingCalls {
           Vigilance.gapWhenOldMillis(held));
     }
 
-    private void sent() {
-      stage = Stage.SENT;
-      sentAt = loop.now();
+    private void sent(int sending) {
+      if (sending == sendings) {
+        stage = Stage.SENT;
+        sentAt = loop.now();
+      }
+    }
+
+    /** It could wait for a minute on a link that has been cut, and is not renewed meanwhile. */
+    private boolean isQueuedOnOldRoute() {
+      return stage == Stage.QUEUED && !route.equals(links.routeTo(site));
     }
 
     private boolean isOpen() {
@@ -168,14 +178,17 @@ final class OutgoingCalls {
     }
 
     private void send() {
+      queued.cancel();
       stage = Stage.QUEUED;
       probed = false;
+      route = links.routeTo(site);
+      int sending = ++sendings;
       long age = loop.now() - openedAt;
       Frame frame =
           Frame.newBuilder()
               .setRequest(age == 0 ? request : request.toBuilder().setAgeMillis(age).build())
               .build();
-      links.send(site, frame, orderOfRequest(), this::sent);
+      queued = links.sendBy(route, frame, orderOfRequest(), () -> sent(sending));
     }
 
     private long orderOfRequest() {

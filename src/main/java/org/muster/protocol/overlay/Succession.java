@@ -1,6 +1,7 @@
 package org.muster.protocol.overlay;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -16,6 +17,7 @@ public final class Succession {
   private final int track;
   private final int cell;
   private final Set<String> appointed = new HashSet<>();
+  private int retries;
 
   public Succession(Overlay overlay, int bits, long key, int cell) {
     this.overlay = overlay;
@@ -77,6 +79,14 @@ public final class Succession {
       }
     }
     return taken;
+  }
+
+  /** For as long as nobody is left. One that starts again dials only its own neighbours. */
+  public void retryAFew() {
+    List<Member> members = new Cells(overlay.roster(), bits).members(cell);
+    for (int tried = 0; tried < Math.min(MOST_SECOND_LOOKS, members.size()); tried++) {
+      overlay.links().retryNow(members.get(retries++ % members.size()).site());
+    }
   }
 
   private boolean isEligible(String site) {

@@ -191,6 +191,15 @@ class CallsTest {
   }
 
   @Test
+  void aLargeRequestThatIsStuckOnACutLinkIsSentAgainThroughANeighbour() {
+    call(1 << 20);
+    world.runFor(100);
+    world.network().cutPair(caller, callee);
+    world.runFor(5_000);
+    assertThat(events).endsWith("replied");
+  }
+
+  @Test
   void workIsDroppedWhenItsCallerCancelsOrDies() {
     workMillis = 100_000;
     Cancellable first = call(10);
