@@ -183,7 +183,7 @@ public final class Asking implements Cancellable {
         context
             .loop()
             .schedule(
-                Math.max(SHORTEST_ECHO_MILLIS, remainingMillis() / 3),
+                Math.max(SHORTEST_ECHO_MILLIS, remainingMillis() / 6),
                 () -> {
                   if (context.keysAwaitingEcho().contains(query.getKey())
                       && liveRoots.contains(root)) {

@@ -1,53 +1,36 @@
 package org.muster.protocol.dataflow;
 
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
-import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.Receipt;
-import org.muster.core.roster.Member;
-import org.muster.core.runtime.Cancellable;
-import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.wire.CollectRequest;
 import org.muster.protocol.dataflow.wire.ContributeReply;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
 import org.muster.protocol.dataflow.wire.Effort;
 import org.muster.protocol.dataflow.wire.Seal;
-import org.muster.protocol.overlay.Cells;
-import org.muster.protocol.overlay.ReplyListener;
 
 /**
- * Asks every roster member of the custodian's cell for its contribution, merges them, and seals.
+ * Merges the contributions of the custodian's cell, and seals them.
  *
- * <p>It seals when each site has replied or fallen silent, or time is up. The calls stay open after
- * that, and what comes late goes into a wider seal that replaces the last.
+ * <p>It seals when nobody is awaited, or soon after only {@link Stragglers} are, or when time is
+ * up. The calls stay open after that, and what comes late goes into a wider seal that replaces the
+ * last.
  */
-final class CellCollection {
-  /** Once time is up, stragglers are gathered for this long rather than sealed one by one. */
+final class CellCollection implements Turnout.Listener {
+  /** Once time is up, latecomers are gathered for this long rather than sealed one by one. */
   private static final long RESEAL_GAP_MILLIS = 500;
 
   /** A custodian appointed after the ceiling still has to give its sites a moment. */
   private static final long SHORTEST_COLLECTION_MILLIS = 600;
 
-  /**
-   * A site that has just started runs cold code on a cold cache. With churn there is always one
-   * somewhere, so if they were waited for like the others, they would set the pace of every query.
-   */
-  private static final long WARMING_UP_MILLIS = 20_000;
-
-  /** How much longer than its cell-mates such a site may take; or half as long again, if more. */
-  private static final long WARMING_UP_GRACE_MILLIS = 600;
-
-  private static final long SECOND_CHANCE_MILLIS = 1_000;
+  /** How much longer than its cell-mates a straggler may take; or half as long again, if more. */
+  private static final long GRACE_MILLIS = 600;
 
   /** From this many rows on, the custodian has real work, and every cell will have a reducer. */
   private static final long HEAVY_ROWS = 64_000;
@@ -55,7 +38,10 @@ final class CellCollection {
   private final Job job;
   private final Runnable onHeavy;
   private final BiConsumer<Seal.Builder, Bundle> onSeal;
-  private final Map<String, Reason> missing = new LinkedHashMap<>();
+  private final ContributeRequest request;
+  private final long startedAt;
+  private final long allowedMillis;
+  private final Turnout turnout;
   private final List<Receipt> covered = new ArrayList<>();
   private final SortedSet<String> otherMembers = new TreeSet<>();
   private final List<Effort> efforts = new ArrayList<>();
@@ -63,52 +49,32 @@ final class CellCollection {
   /** The rows of all in {@link #covered}, but for those that are being merged just now. */
   private final List<Bundle> bundles = new ArrayList<>();
 
-  private final Set<String> asked = new HashSet<>();
-  private final Set<String> warmingUp = new HashSet<>();
-  private final Scope calls = new Scope();
-  private final Scope secondChances = new Scope();
-  private final long startedAt;
+  private long lastRowsAfterMillis;
   private long rowsIn;
-  private boolean timeIsUp;
   private boolean graceBegun;
   private boolean news = true;
   private boolean merging;
 
-  CellCollection(Job job, Runnable onHeavy, BiConsumer<Seal.Builder, Bundle> onSeal) {
+  CellCollection(
+      Job job, CollectRequest order, Runnable onHeavy, BiConsumer<Seal.Builder, Bundle> onSeal) {
     this.job = job;
-    this.startedAt = job.context().loop().now();
     this.onHeavy = onHeavy;
     this.onSeal = onSeal;
+    this.request =
+        ContributeRequest.newBuilder()
+            .setQuery(order.getQuery())
+            .addAllRosterSummary(order.getRosterSummaryList())
+            .build();
+    this.startedAt = job.context().loop().now();
+    this.allowedMillis =
+        Math.clamp(
+            order.getSealWithinMillis(), SHORTEST_COLLECTION_MILLIS, Timetable.LONGEST_MILLIS);
+    this.turnout = new Turnout(job, request, startedAt + allowedMillis, this);
   }
 
-  void start(CollectRequest request) {
-    var overlay = job.context().overlay();
-    Cells cells = new Cells(overlay.roster(), job.query().getCellBits());
-    int cell = cells.cellOf(overlay.self());
-    var contribute =
-        ContributeRequest.newBuilder()
-            .setQuery(request.getQuery())
-            .addAllRosterSummary(request.getRosterSummaryList())
-            .build();
-    for (Member member : cells.members(cell)) {
-      asked.add(member.site());
-      missing.put(member.site(), Reason.LATE);
-      calls.add(new Site(member.site(), contribute, true).ask());
-    }
-    job.schedule(SECOND_CHANCE_MILLIS, () -> askNewcomers(cell, contribute));
-    // If many are new, it is this peer that has arrived, or the whole pact. Looking twice as far
-    // back keeps the last of them from standing out.
-    long arrivals =
-        missing.keySet().stream()
-            .filter(site -> overlay.links().hasJustArrived(site, 2 * WARMING_UP_MILLIS))
-            .count();
-    if (3 * arrivals <= missing.size()) {
-      missing.keySet().stream().filter(this::isWarmingUp).forEach(warmingUp::add);
-    }
-    job.schedule(
-        Math.clamp(
-            request.getSealWithinMillis(), SHORTEST_COLLECTION_MILLIS, Timetable.LONGEST_MILLIS),
-        this::sealWithoutStragglers);
+  void start() {
+    turnout.start();
+    job.schedule(allowedMillis, this::runOutOfTime);
   }
 
   /**
@@ -116,60 +82,75 @@ final class CellCollection {
    * is behind spend its link on this query rather than the next, and this peer merge it all again.
    */
   void roundHasBegun() {
-    secondChances.cancel();
-    if (timeIsUp) {
-      calls.cancel();
+    if (takenMillis() >= allowedMillis) {
+      turnout.cancel();
     }
   }
 
-  /** The root may know of a member that this peer had not heard of, and be waiting for it. */
-  private void askNewcomers(int cell, ContributeRequest request) {
-    if (secondChances.isCancelled()) {
-      return;
+  @Override
+  public boolean contributed(String site, ContributeReply reply) {
+    Contribution.Rows rows = reply.getContribution().getRows();
+    Optional<Receipt> receipt = job.context().attestations().receiptFor(job.query(), site, rows);
+    if (receipt.isEmpty()) {
+      return false;
     }
-    Cells cells = new Cells(job.context().overlay().roster(), job.query().getCellBits());
-    for (Member member : cells.members(cell)) {
-      if (asked.add(member.site())) {
-        secondChances.add(new Site(member.site(), request, false).ask());
-      }
+    lastRowsAfterMillis = takenMillis();
+    covered.add(receipt.get());
+    bundles.add(rows.getBundle());
+    long before = rowsIn;
+    rows.getBundle().getBatchesList().forEach(batch -> rowsIn += batch.getRows());
+    if (before < HEAVY_ROWS && rowsIn >= HEAVY_ROWS) {
+      onHeavy.run();
     }
-    job.schedule(SECOND_CHANCE_MILLIS, () -> askNewcomers(cell, request));
+    otherMembers.addAll(reply.getOtherMembersList());
+    if (Analysis.isWanted(job.query().getPlan())) {
+      efforts.add(Analysis.effort(0, site, takenMillis(), List.of(), List.of(rows.getBundle())));
+    }
+    job.rowsCameFrom(site);
+    return true;
   }
 
-  private void sealWithoutStragglers() {
-    timeIsUp = true;
-    seal();
-    job.schedule(RESEAL_GAP_MILLIS, this::sealWithoutStragglers);
-  }
-
-  private void sealIfComplete() {
-    if (!missing.containsValue(Reason.LATE)) {
+  @Override
+  public void changed(boolean worthSealing) {
+    news |= worthSealing;
+    if (turnout.awaited().isEmpty()) {
       seal();
-    } else if (!graceBegun && awaitsOnlySitesWarmingUp()) {
+    } else if (!graceBegun && awaitsOnlyStragglers()) {
       graceBegun = true;
-      long taken = job.context().loop().now() - startedAt;
-      job.schedule(Math.max(WARMING_UP_GRACE_MILLIS, taken / 2), this::endGrace);
+      job.schedule(Math.max(GRACE_MILLIS, takenMillis() / 2), this::endGrace);
     }
   }
 
   private void endGrace() {
     graceBegun = false;
-    if (awaitsOnlySitesWarmingUp()) {
+    if (awaitsOnlyStragglers()) {
+      turnout
+          .awaited()
+          .forEach(site -> job.context().stragglers().keepOnTrial(site, request, allowedMillis));
       seal();
     }
   }
 
-  private boolean awaitsOnlySitesWarmingUp() {
-    return missing.entrySet().stream()
-        .allMatch(site -> site.getValue() != Reason.LATE || warmingUp.contains(site.getKey()));
+  private boolean awaitsOnlyStragglers() {
+    return job.context().stragglers().areAll(turnout.awaited(), turnout::members, allowedMillis);
   }
 
-  private boolean isWarmingUp(String site) {
-    return job.context().overlay().links().hasJustArrived(site, WARMING_UP_MILLIS);
+  /** When the others were slow too, or many are late, it is the pact or this peer that is busy. */
+  private void runOutOfTime() {
+    List<String> late = turnout.awaited();
+    if (3 * lastRowsAfterMillis < allowedMillis && late.size() <= Math.ceilDiv(covered.size(), 8)) {
+      late.forEach(site -> job.context().stragglers().missed(site, allowedMillis));
+    }
+    sealFromNowOn();
+  }
+
+  private void sealFromNowOn() {
+    seal();
+    job.schedule(RESEAL_GAP_MILLIS, this::sealFromNowOn);
   }
 
   private void seal() {
-    if (merging || !news || calls.isCancelled()) {
+    if (merging || !news || turnout.isCancelled()) {
       return;
     }
     merging = true;
@@ -177,7 +158,9 @@ final class CellCollection {
 
     Seal.Builder seal =
         job.context().attestations().seal(job.query(), covered).addAllOtherMembers(otherMembers);
-    missing.forEach((site, reason) -> seal.addMissingBuilder().setSite(site).setReason(reason));
+    turnout
+        .missing()
+        .forEach((site, reason) -> seal.addMissingBuilder().setSite(site).setReason(reason));
     seal.addAllEfforts(efforts);
     List<Bundle> inputs = List.copyOf(bundles);
     bundles.clear();
@@ -187,104 +170,11 @@ final class CellCollection {
           merging = false;
           bundles.add(merged);
           onSeal.accept(seal, merged);
-          sealIfComplete();
+          changed(false);
         });
   }
 
-  private final class Site implements ReplyListener<ContributeReply> {
-    private final String name;
-    private final ContributeRequest request;
-
-    /** Whether the seal waits for this site while it is alive. */
-    private final boolean awaited;
-
-    private final long askedAt = job.context().loop().now();
-
-    Site(String name, ContributeRequest request, boolean awaited) {
-      this.name = name;
-      this.request = request;
-      this.awaited = awaited;
-    }
-
-    Cancellable ask() {
-      return job.call(name, Procedures.CONTRIBUTE, request, this);
-    }
-
-    @Override
-    public void replied(ContributeReply reply) {
-      Contribution contribution = reply.getContribution();
-      news |= contribution.hasRows() || contribution.getAbsent() != missing.get(name);
-      switch (contribution.getKindCase()) {
-        case ROWS -> accept(reply);
-        case ABSENT -> {
-          missing.put(name, finalReason(contribution.getAbsent()));
-          if (contribution.getAbsent() == Reason.RECOVERING) {
-            job.schedule(SECOND_CHANCE_MILLIS, this::askAgain);
-          }
-        }
-        case FAILURE -> {
-          job.failQuery(contribution.getFailure());
-          return;
-        }
-        case KIND_NOT_SET -> missing.put(name, Reason.FAILED);
-      }
-      sealIfComplete();
-    }
-
-    @Override
-    public void silent() {
-      missing.put(name, Reason.UNREACHABLE);
-      sealIfComplete();
-    }
-
-    @Override
-    public void back() {
-      if (!awaited) {
-        return;
-      }
-      missing.put(name, Reason.LATE);
-      if (isWarmingUp(name)) {
-        warmingUp.add(name);
-      }
-      sealIfComplete();
-    }
-
-    /**
-     * A site that was still starting may be ready before its cell-mates, or before the deadline.
-     */
-    private void askAgain() {
-      if (!secondChances.isCancelled()) {
-        secondChances.add(new Site(name, request, false).ask());
-      }
-    }
-
-    private void accept(ContributeReply reply) {
-      Contribution.Rows rows = reply.getContribution().getRows();
-      Optional<Receipt> receipt = job.context().attestations().receiptFor(job.query(), name, rows);
-      if (receipt.isEmpty()) {
-        missing.put(name, Reason.FAILED);
-        return;
-      }
-      missing.remove(name);
-      covered.add(receipt.get());
-      bundles.add(rows.getBundle());
-      long before = rowsIn;
-      rows.getBundle().getBatchesList().forEach(batch -> rowsIn += batch.getRows());
-      if (before < HEAVY_ROWS && rowsIn >= HEAVY_ROWS) {
-        onHeavy.run();
-      }
-      otherMembers.addAll(reply.getOtherMembersList());
-
-      if (Analysis.isWanted(job.query().getPlan())) {
-        long millis = job.context().loop().now() - askedAt;
-        efforts.add(Analysis.effort(0, name, millis, List.of(), List.of(rows.getBundle())));
-      }
-      job.rowsCameFrom(name);
-    }
-
-    /** Late means awaited here, and a site that has replied is not. */
-    private static Reason finalReason(Reason given) {
-      return given == Reason.LATE || given == Reason.UNRECOGNIZED ? Reason.FAILED : given;
-    }
+  private long takenMillis() {
+    return job.context().loop().now() - startedAt;
   }
 }

@@ -73,14 +73,12 @@ record Choice(List<Sealed> seals, Manifest manifest) {
 
   /** Whether it would not do even if every site that has not said no were to contribute. */
   boolean isHopeless(Terms terms) {
-    return objection(
-            terms,
-            site ->
-                site.getReason() == Reason.UNREACHABLE
-                    || site.getReason() == Reason.LATE
-                    // A site says so also while it is merely starting.
-                    || site.getReason() == Reason.RECOVERING)
-        .isPresent();
+    return objection(terms, Choice::mayYetContribute).isPresent();
+  }
+
+  /** Whether every missing site has said no. */
+  boolean isWidestPossible() {
+    return manifest.getMissingList().stream().noneMatch(Choice::mayYetContribute);
   }
 
   Outcome refusal(String message) {
@@ -97,6 +95,13 @@ record Choice(List<Sealed> seals, Manifest manifest) {
         Progress.newBuilder().setMembers(members()).addAllMissing(manifest.getMissingList());
     manifest.getCoveredList().forEach(site -> progress.addReached(site.getSite()));
     return progress.build();
+  }
+
+  /** A site says that it is recovering also while it is merely starting. */
+  private static boolean mayYetContribute(MissingSite site) {
+    return site.getReason() == Reason.UNREACHABLE
+        || site.getReason() == Reason.LATE
+        || site.getReason() == Reason.RECOVERING;
   }
 
   private int members() {

@@ -12,6 +12,7 @@ record Context(
     QuerySignatures signatures,
     Attestations attestations,
     Admission admission,
+    Stragglers stragglers,
     Counters counters,
     Set<Long> keysAwaitingEcho) {
   Loop loop() {

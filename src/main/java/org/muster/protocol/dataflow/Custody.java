@@ -54,18 +54,18 @@ final class Custody {
   private @Nullable CollectReply newest;
   private Cancellable unclaimed = Cancellable.NOTHING;
 
-  Custody(Context context, Query query, String root, long attempt, Runnable onEnd) {
+  Custody(Context context, Query query, String root, CollectRequest request, Runnable onEnd) {
     this.id = context.loop().random().nextLong();
     this.root = root;
     this.job = new Job(context, query, this::report);
     this.onEnd = onEnd;
-    this.collection = new CellCollection(job, this::turnedHeavy, this::sealed);
-    this.reducer = new Reducer(job, attempt);
+    this.collection = new CellCollection(job, request, this::turnedHeavy, this::sealed);
+    this.reducer = new Reducer(job, request.getAttempt());
   }
 
-  void start(CollectRequest request) {
+  void start() {
     job.context().counters().add(Counter.CELLS_COLLECTED, 1);
-    collection.start(request);
+    collection.start();
     doubtPredecessor();
   }
 
@@ -93,7 +93,10 @@ final class Custody {
         partition >= 0 && partition < partitions && partitions <= round.getSourcesCount()
             ? round.getSources(Deputies.reducerOf(round, partition)).getSeal()
             : SealId.getDefaultInstance();
-    if (holds(own)) {
+    if (holds(own) && request.getInquiry()) {
+      responder.reply(
+          ReduceReply.newBuilder().addAllSilentSources(reducer.holdups(request)).build());
+    } else if (holds(own)) {
       mergedByVersion.get(own.getVersion()).then(_ -> collection.roundHasBegun());
       reducer.run(request).then(responder::reply);
     } else {

@@ -75,6 +75,7 @@ public final class Dataflow {
             new QuerySignatures(overlay, notary),
             new Attestations(overlay, notary),
             new Admission(overlay, engine),
+            new Stragglers(overlay),
             new Counters(),
             new HashSet<>());
     this.archive = archive;
@@ -213,11 +214,11 @@ public final class Dataflow {
                         context,
                         query,
                         responder.caller(),
-                        attempt,
+                        aged(request, responder.ageMillis()),
                         () -> custodiesByAttempt.remove(attempt));
                 custodiesByAttempt.put(attempt, custody);
                 custody.collect(request, responder);
-                custody.start(aged(request, responder.ageMillis()));
+                custody.start();
               });
     }
   }

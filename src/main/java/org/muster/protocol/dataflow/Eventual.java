@@ -29,6 +29,10 @@ final class Eventual<T> {
     }
   }
 
+  boolean isSet() {
+    return value != null;
+  }
+
   void then(Consumer<T> waiter) {
     if (value == null) {
       waiters.add(waiter);

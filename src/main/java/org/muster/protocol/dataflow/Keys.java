@@ -32,6 +32,7 @@ final class Keys {
     var links = context.overlay().links();
     return (links.isLinked(site) || site.equals(context.overlay().self()))
         && !links.hasJustArrived(site, NEWCOMER_MILLIS)
+        && !context.stragglers().isMute(site)
         && !context.admission().isBehindOthers(site);
   }
 }

@@ -100,6 +100,21 @@ final class Reducer {
     return outputs.computeIfAbsent(new Output(round, stage, partition), _ -> new Eventual<>());
   }
 
+  /** The custodians that owe this partition a slice, of the earliest stage of which any do. */
+  List<String> holdups(ReduceRequest request) {
+    Round round = request.getRound();
+    List<String> owing = new ArrayList<>();
+    for (int stage = 0; stage < plan.getStagesCount() - 1 && owing.isEmpty(); stage++) {
+      for (int source = 0; source < width(round, stage); source++) {
+        Eventual<Bundle> slice = inputs.get(sliceRequest(request, stage, source));
+        if (slice != null && !slice.isSet()) {
+          owing.add(holder(round, stage, source).getCustodian());
+        }
+      }
+    }
+    return owing;
+  }
+
   /** For EXPLAIN ANALYZE. Partition 0 runs every stage, so in the end it has heard from all. */
   Iterable<Effort> efforts(int round) {
     return efforts.get(round);

@@ -60,7 +60,7 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
   private final long attempt;
   private final List<Long> rosterSummary;
   private final int home;
-  private final long promptBy;
+  private final long startedAt;
   private final boolean mayResign;
   private final List<CellSeat> seats = new ArrayList<>();
   private final Rounds rounds;
@@ -68,6 +68,7 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
   private final Scope scope = new Scope();
   private @Nullable Choice answered;
   private boolean prompt;
+  private boolean hadLaggards;
   private long healingUntil = Long.MIN_VALUE;
 
   Root(Context context, Archive archive, Query query, RunRequest request, Consumer<Outcome> done) {
@@ -76,7 +77,7 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     this.query = query;
     this.signed = request.getQuery();
     this.timetable = Timetable.of(context.loop().now(), request.getRemainingMillis());
-    this.promptBy = context.loop().now() + PROMPT_MILLIS;
+    this.startedAt = context.loop().now();
     this.done = done;
     this.mayResign = request.getMayResign();
     this.attempt = context.loop().random().nextLong();
@@ -97,8 +98,6 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     }
     seats.forEach(computing::add);
     seats.get(home).fillWithSelf();
-    long untilSealing = timetable.sealBy() - context.loop().now();
-    computing.add(context.loop().schedule(untilSealing / 2, this::doubtLaggards));
     review();
   }
 
@@ -126,7 +125,7 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
       resign();
       return;
     }
-    prompt = prompt || (now < promptBy && isNearlyCollected());
+    prompt = prompt || (now < startedAt + PROMPT_MILLIS && isNearlyCollected());
     boolean awaited = seats.stream().anyMatch(CellSeat::isAwaited);
     if (awaited && now < timetable.chooseBy()) {
       if (prompt
@@ -143,7 +142,7 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
       healingUntil = Math.min(now + HEALING_MILLIS, timetable.chooseBy());
     }
     if (objection.isEmpty() && !choice.seals().isEmpty()) {
-      if (now >= healingUntil || choice.manifest().getMissingCount() == 0) {
+      if (now >= healingUntil || choice.isWidestPossible()) {
         rounds.start(choice, prompt);
       }
     } else if (objection.isPresent()
@@ -191,6 +190,10 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
   private void review() {
     computing.add(context.loop().schedule(REVIEW_GAP_MILLIS, this::review));
     seats.forEach(CellSeat::fill);
+    if (!hadLaggards && !laggards().isEmpty()) {
+      hadLaggards = true;
+      doubtLaggardsAfter(context.loop().now() - startedAt);
+    }
     changed();
   }
 
@@ -198,11 +201,19 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
    * A custodian whose engine hangs still answers probes, and would take its whole cell with it. If
    * many cells lag, the pact is only busy, and must not be given more to do.
    */
-  private void doubtLaggards() {
-    List<CellSeat> lagging = seats.stream().filter(CellSeat::isAwaited).toList();
-    if (lagging.size() <= Math.max(1, seats.size() / 16)) {
-      lagging.forEach(CellSeat::addUnderstudy);
+  private void doubtLaggardsAfter(long othersMillis) {
+    long halfway = (timetable.sealBy() - startedAt) / 2;
+    long delay = Math.min(halfway, Math.max(PROMPT_MILLIS, 3 * othersMillis)) - othersMillis;
+    if (delay >= 0) {
+      computing.add(
+          context.loop().schedule(delay, () -> laggards().forEach(CellSeat::addUnderstudy)));
     }
+  }
+
+  /** The cells that are awaited, unless they are many. */
+  private List<CellSeat> laggards() {
+    List<CellSeat> awaited = seats.stream().filter(CellSeat::isAwaited).toList();
+    return awaited.size() <= Math.max(1, seats.size() / 16) ? awaited : List.of();
   }
 
   private CollectRequest.Builder collectRequest() {

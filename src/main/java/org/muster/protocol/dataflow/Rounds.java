@@ -18,6 +18,8 @@ import org.muster.protocol.dataflow.Counters.Counter;
 import org.muster.protocol.dataflow.wire.ReduceReply;
 import org.muster.protocol.dataflow.wire.ReduceRequest;
 import org.muster.protocol.dataflow.wire.Round;
+import org.muster.protocol.overlay.Calls;
+import org.muster.protocol.overlay.ReplyListener;
 
 /**
  * The rounds of one root. Each is exact over the seals that it names, so all are left running, the
@@ -28,6 +30,8 @@ import org.muster.protocol.dataflow.wire.Round;
  * Only its partition is wanting, which a deputy takes over.
  */
 final class Rounds implements Cancellable {
+  private static final long LEAST_PATIENCE_MILLIS = 2_000;
+
   /** The root. */
   interface Listener {
     Choice choose(List<Sealed> offered);
@@ -64,6 +68,7 @@ final class Rounds implements Cancellable {
   private static final class Lineup {
     final List<Part> parts;
     final Layout layout;
+    final boolean prompt;
 
     /** As of the start: a round that began on a promise fetches its rows, however few they are. */
     final boolean rowsAreHere;
@@ -78,6 +83,7 @@ final class Rounds implements Cancellable {
       this.hasDeputies = prompt && Layouts.isFull(layout, parts.size());
       this.parts = parts;
       this.layout = layout;
+      this.prompt = prompt;
       this.rowsAreHere =
           layout.getPartitions() == 1
               && parts.stream()
@@ -111,6 +117,7 @@ final class Rounds implements Cancellable {
   private final Set<String> complainers = new HashSet<>();
   private final Scope calls = new Scope();
   private int started;
+  private boolean blamed;
 
   /** The seats are by cell. */
   Rounds(Context context, Query query, long attempt, List<CellSeat> seats, Listener listener) {
@@ -253,6 +260,33 @@ final class Rounds implements Cancellable {
                   query.getIssuedAtMillis(),
                   reply -> replied(lineup, reducer, reply)));
     }
+    if (lineup.prompt) {
+      ReduceRequest inquiry = request.setPartition(0).clearSlices().setInquiry(true).build();
+      long patience = Math.max(LEAST_PATIENCE_MILLIS, query.getTerms().getDeadlineMillis() / 5);
+      calls.add(context.loop().schedule(patience, () -> findHoldup(lineup, inquiry)));
+    }
+  }
+
+  /**
+   * A custodian whose engine hangs still answers probes. Partition 0 runs every stage, so it can
+   * say whom the round waits for; if for nobody, then for itself. The round may be only heavy, so
+   * just one custodian is ever replaced for this.
+   */
+  private void findHoldup(Lineup lineup, ReduceRequest inquiry) {
+    String first = lineup.parts.getFirst().source.getCustodian();
+    ReplyListener<ReduceReply> blame =
+        reply -> {
+          String culprit = reply.getSilentSourcesList().stream().findFirst().orElse(first);
+          if (reply.getSilentSourcesCount() <= 1
+              && !blamed
+              && lineup.isSealed()
+              && lineup.canFinish()
+              && !context.admission().areManyBehind()) {
+            blamed = true;
+            lineup.parts.forEach(part -> part.seat.dismiss(culprit));
+          }
+        };
+    calls.add(context.calls().call(first, Procedures.REDUCE, inquiry, Calls.URGENT, blame));
   }
 
   private void replied(Lineup lineup, Part reducer, ReduceReply reply) {

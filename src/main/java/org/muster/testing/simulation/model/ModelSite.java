@@ -28,7 +28,7 @@ public final class ModelSite implements History {
   private final int phaseMillis;
   private MissingSite.@Nullable Reason absence;
   private boolean failing;
-  private boolean hanging;
+  private long delayMillis;
   private double busyMillis;
   private long rowsRehashed;
 
@@ -48,7 +48,11 @@ public final class ModelSite implements History {
 
   /** Its engine takes work from now on, and finishes none. */
   public void hang() {
-    hanging = true;
+    delayEachJob(HANG_MILLIS);
+  }
+
+  public void delayEachJob(long millis) {
+    delayMillis = millis;
   }
 
   public long sequenceAt(long worldMillis) {
@@ -120,7 +124,7 @@ public final class ModelSite implements History {
   /** Counts the work, and says how long it takes here. */
   double charge(double coreMillis) {
     busyMillis += coreMillis;
-    return hanging ? HANG_MILLIS : coreMillis / cores;
+    return delayMillis + coreMillis / cores;
   }
 
   void countRehashed(long rows) {

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.query.Terms;
 import org.muster.core.roster.Directory;
+import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.testing.simulation.model.Shape;
 import org.muster.testing.simulation.world.Host;
@@ -67,6 +69,71 @@ class MuteMemberTest {
               reply ->
                   reply instanceof Reply.Answered(Answer answer) && answer.covered().size() == 11);
     }
+  }
+
+  /** It owns a track, so it is also called on as root and as custodian. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdsUpNoAnswerForLongOnceItIsKnown(boolean onlyItsEngineHangs) {
+    Pact pact = readyPact(20);
+    Site culprit = ownerOfATrack(pact);
+    if (onlyItsEngineHangs) {
+      culprit.model().hang();
+    } else {
+      makeMute(pact, culprit);
+    }
+    askAround(pact, culprit, TERMS, 4);
+
+    assertThat(askAround(pact, culprit, TERMS, 2))
+        .allMatch(wait -> wait.covered() == 19 && wait.millis() < 6_000);
+  }
+
+  @Test
+  void aSiteThatWasMuteAndIsNowOnlySlowIsCoveredAgain() {
+    Pact pact = readyPact(20);
+    Site culprit = ownerOfATrack(pact);
+    culprit.model().hang();
+    askAround(pact, culprit, TERMS, 4);
+    culprit.model().delayEachJob(1_500);
+    pact.world().runFor(20_000);
+    askAround(pact, culprit, TERMS, 2);
+
+    assertThat(askAround(pact, culprit, TERMS, 2)).allMatch(wait -> wait.covered() == 20);
+  }
+
+  @Test
+  void aSiteThatIsTooSlowForShortDeadlinesIsAwaitedByLongOnes() {
+    Pact pact = readyPact(20);
+    Site slow = ownerOfATrack(pact);
+    slow.model().delayEachJob(3_000);
+    askAround(pact, slow, TERMS.toBuilder().setDeadlineMillis(4_000).build(), 4);
+
+    assertThat(askAround(pact, slow, TERMS, 1)).allMatch(wait -> wait.covered() == 20);
+  }
+
+  private record Wait(long millis, int covered) {}
+
+  /** Each of the others asks in turn, so many times over. */
+  private static List<Wait> askAround(Pact pact, Site except, Terms terms, int turns) {
+    Clients clients = new Clients(pact.world());
+    List<Wait> waits = new ArrayList<>();
+    for (int turn = 0; turn < turns; turn++) {
+      for (Site asker : pact.sites()) {
+        if (!asker.equals(except)) {
+          long sentAt = pact.world().now();
+          Reply reply =
+              pact.world().await(30_000, done -> clients.ask(asker, Shape.HISTOGRAM, terms, done));
+          int covered =
+              reply instanceof Reply.Answered(Answer answer) ? answer.covered().size() : 0;
+          waits.add(new Wait(pact.world().now() - sentAt, covered));
+        }
+      }
+    }
+    return waits;
+  }
+
+  private static Site ownerOfATrack(Pact pact) {
+    return pact.site(Cells.of(pact.keys().roster()).ranked(0, 0).getFirst().site());
   }
 
   private static Pact readyPact(int sites) {

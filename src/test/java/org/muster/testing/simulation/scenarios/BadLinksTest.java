@@ -64,6 +64,18 @@ class BadLinksTest {
   }
 
   @Test
+  void aQuestionThatHadTooFewSitesDoesNotThenWaitForOneThatSaidNo() {
+    Site starting = trial.pact.sites().getLast();
+    trial.faults.repairAfter(1_000, trial.faults.keepOut(starting, MissingSite.Reason.RECOVERING));
+    trial.faults.keepOut(trial.pact.sites().get(1), MissingSite.Reason.STALE);
+    List<Reply> replies = new ArrayList<>();
+    Terms terms = Trial.TERMS.toBuilder().addRequireSites(starting.name()).build();
+    trial.clients.ask(trial.pact.sites().getFirst(), Shape.HISTOGRAM, terms, replies::add);
+    trial.world.runFor(4_000);
+    assertThat(replies).singleElement().isInstanceOf(Reply.Answered.class);
+  }
+
+  @Test
   void everyQuestionIsAnsweredThoughAQuarterOfAllFramesIsLost() {
     trial.faults.makeFlaky(new Flakiness(0.25, 0.1, 0.1, 0));
     List<Reply> replies = new ArrayList<>();

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.muster.testing.simulation.model.Shape;
 import org.muster.testing.simulation.pact.Faults.Outage;
@@ -62,6 +63,23 @@ class LostCustodianTest {
     assertThat(covered(trial.ask(asker, shape))).isEqualTo(SITES);
     assertThat(lost).isNotEmpty();
     assertThat(trial.pact.counters()).containsEntry("rounds", 2L);
+  }
+
+  /** It still answers probes, and its cell-mates have its contribution to fetch. */
+  @ParameterizedTest
+  @CsvSource({"collect reply, true", "slice reply, true", "collect reply, false"})
+  void aCustodianWhoseEngineHangsAfterItHasSealedIsReplaced(String lastWords, boolean away) {
+    List<String> hung = new ArrayList<>();
+    watch(
+        (from, to, purpose, _) -> {
+          if (purpose.equals(lastWords) && hung.isEmpty() && isAway(from)) {
+            hung.add(away ? from : to);
+            trial.pact.site(hung.getFirst()).model().hang();
+          }
+        });
+
+    assertThat(covered(trial.ask(asker, Shape.FLAGSHIP))).isEqualTo(SITES);
+    assertThat(hung).isNotEmpty();
   }
 
   private void watch(FramePurposes.Listener listener) {
