@@ -38,15 +38,10 @@ final class Database implements AutoCloseable {
 
   private Database(Path file, StoreLimits limits) throws SQLException {
     this.limits = limits;
-    Properties settings = new Properties();
-    settings.setProperty("threads", Integer.toString(limits.threads()));
-    // In DuckDB 1.5.6 this optimizer fails internally on some nested filters of row_number().
-    settings.setProperty("disabled_optimizers", "top_n_window_elimination");
-    settings.setProperty("memory_limit", limits.memoryMegabytes() + "MiB");
+    Properties settings = DuckDbSettings.of(limits.threads(), limits.memoryMegabytes() + "MiB");
     // A quarter of the usual: a small store takes less than half the room, and a large one no more.
     settings.setProperty("default_block_size", "65536");
-    settings.setProperty("autoinstall_known_extensions", "false");
-    settings.setProperty("autoload_known_extensions", "false");
+
     settings.setProperty(DuckDBDriver.JDBC_INSTANCE_CACHE, "false");
     origin = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:" + file, settings);
     writer = origin.duplicate();

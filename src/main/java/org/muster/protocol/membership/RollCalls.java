@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteRecords;
+import org.muster.core.runtime.SharedRounds;
 import org.muster.protocol.membership.Gathering.Patience;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;

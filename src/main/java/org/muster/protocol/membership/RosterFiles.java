@@ -19,6 +19,7 @@ import org.muster.core.roster.RecordSet;
 import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.Loop;
+import org.muster.core.runtime.SharedRounds;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

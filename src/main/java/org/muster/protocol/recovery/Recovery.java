@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.overlay.Overlay;
@@ -19,12 +18,6 @@ public final class Recovery {
   /** The longest that a batch's acknowledgement waits for witnesses. */
   public static final long ACKNOWLEDGE_WITHIN_MILLIS = 1_000;
 
-  /** For batches that no client waits on, such as a collector's. */
-  static final long ANNOUNCE_EVERY_MILLIS = 10_000;
-
-  /** Witnesses lose disks and change with the roster, so an idle site repeats itself. */
-  static final long REPEAT_EVERY_MILLIS = 60_000;
-
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
   private static final long CHECK_EVERY_MILLIS = 100;
   private static final long RETRY_MILLIS = 1_000;
@@ -35,6 +28,7 @@ public final class Recovery {
   private final BooleanSupplier rosterCaughtUp;
   private final Witness witness;
   private final Inquiry inquiry;
+  private final Announcer announcer;
   private final SavedFile file;
   private final long run;
   private final Mark atStart;
@@ -49,12 +43,6 @@ public final class Recovery {
    * A disk cannot go back while its peer runs, so one acceptance covers all that is heard later.
    */
   private boolean accepted;
-
-  private Note lastNoted = Note.getDefaultInstance();
-  private long lastNotedAt;
-  private Note lastFollowedUp = Note.getDefaultInstance();
-  private long lastFollowedUpAt;
-  private @Nullable Announcement lastAnnouncement;
 
   /**
    * Reads the disk, so it blocks.
@@ -74,6 +62,13 @@ public final class Recovery {
     run = loop.random().nextLong();
     atStart = history.newest();
     inquiry = new Inquiry(overlay, this::compare);
+    announcer =
+        new Announcer(
+            overlay,
+            atStart.sequence(),
+            this::present,
+            () -> standing == Standing.INTACT,
+            this::compare);
   }
 
   public void start() {
@@ -91,7 +86,7 @@ public final class Recovery {
     Runnable once = new Once(task);
     loop.schedule(ACKNOWLEDGE_WITHIN_MILLIS, once);
     if (checked) {
-      announce(true, once);
+      announcer.announce(true, once);
     } else {
       // Announcing now could overwrite the very note that shows a loss.
       afterCheck.add(once);
@@ -144,11 +139,11 @@ public final class Recovery {
     checked = true;
     updateStanding();
     // A witness that returns later than this is heard when it is next told of a snapshot.
-    loop.schedule(REPEAT_EVERY_MILLIS, inquiry::stop);
+    loop.schedule(Announcer.REPEAT_EVERY_MILLIS, inquiry::stop);
     List<Runnable> waiting = List.copyOf(afterCheck);
     afterCheck.clear();
-    announce(true, () -> waiting.forEach(Runnable::run));
-    loop.schedule(loop.random().nextLong(ANNOUNCE_EVERY_MILLIS), this::announceRegularly);
+    announcer.announce(true, () -> waiting.forEach(Runnable::run));
+    announcer.start();
   }
 
   /** Holds what a witness remembers against the disk. */
@@ -216,48 +211,6 @@ public final class Recovery {
   private void updateStanding() {
     Standing withoutLoss = checked ? Standing.INTACT : Standing.CHECKING;
     standing = incarnation.getRecovering() ? Standing.RECOVERING : withoutLoss;
-  }
-
-  private void announceRegularly() {
-    Note note = present();
-    boolean repeatIsDue = loop.now() - lastNotedAt >= REPEAT_EVERY_MILLIS;
-    if (repeatIsDue || (!note.equals(lastNoted) && !followUp(note))) {
-      announce(false, () -> {});
-    }
-    loop.schedule(ANNOUNCE_EVERY_MILLIS, this::announceRegularly);
-  }
-
-  /** A note that is lost on the way is made up for by the next. If none comes, it is confirmed. */
-  private boolean followUp(Note note) {
-    if (note.equals(lastFollowedUp)) {
-      return loop.now() - lastFollowedUpAt < 2 * ANNOUNCE_EVERY_MILLIS;
-    }
-    boolean sent =
-        standing == Standing.INTACT
-            && lastAnnouncement != null
-            && lastAnnouncement.followUp(overlay, note);
-    if (sent) {
-      lastFollowedUp = note;
-      lastFollowedUpAt = loop.now();
-    }
-    return sent;
-  }
-
-  private void announce(boolean durable, Runnable noted) {
-    Note note = present();
-    if (note.getRecovering() && note.getSequence() == atStart.sequence()) {
-      // Nothing new is at stake, and the old notes let a restored disk prove itself whole.
-      noted.run();
-      return;
-    }
-    Runnable remember =
-        () -> {
-          lastNoted = note;
-          lastNotedAt = loop.now();
-          noted.run();
-        };
-    lastAnnouncement = new Announcement(this::compare, remember);
-    lastAnnouncement.send(overlay, note, durable);
   }
 
   private Note present() {

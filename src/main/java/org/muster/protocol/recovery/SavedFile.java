@@ -4,13 +4,13 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.Loop;
+import org.muster.core.runtime.SharedRounds;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,9 +21,9 @@ final class SavedFile {
   private final Loop loop;
   private final Disk disk;
   private final String name;
-  private List<Consumer<Boolean>> waiting = new ArrayList<>();
+  private final SharedRounds<Consumer<Boolean>> writes = new SharedRounds<>(this::writeFor);
   private Supplier<ByteString> content = ByteString::empty;
-  private boolean writing;
+
   private boolean failing;
 
   SavedFile(Loop loop, Disk disk, String name) {
@@ -46,17 +46,10 @@ final class SavedFile {
   /** {@code saved} hears whether the content, as of now or later, is on disk. */
   void save(Supplier<ByteString> content, Consumer<Boolean> saved) {
     this.content = content;
-    waiting.add(saved);
-    writeIfIdle();
+    writes.join(saved);
   }
 
-  private void writeIfIdle() {
-    if (writing || waiting.isEmpty()) {
-      return;
-    }
-    writing = true;
-    List<Consumer<Boolean>> served = waiting;
-    waiting = new ArrayList<>();
+  private void writeFor(List<Consumer<Boolean>> served, Runnable finished) {
     ByteString bytes = content.get();
     loop.offload(
         () -> write(bytes),
@@ -65,9 +58,9 @@ final class SavedFile {
             LOG.warn("Cannot write the file '{}': {}", name, problem.get().toString());
           }
           failing = problem.isPresent();
-          writing = false;
+
           served.forEach(saved -> saved.accept(problem.isEmpty()));
-          writeIfIdle();
+          finished.run();
         });
   }
 

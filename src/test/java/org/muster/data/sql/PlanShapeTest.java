@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
+import org.muster.core.plan.RelationTrees;
 import org.muster.core.plan.Table;
-import org.muster.data.sql.distribute.Relations;
 import org.muster.data.sql.explain.Explanation;
 
 /** What plans send, and over how many hops. That their rows are right is tested elsewhere. */
@@ -196,6 +196,6 @@ final class PlanShapeTest {
 
   private static long scansOf(Relation relation, Table table) {
     return (relation.hasScan() && relation.getScan().getTable() == table ? 1 : 0)
-        + Relations.inputs(relation).stream().mapToLong(input -> scansOf(input, table)).sum();
+        + RelationTrees.inputs(relation).stream().mapToLong(input -> scansOf(input, table)).sum();
   }
 }

@@ -114,7 +114,7 @@ class RecoveryTest {
       witness.wipe();
       witness.boot();
     }
-    world.runFor(Recovery.REPEAT_EVERY_MILLIS + 2 * Recovery.ANNOUNCE_EVERY_MILLIS);
+    world.runFor(Announcer.REPEAT_EVERY_MILLIS + 2 * Announcer.ANNOUNCE_EVERY_MILLIS);
     site.wipe();
     assertThat(site.restart()).isEqualTo(RECOVERING);
   }
@@ -128,7 +128,7 @@ class RecoveryTest {
         .observe((_, to, frame) -> replies[0] += to.equals(site.name) && frame.hasReply() ? 1 : 0);
     for (int batch = 0; batch < 9; batch++) {
       site.batches.add(++contents);
-      world.runFor(Recovery.ANNOUNCE_EVERY_MILLIS + 500);
+      world.runFor(Announcer.ANNOUNCE_EVERY_MILLIS + 500);
     }
     assertThat(replies[0]).isEqualTo(Witnesses.COUNT);
     site.batches.removeLast();
@@ -141,9 +141,9 @@ class RecoveryTest {
     site.ingest();
     world.network().setFlakiness(new Flakiness(1, 0, 0, 0));
     site.batches.add(++contents);
-    world.runFor(Recovery.ANNOUNCE_EVERY_MILLIS);
+    world.runFor(Announcer.ANNOUNCE_EVERY_MILLIS);
     world.network().heal();
-    world.runFor(2 * Recovery.ANNOUNCE_EVERY_MILLIS);
+    world.runFor(2 * Announcer.ANNOUNCE_EVERY_MILLIS);
 
     site.batches.removeLast();
     assertThat(site.restart()).isEqualTo(RECOVERING);
@@ -172,11 +172,11 @@ class RecoveryTest {
     wipedToo.boot();
     site.wipe();
     site.restart();
-    world.runFor(2 * Recovery.REPEAT_EVERY_MILLIS);
+    world.runFor(2 * Announcer.REPEAT_EVERY_MILLIS);
     site.ingest();
     site.ingest();
     late.boot();
-    world.runFor(2 * Recovery.REPEAT_EVERY_MILLIS);
+    world.runFor(2 * Announcer.REPEAT_EVERY_MILLIS);
     assertThat(site.standing()).isEqualTo(RECOVERING);
   }
 

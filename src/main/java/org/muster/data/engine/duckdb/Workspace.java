@@ -15,6 +15,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.Semaphore;
 import org.duckdb.DuckDBDriver;
 import org.jspecify.annotations.Nullable;
+import org.muster.data.store.DuckDbSettings;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -109,15 +110,10 @@ public final class Workspace implements AutoCloseable {
   /** Opens the database if it is not open. */
   Connection connection() throws SQLException {
     if (connection == null) {
-      Properties settings = new Properties();
-      settings.setProperty("threads", "1");
-      // In DuckDB 1.5.6 this optimizer fails internally on some nested filters of row_number().
-      settings.setProperty("disabled_optimizers", "top_n_window_elimination");
-      settings.setProperty("memory_limit", MEMORY_LIMIT);
+      Properties settings = DuckDbSettings.of(1, MEMORY_LIMIT);
       settings.setProperty("temp_directory", spillDirectory.toString());
       settings.setProperty("max_temp_directory_size", SPILL_LIMIT);
-      settings.setProperty("autoinstall_known_extensions", "false");
-      settings.setProperty("autoload_known_extensions", "false");
+
       Connection opened = new DuckDBDriver().connect("jdbc:duckdb:", settings);
       try (Statement statement = opened.createStatement()) {
         Functions.register(opened);

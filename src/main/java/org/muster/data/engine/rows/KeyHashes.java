@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.muster.core.plan.Exchange;
+import org.muster.core.plan.Prefixes;
 
 /**
  * Hashes keys the same way at every peer. Changing it would split equal keys between partitions.
@@ -12,8 +13,6 @@ final class KeyHashes {
   private static final long OF_NULL = 0x6e756c6c6e756c6cL;
 
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
-  private static final int V4_PREFIX_BITS = 20;
-  private static final int V6_PREFIX_BITS = 48;
 
   private final int[] keys;
   private final boolean byPrefix;
@@ -58,8 +57,8 @@ final class KeyHashes {
       hashes[row] =
           mix(
               families.value(row) == 4
-                  ? ~(lows.value(row) >>> (Integer.SIZE - V4_PREFIX_BITS))
-                  : highs.value(row) >>> (Long.SIZE - V6_PREFIX_BITS));
+                  ? ~(lows.value(row) >>> (Integer.SIZE - Prefixes.IPV4_BITS))
+                  : highs.value(row) >>> (Long.SIZE - Prefixes.IPV6_BITS));
     }
   }
 

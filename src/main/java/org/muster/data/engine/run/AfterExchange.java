@@ -11,6 +11,7 @@ import org.muster.core.plan.Expression;
 import org.muster.core.plan.Measure;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
+import org.muster.core.plan.RelationTrees;
 import org.muster.core.plan.Type;
 import org.muster.data.engine.duckdb.Interruption;
 import org.muster.data.engine.duckdb.Workspace;
@@ -102,7 +103,7 @@ final class AfterExchange implements Place {
           .filter(measure -> !all.contains(measure))
           .forEachOrdered(all::add);
     }
-    Trees.inputsOf(relation).forEach(this::noteMeasures);
+    RelationTrees.inputs(relation).forEach(this::noteMeasures);
   }
 
   /**

@@ -13,6 +13,7 @@ import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Join;
 import org.muster.core.plan.Relation;
+import org.muster.core.plan.RelationTrees;
 import org.muster.core.plan.Type;
 import org.muster.data.engine.rows.NetworkSet;
 import org.muster.data.engine.sql.Statements;
@@ -72,13 +73,13 @@ final class Evaluation {
       return rewriteJoin(relation, keysBelow);
     }
     List<Relation> below = new ArrayList<>();
-    for (Relation input : Trees.inputsOf(relation)) {
+    for (Relation input : RelationTrees.inputs(relation)) {
       below.add(rewrite(input, keysBelow));
     }
     List<Reshaping> held = below.stream().flatMap(input -> inputs.held(input).stream()).toList();
     Optional<Relation> done =
         !held.isEmpty() && held.size() == below.size() ? onHeap(relation, held) : Optional.empty();
-    return done.orElseGet(() -> Trees.withInputs(relation, below));
+    return done.orElseGet(() -> RelationTrees.withInputs(relation, below));
   }
 
   /** An input can be read again, which costs less than DuckDB's copy of it. */
@@ -108,18 +109,18 @@ final class Evaluation {
               .held(right)
               .flatMap(
                   rows -> JoinKeys.of(join, Trees.widthOf(join.getLeft(), this::widthOf), rows));
-      return Trees.withInputs(
+      return RelationTrees.withInputs(
           relation, List.of(rewrite(join.getLeft(), own.or(() -> keys)), right));
     }
     Relation left = rewrite(join.getLeft(), keys);
     Optional<NetworkSet> networks =
         mayBeSearch(join) ? networksToSearch(join, left) : Optional.empty();
     if (networks.isEmpty()) {
-      return Trees.withInputs(relation, List.of(left, rewrite(join.getRight())));
+      return RelationTrees.withInputs(relation, List.of(left, rewrite(join.getRight())));
     }
     Optional<Reshaping> held = inputs.held(left);
     if (held.isEmpty() || join.getKind() == Join.Kind.MARK) {
-      return Trees.withInputs(relation, List.of(left, inputs.add(networks.get())));
+      return RelationTrees.withInputs(relation, List.of(left, inputs.add(networks.get())));
     }
     int address = join.getConditions(0).getCall().getArguments(0).getColumn();
     return held.get().search(address, networks.get(), join.getKind() == Join.Kind.SEMI);

@@ -11,6 +11,7 @@ import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Literal;
 import org.muster.core.plan.Relation;
+import org.muster.core.plan.RelationTrees;
 import org.muster.core.plan.Sort;
 import org.muster.core.plan.SortKey;
 import org.muster.core.plan.Type;
@@ -55,7 +56,7 @@ final class Sifting {
       return Optional.empty();
     }
     Relation sifted = input.inputs().add(input.types(), sifting.rows);
-    return Optional.of(exact ? sifted : Trees.withInputs(reader, List.of(sifted)));
+    return Optional.of(exact ? sifted : RelationTrees.withInputs(reader, List.of(sifted)));
   }
 
   /** Says whether all the rows that are left meet the condition. */

@@ -4,6 +4,7 @@ import static org.muster.data.engine.rows.QueryException.checkPlan;
 
 import com.google.common.collect.ImmutableMap;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.Type;
@@ -98,8 +99,7 @@ final class Templates {
                 found -> {
                   int position = Integer.parseInt(found.group(1)) - 1;
                   checkPlan(position < arguments.size(), "too few arguments");
-                  return java.util.regex.Matcher.quoteReplacement(
-                      "(" + arguments.get(position).sql() + ")");
+                  return Matcher.quoteReplacement("(" + arguments.get(position).sql() + ")");
                 });
     return Value.cast(sql, type);
   }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.muster.core.plan.Relation;
+import org.muster.core.plan.RelationTrees;
 
 /** Moves the relations that a stage uses more than once into its shared list. */
 final class CommonRelations {
@@ -32,17 +33,17 @@ final class CommonRelations {
   private void count(Relation relation) {
     uses.add(relation);
     if (uses.count(relation) == 1 || !isWorthSharing(relation)) {
-      Relations.inputs(relation).forEach(this::count);
+      RelationTrees.inputs(relation).forEach(this::count);
     }
   }
 
   private Relation rewrite(Relation relation, int depth) {
     if (!isWorthSharing(relation) || (uses.count(relation) == 1 && depth < MAX_DEPTH)) {
-      return Relations.mapInputs(relation, input -> rewrite(input, depth + 1));
+      return RelationTrees.mapInputs(relation, input -> rewrite(input, depth + 1));
     }
     Integer number = numbers.get(relation);
     if (number == null) {
-      shared.add(Relations.mapInputs(relation, input -> rewrite(input, 1)));
+      shared.add(RelationTrees.mapInputs(relation, input -> rewrite(input, 1)));
       number = shared.size() - 1;
       numbers.put(relation, number);
     }

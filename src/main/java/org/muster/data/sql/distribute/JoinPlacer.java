@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.Exchange;
+import org.muster.core.plan.Prefixes;
 import org.muster.core.plan.Table;
 import org.muster.data.sql.distribute.PlacedTree.Where;
 import org.muster.data.sql.tree.Apply;
@@ -194,8 +195,8 @@ record JoinPlacer(Shipping shipping, Node.Join join, PlacedTree left, PlacedTree
             Apply.of(Operator.MASKLEN, SqlType.INTEGER, network),
             Terms.choose(
                 isIpv4,
-                Constant.integer(PlacedTree.IPV4_PREFIX),
-                Constant.integer(PlacedTree.IPV6_PREFIX)));
+                Constant.integer(Prefixes.IPV4_BITS),
+                Constant.integer(Prefixes.IPV6_BITS)));
     List<Variable> columns = networks.rows.node().outputs();
     List<Node.Union.Branch> branches =
         Stream.of(

@@ -21,6 +21,7 @@ import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.Filter;
 import org.muster.core.plan.Join;
 import org.muster.core.plan.Relation;
+import org.muster.core.plan.RelationTrees;
 import org.muster.core.plan.Scan;
 import org.muster.core.plan.Sort;
 import org.muster.core.plan.Union;
@@ -198,7 +199,7 @@ final class Lowering {
   private static int receivedBy(Relation relation) {
     return relation.hasReceive()
         ? relation.getReceive()
-        : receivedBy(Relations.inputs(relation).getFirst());
+        : receivedBy(RelationTrees.inputs(relation).getFirst());
   }
 
   private LoweredRelation sort(Node.Sort node) {

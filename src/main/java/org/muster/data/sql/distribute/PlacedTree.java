@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.muster.core.plan.Call.Operator;
+import org.muster.core.plan.Prefixes;
 import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.Node;
 import org.muster.data.sql.tree.Term;
@@ -17,10 +18,6 @@ import org.muster.data.sql.tree.Variable;
  * in the same place; with no sets, nothing is known.
  */
 record PlacedTree(Node node, Where where, List<Set<Variable>> keys, boolean byPrefix) {
-  /** With hashing by prefix, this many leading bits choose the partition. */
-  static final int IPV4_PREFIX = 20;
-
-  static final int IPV6_PREFIX = 48;
 
   enum Where {
     /** It reads no table, so every peer can compute all of it. */
@@ -71,9 +68,9 @@ record PlacedTree(Node node, Where where, List<Set<Variable>> keys, boolean byPr
     List<Term> arguments = term.argumentsOf(Operator.SUBNET);
     return !arguments.isEmpty()
         && arguments.get(1) instanceof Constant ipv4Bits
-        && ipv4Bits.asLong() >= IPV4_PREFIX
+        && ipv4Bits.asLong() >= Prefixes.IPV4_BITS
         && arguments.get(2) instanceof Constant ipv6Bits
-        && ipv6Bits.asLong() >= IPV6_PREFIX;
+        && ipv6Bits.asLong() >= Prefixes.IPV6_BITS;
   }
 
   private boolean follows(Term term, Set<Variable> key) {

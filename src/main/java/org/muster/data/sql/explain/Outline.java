@@ -15,12 +15,12 @@ import org.muster.core.plan.Aggregate;
 import org.muster.core.plan.Join;
 import org.muster.core.plan.Measure;
 import org.muster.core.plan.Relation;
+import org.muster.core.plan.RelationTrees;
 import org.muster.core.plan.Sort;
 import org.muster.core.plan.SortKey;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.WindowCall;
 import org.muster.core.schema.Schema;
-import org.muster.data.sql.distribute.Relations;
 
 /** A relation's columns, and one line for each of its operators, with inputs indented below. */
 record Outline(List<DescribedColumn> columns, List<String> lines) {
@@ -34,7 +34,7 @@ record Outline(List<DescribedColumn> columns, List<String> lines) {
 
   static Outline of(Relation relation, Context context) {
     List<Outline> inputs =
-        Relations.inputs(relation).stream().map(input -> of(input, context)).toList();
+        RelationTrees.inputs(relation).stream().map(input -> of(input, context)).toList();
     List<DescribedColumn> input = inputs.isEmpty() ? List.of() : inputs.getFirst().columns;
     return switch (relation.getKindCase()) {
       case SCAN ->

@@ -1,4 +1,4 @@
-package org.muster.protocol.membership;
+package org.muster.core.runtime;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -8,17 +8,17 @@ import java.util.function.BiConsumer;
  * Does one piece of work for all who are waiting. Whoever comes during a round waits for the next,
  * so each is served by work that began after it asked.
  */
-final class SharedRounds<W> {
+public final class SharedRounds<W> {
   private final BiConsumer<List<W>, Runnable> work;
   private List<W> waiting = new ArrayList<>();
   private boolean running;
 
   /** The work gets the waiters, and something to run when it has served them. */
-  SharedRounds(BiConsumer<List<W>, Runnable> work) {
+  public SharedRounds(BiConsumer<List<W>, Runnable> work) {
     this.work = work;
   }
 
-  void join(W waiter) {
+  public void join(W waiter) {
     waiting.add(waiter);
     if (!running) {
       next();

@@ -1,12 +1,11 @@
-package org.muster.data.sql.distribute;
+package org.muster.core.plan;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
-import org.muster.core.plan.Relation;
 
-/** Traverses the relations of a finished plan. */
-public final class Relations {
-  private Relations() {}
+/** Walks and rebuilds relations, whatever their kind. */
+public final class RelationTrees {
+  private RelationTrees() {}
 
   public static List<Relation> inputs(Relation relation) {
     return switch (relation.getKindCase()) {
@@ -21,8 +20,11 @@ public final class Relations {
     };
   }
 
-  static Relation mapInputs(Relation relation, UnaryOperator<Relation> change) {
-    List<Relation> inputs = inputs(relation).stream().map(change).toList();
+  public static Relation mapInputs(Relation relation, UnaryOperator<Relation> change) {
+    return withInputs(relation, inputs(relation).stream().map(change).toList());
+  }
+
+  public static Relation withInputs(Relation relation, List<Relation> inputs) {
     Relation.Builder changed = relation.toBuilder();
     switch (relation.getKindCase()) {
       case SCAN, RECEIVE, SHARED, VALUES, KIND_NOT_SET -> {}
