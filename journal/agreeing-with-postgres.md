@@ -59,3 +59,18 @@ Queries written by hand found four faults that the generator could not, because 
 
 The first two are in the generator now. It still writes no query that fails in PostgreSQL, so errors
 are tested only by the files.
+
+## What reading found that fuzzing did not
+
+The fuzzer draws its patterns and literals from a short list. So the code that translates them was read,
+and about 400 expressions were written against its weak places and compared with PostgreSQL.
+
+- `substring('CORP\ann' FROM '\\(\w+)')` gave `\ann`. A look-behind took the parenthesis for an escaped
+  one. `RegularExpression` now cuts a pattern into tokens.
+- `width_bucket(100.1, 100, 101, 10)` gave 1 for 2, because it worked in doubles.
+- `reverse` kept accents with their letters, `\s` missed the vertical tab, and `regexp_replace` mistook
+  `\\&` and a group that the pattern lacks.
+- Computed text lost its zone when cast to a timestamp, and a month in it became 30 days. `'nan'` was a
+  number. These now fail.
+
+The cases are in `regressions.test`. The few differences that remain are in docs/sql.md.

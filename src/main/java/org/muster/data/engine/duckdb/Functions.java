@@ -118,6 +118,9 @@ public final class Functions {
   private static void finite(
       DuckDBDataChunkReader arguments, int row, DuckDBWritableVector result) {
     double value = arguments.vector(0).getDouble(row);
+    if (Double.isNaN(value)) {
+      throw new QueryException("the result is not a real number");
+    }
     if (Double.isInfinite(value)) {
       throw new QueryException("value out of range: overflow");
     }

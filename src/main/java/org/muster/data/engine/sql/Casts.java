@@ -5,6 +5,12 @@ import org.muster.data.engine.rows.Field;
 
 /** Conversions between types, where PostgreSQL's differ from DuckDB's. */
 final class Casts {
+  private static final String NUMBER = "[-+]?[0-9.]+([eE][-+]?[0-9]+)?";
+  private static final String IN_UTC =
+      "[0-9]{4}[-/][0-9]+[-/][0-9]+([ T][0-9:.]+)? ?(Z|UTC|[-+][0:]+)?";
+  private static final String NO_MONTHS =
+      "(?i)([-+0-9.: ]|(micro|milli)?second|sec|minute|min|hour|hr|day|week|ago|[usmhdw])*";
+
   private Casts() {}
 
   static Value cast(Value value, Type type) {
@@ -17,19 +23,30 @@ final class Casts {
     if (type.getKind() == Type.Kind.TEXT) {
       return new Value(type, text(value));
     }
-    if (value.kind() == Type.Kind.TEXT && type.getKind() == Type.Kind.INTERVAL) {
-      return Value.cast("epoch_us(CAST(" + value.sql() + " AS INTERVAL))", type);
-    }
-    if (value.kind() == Type.Kind.TEXT
-        && (type.getKind() == Type.Kind.INTEGER || type.getKind() == Type.Kind.BIGINT)) {
-      // DuckDB would round '1.5'.
-      return Value.cast(
-          ("CASE WHEN NOT regexp_full_match(%1$s, '\\s*[-+]?[0-9]+\\s*')"
-                  + " THEN error('invalid input syntax for an integer') ELSE %1$s END")
-              .formatted(value.sql()),
-          type);
-    }
-    return Value.cast(value.sql(), type);
+    return Value.cast(value.kind() == Type.Kind.TEXT ? read(value.sql(), type) : value.sql(), type);
+  }
+
+  /**
+   * DuckDB alone would round '1.5' to an integer, take 'nan', drop a zone, and count 30 days to a
+   * month.
+   */
+  private static String read(String text, Type type) {
+    return switch (type.getKind()) {
+      case INTERVAL ->
+          "epoch_us(CAST(" + checked(text, NO_MONTHS, "an interval") + " AS INTERVAL))";
+      case INTEGER, BIGINT -> checked(text, "[-+]?[0-9]+", "an integer");
+      case DECIMAL -> checked(text, NUMBER, "a number");
+      case DOUBLE -> "finite(CAST(" + checked(text, NUMBER, "a number") + " AS DOUBLE))";
+      case DATE -> checked(text, "[0-9]{4}.*", "a date");
+      case TIMESTAMP -> checked(text, IN_UTC, "a timestamp in UTC");
+      default -> text;
+    };
+  }
+
+  private static String checked(String text, String syntax, String what) {
+    return ("CASE WHEN NOT regexp_full_match(%1$s, '\\s*%2$s\\s*')"
+            + " THEN error('invalid input syntax for %3$s') ELSE %1$s END")
+        .formatted(text, syntax, what);
   }
 
   private static String text(Value value) {

@@ -45,7 +45,10 @@ final class Templates {
           .put(Operator.POSITION, "strpos($1, $2)")
           .put(Operator.REPLACE, "replace($1, $2, $3)")
           .put(Operator.TRANSLATE, "translate($1, $2, $3)")
-          .put(Operator.REVERSE, "reverse($1)")
+          // DuckDB's own reverse keeps a letter and its accents together.
+          .put(
+              Operator.REVERSE,
+              "array_to_string(list_reverse(regexp_extract_all($1, '(?s).')), '')")
           .put(Operator.TRIM_LEFT, "ltrim($1, $2)")
           .put(Operator.TRIM_RIGHT, "rtrim($1, $2)")
           .put(Operator.PAD_LEFT, "lpad($1, least($2, 1000), $3)")

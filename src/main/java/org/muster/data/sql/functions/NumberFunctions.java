@@ -31,11 +31,7 @@ final class NumberFunctions {
     functions.add("*", 2, call -> Arithmetic.multiply(call.get(0), call.get(1)));
     functions.add("/", 2, call -> Arithmetic.divide(call.get(0), call.get(1)));
     functions.add("% mod", 2, call -> Arithmetic.modulo(call.get(0), call.get(1)));
-    functions.add(
-        "div",
-        2,
-        call ->
-            Terms.compute(Operator.DIVIDE, call.as(0, SqlType.WHOLE), call.as(1, SqlType.WHOLE)));
+    functions.add("div", 2, NumberFunctions::wholeQuotient);
     functions.add("&", 2, call -> bitwise(Operator.BIT_AND, call));
     functions.add("|", 2, call -> bitwise(Operator.BIT_OR, call));
     functions.add(
@@ -146,7 +142,6 @@ final class NumberFunctions {
   }
 
   private static Term widthBucket(Arguments call) {
-    Term value = call.as(0, SqlType.DOUBLE);
     Constant low = call.constant(1, SqlType.DOUBLE);
     Constant high = call.constant(2, SqlType.DOUBLE);
     Constant count = call.constant(3, SqlType.INTEGER);
@@ -154,6 +149,16 @@ final class NumberFunctions {
       throw new Rejection(
           "width_bucket needs a low bound below the high one, and at least one bucket");
     }
+    // As in PostgreSQL, a numeric keeps the work in decimal, where 0.3 is a third of 0.9.
+    List<Term> numbers = Conversions.unify(List.of(call.number(0), call.number(1), call.number(2)));
+    return bucket(
+        integerAsDouble(numbers.get(0)),
+        integerAsDouble(numbers.get(1)),
+        integerAsDouble(numbers.get(2)),
+        count);
+  }
+
+  private static Term bucket(Term value, Term low, Term high, Constant count) {
     Term place =
         Arithmetic.divide(
             Arithmetic.multiply(count, Arithmetic.subtract(value, low)),
@@ -166,5 +171,12 @@ final class NumberFunctions {
         Terms.test(Operator.GREATER_OR_EQUAL, value, high),
         Arithmetic.add(count, Constant.integer(1)),
         Arithmetic.add(Apply.of(Operator.FLOOR, SqlType.INTEGER, place), Constant.integer(1)));
+  }
+
+  private static Term wholeQuotient(Arguments call) {
+    if (call.number(0).type().scale() > 0 || call.number(1).type().scale() > 0) {
+      throw new Rejection("div takes whole numbers; use trunc(a / b)");
+    }
+    return Terms.compute(Operator.DIVIDE, call.as(0, SqlType.WHOLE), call.as(1, SqlType.WHOLE));
   }
 }

@@ -149,7 +149,14 @@ final class TextFunctions {
 
   /** Positions before the first character count toward the length, but hold nothing. */
   private static Term substring(Arguments call) {
-    if (call.size() == 2 && Conversions.settle(call.get(1)).type().equals(SqlType.TEXT)) {
+    boolean takesPattern =
+        call.function().equals("substring")
+            && call.terms().stream()
+                .allMatch(term -> Conversions.settle(term).type().equals(SqlType.TEXT));
+    if (takesPattern && call.size() == 3) {
+      throw new Rejection("SIMILAR patterns are not supported; write a position without quotes");
+    }
+    if (takesPattern) {
       return PatternFunctions.extract(call);
     }
     Term start = atLeast(call.integer(1), ONE);

@@ -81,6 +81,10 @@ public final class TimeText {
     long total = 0;
     int end = 0;
     while (part.find()) {
+      if (part.group(2) != null && part.group(4) == null && text.startsWith(".", part.end())) {
+        // PostgreSQL reads 1:30.5 as minutes and seconds.
+        throw new Rejection("write the hours too, as in '0:01:30.5'");
+      }
       long amount;
       if (part.group(2) != null) {
         amount =

@@ -1,0 +1,94 @@
+package org.muster.data.sql.functions;
+
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.muster.data.sql.syntax.Rejection;
+
+/**
+ * A pattern of PostgreSQL's, taken apart far enough to tell whether the engine's RE2 reads it
+ * alike.
+ *
+ * @param tokens a bracketed class, an escape or a bound is one token, so its marks mean nothing
+ */
+record RegularExpression(List<String> tokens) {
+  private static final Pattern TOKEN =
+      Pattern.compile(
+          "(?s)\\[\\^?+\\]?+(?:\\[:\\w+:\\]|\\\\.|[^\\]])*+\\]|\\\\.|\\(\\?.|\\{\\d+,?\\d*\\}|.");
+  private static final Pattern ESCAPE = Pattern.compile("(?s)\\\\.");
+  private static final Pattern SPECIAL = Pattern.compile("\\\\.|\\(\\?.|\\[\\[[.=]|[*+?}]\\+");
+  private static final Pattern COMMON = Pattern.compile("\\\\[dDsSwWnrt\\p{Punct} ]|\\(\\?:");
+  private static final Pattern REPEAT = Pattern.compile("[*+?]|\\{\\d.*");
+  private static final Pattern OPTIONAL = Pattern.compile("[*?]|\\{0+[,}].*");
+  private static final Pattern NO_CHARACTER = Pattern.compile("[()^$]|\\(\\?:");
+
+  static RegularExpression of(String pattern) {
+    for (MatchResult special : SPECIAL.matcher(pattern).results().toList()) {
+      if (!COMMON.matcher(special.group()).matches()) {
+        throw new Rejection(special.group() + " is not supported in a regular expression");
+      }
+    }
+    return new RegularExpression(TOKEN.matcher(pattern).results().map(MatchResult::group).toList());
+  }
+
+  long groups() {
+    return tokens.stream().filter("("::equals).count();
+  }
+
+  /** Whether it has an alternative, a lazy repeat, or a group that is optional or counted. */
+  boolean hasChoice() {
+    for (int i = 0; i < tokens.size(); i++) {
+      String token = tokens.get(i);
+      String next = after(i);
+      if (token.equals("|")
+          || (isRepeat(token) && next.equals("?"))
+          || (token.equals(")") && isRepeat(next) && !next.equals("+"))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether it matches both some characters and none. Only for a pattern without a choice. */
+  boolean isAllOptional() {
+    boolean hasCharacters = false;
+    for (int i = 0; i < tokens.size(); i++) {
+      if (!isRepeat(tokens.get(i)) && !NO_CHARACTER.matcher(tokens.get(i)).matches()) {
+        if (!OPTIONAL.matcher(after(i)).matches()) {
+          return false;
+        }
+        hasCharacters = true;
+      }
+    }
+    return hasCharacters;
+  }
+
+  String inRe2(boolean anyCase) {
+    return tokens.stream()
+        .map(RegularExpression::withVerticalTab)
+        .collect(Collectors.joining("", anyCase ? "(?si)" : "(?s)", ""));
+  }
+
+  /** RE2's short name for white space leaves out the vertical tab, and its long name does not. */
+  private static String withVerticalTab(String token) {
+    String form = token.startsWith("[") ? "[:%sspace:]" : "[[:%sspace:]]";
+    return ESCAPE
+        .matcher(token)
+        .replaceAll(
+            escape ->
+                switch (escape.group()) {
+                  case "\\s" -> form.formatted("");
+                  case "\\S" -> form.formatted("^");
+                  default -> "$0";
+                });
+  }
+
+  private String after(int position) {
+    return position + 1 < tokens.size() ? tokens.get(position + 1) : "";
+  }
+
+  private static boolean isRepeat(String token) {
+    return REPEAT.matcher(token).matches();
+  }
+}
