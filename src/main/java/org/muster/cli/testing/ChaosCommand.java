@@ -156,7 +156,7 @@ public final class ChaosCommand implements Callable<Integer> {
       case SKEW -> new SkewDrill();
       case BLACKOUT -> new BlackoutDrill(length, analysts);
       case SOAK -> new SoakDrill(requireNonNullElse(churnPercent, 40.0), length, folder);
-      case OVERLOAD -> new OverloadDrill(length);
+      case OVERLOAD -> new OverloadDrill(length, spec.commandLine().getErr());
     };
   }
 }

@@ -1,5 +1,6 @@
 package org.muster.testing.chaos;
 
+import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +11,7 @@ import org.muster.testing.load.Inquiry;
 import org.muster.testing.load.Outcome;
 
 /** Finds the pact's best rate of answers, and then sends it three times as many questions. */
-public record OverloadDrill(Duration length) implements Drill {
+public record OverloadDrill(Duration length, PrintWriter progress) implements Drill {
   private static final List<Integer> ANALYSTS_TRIED = List.of(16, 64, 192);
   private static final Duration EACH_TRY = Duration.ofSeconds(15);
   private static final Duration SETTLING_TIME = Duration.ofMinutes(1);
@@ -26,13 +27,18 @@ public record OverloadDrill(Duration length) implements Drill {
 
   @Override
   public List<Finding> run(LocalFleet pact, Clients clients) throws InterruptedException {
-    Fleet fleet = pact.fleet();
+    try (MachineMeter meter = new MachineMeter()) {
+      return run(pact.fleet(), clients, meter);
+    }
+  }
+
+  private List<Finding> run(Fleet fleet, Clients clients, MachineMeter meter)
+      throws InterruptedException {
     double best = 0;
     for (int analysts : ANALYSTS_TRIED) {
       long start = System.currentTimeMillis();
-      best =
-          Math.max(
-              best, laterRate(clients.traffic().backToBack(analysts, EACH_TRY), start, EACH_TRY));
+      List<Inquiry> asked = clients.traffic().backToBack(analysts, EACH_TRY);
+      best = Math.max(best, laterRate(analysts + " analysts", asked, start, EACH_TRY, meter));
     }
     Counters before = Counters.read(fleet, fleet.founderSites());
     long start;
@@ -46,7 +52,7 @@ public record OverloadDrill(Duration length) implements Drill {
       start = System.currentTimeMillis();
       flood = clients.traffic().steady(3 * Math.max(1, best), length);
       allFloods.addAll(flood);
-      rate = laterRate(flood, start, length);
+      rate = laterRate("The flood", flood, start, length, meter);
     } while (rate > NOISE * best && ++floods < MOST_FLOODS);
     Counters after = Counters.read(fleet, fleet.founderSites());
     Thread.sleep(
@@ -61,7 +67,8 @@ public record OverloadDrill(Duration length) implements Drill {
   }
 
   /** Answers a second in the later two thirds of a spell of load, once queues have filled. */
-  private static double laterRate(List<Inquiry> inquiries, long startMillis, Duration length) {
+  private double laterRate(
+      String spell, List<Inquiry> inquiries, long startMillis, Duration length, MachineMeter meter) {
     long from = startMillis + length.toMillis() / 3;
     long to = startMillis + length.toMillis();
     long answers =
@@ -72,7 +79,9 @@ public record OverloadDrill(Duration length) implements Drill {
                         && inquiry.repliedMillis() >= from
                         && inquiry.repliedMillis() < to)
             .count();
-    return answers * 1e3 / (to - from);
+    double rate = answers * 1e3 / (to - from);
+    progress.printf("%s: %.1f answers a second; %s.%n", spell, rate, meter.describe(from, to));
+    return rate;
   }
 
   private static Finding goesOn(double best, double rate, int asked) {
