@@ -40,6 +40,8 @@ public final class Asking implements Cancellable {
   private final Scope scope = new Scope();
   private final List<String> liveRoots = new ArrayList<>();
   private boolean oneHasResigned;
+  private boolean hasBeenPut;
+  private boolean wasTakenOn;
   private Cancellable progressCall = Cancellable.NOTHING;
 
   Asking(Context context, Question question, long remainingMillis, Consumer<Outcome> done) {
@@ -127,17 +129,20 @@ public final class Asking implements Cancellable {
   }
 
   private void appointRoot() {
-    succession.next(context.admission()::isBehindOthers).ifPresent(this::putAt);
+    succession.next(context.sparing()::isBehindOthers).ifPresent(this::putAt);
   }
 
   private void putAt(String root) {
     liveRoots.add(root);
+    wasTakenOn |= hasBeenPut && !context.keysAwaitingEcho().contains(query.getKey());
+    hasBeenPut = true;
     awaitEcho(root);
     var request =
         RunRequest.newBuilder()
             .setQuery(signed)
             .setRemainingMillis(remainingMillis())
             .setMayResign(!oneHasResigned)
+            .setResumed(wasTakenOn)
             .build();
     var listener =
         new ReplyListener<Outcome>() {
@@ -151,7 +156,7 @@ public final class Asking implements Cancellable {
               context.counters().add(Counter.ROOT_FAILOVERS, 1);
               putAt(
                   succession
-                      .next(context.admission()::isBehindOthers)
+                      .next(context.sparing()::isBehindOthers)
                       .orElse(context.overlay().self()));
             } else if (!outcome.hasRefusal() || liveRoots.isEmpty()) {
               // A root that was paused refuses on waking, while its successor may yet answer.

@@ -79,7 +79,7 @@ final class CellSeat implements Cancellable {
   /** Appoints a custodian unless there is a live one, or nobody is left to try. */
   void fill() {
     if (!isFilled()) {
-      succession.next(context.admission()::isBehindOthers).ifPresent(this::appoint);
+      succession.next(context.sparing()::isBehindOthers).ifPresent(this::appoint);
     }
     if (!isFilled()) {
       custodians.stream()
@@ -101,8 +101,8 @@ final class CellSeat implements Cancellable {
    * likely only slow, and a second would make it slower.
    */
   void addUnderstudy() {
-    if (!context.admission().areManyBehind() && liveCustodians() == 1) {
-      succession.next(context.admission()::isBehindOthers).ifPresent(this::appoint);
+    if (!context.backlogs().areManyBehind() && liveCustodians() == 1) {
+      succession.next(context.sparing()::isBehindOthers).ifPresent(this::appoint);
     }
   }
 

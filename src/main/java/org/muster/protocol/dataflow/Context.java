@@ -11,12 +11,17 @@ record Context(
     Engine engine,
     QuerySignatures signatures,
     Attestations attestations,
+    Backlogs backlogs,
     Admission admission,
     Stragglers stragglers,
     Counters counters,
     Set<Long> keysAwaitingEcho) {
   Loop loop() {
     return overlay.loop();
+  }
+
+  Sparing sparing() {
+    return new Sparing(backlogs);
   }
 
   Calls calls() {

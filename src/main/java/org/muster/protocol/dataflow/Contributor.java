@@ -45,7 +45,7 @@ final class Contributor {
   Contributor(Context context) {
     this.context = context;
     this.convoys = new Convoys(context);
-    context.admission().countAlso(convoys::waitMillis);
+    context.backlogs().countAlso(convoys::waitMillis);
     this.entries = new SoftTable<>(context.loop(), this::drop);
   }
 

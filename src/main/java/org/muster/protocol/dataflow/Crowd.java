@@ -19,10 +19,17 @@ import org.muster.core.runtime.Loop;
  * long one would serve no more of them, and any slowing would lose all that are in it.
  */
 final class Crowd {
-  /** In a flood, the chance of being let in falls from all to none between these waits. */
-  private static final double SHORT_SHARE_OF_DEADLINE = 0.2;
+  /**
+   * The 200 analysts that a pact is built for, and some ends that were not heard. While they
+   * arrive, or while the peers are cold, nothing tells them from a flood.
+   */
+  private static final int USUAL_CROWD = 224;
 
-  private static final double LONG_SHARE_OF_DEADLINE = 0.4;
+  /** In a flood, the wait is held to this. */
+  private static final double SHORT_SHARE_OF_DEADLINE = 0.35;
+
+  /** But the usual crowd may wait this long, or its own retries would keep it a flood for good. */
+  private static final double LONG_SHARE_OF_DEADLINE = 0.55;
 
   /** A wait like this is a flood even if it has crept up. */
   private static final double FULL_SHARE_OF_DEADLINE = 0.9;
@@ -31,6 +38,7 @@ final class Crowd {
   private static final int GROWTH_STEPS = 4;
 
   private static final long GROWTH_STEP_MILLIS = 1_250;
+  private static final double LEAST_GROWTH_IN_A_STEP = 0.03;
 
   /** Fewer may be slow by nature, and are needed to measure the rate. */
   private static final int LEAST_OPEN = 8;
@@ -69,8 +77,7 @@ final class Crowd {
       double usualDeadline =
           openByKey.values().stream().mapToLong(Open::deadlineMillis).average().orElseThrow();
       double share = expectedMillis() / usualDeadline;
-      if ((flooded && share > SHORT_SHARE_OF_DEADLINE)
-          || (share > LONG_SHARE_OF_DEADLINE && keepsGrowing())
+      if ((share > allowedShare() && (flooded || (isOverUsual() && keepsGrowing())))
           || Math.min(share, longWaitMillis() / usualDeadline) > FULL_SHARE_OF_DEADLINE) {
         floodedUntil = now + MEMORY_MILLIS;
       }
@@ -88,11 +95,17 @@ final class Crowd {
 
   boolean hasRoom(long remainingMillis) {
     forgetThePast();
-    if (loop.now() >= floodedUntil || openByKey.size() < LEAST_OPEN) {
-      return true;
-    }
-    double share = loop.random().nextDouble(SHORT_SHARE_OF_DEADLINE, LONG_SHARE_OF_DEADLINE);
-    return expectedMillis() < share * remainingMillis;
+    return loop.now() >= floodedUntil
+        || openByKey.size() < LEAST_OPEN
+        || expectedMillis() < allowedShare() * remainingMillis;
+  }
+
+  private double allowedShare() {
+    return isOverUsual() ? SHORT_SHARE_OF_DEADLINE : LONG_SHARE_OF_DEADLINE;
+  }
+
+  private boolean isOverUsual() {
+    return openByKey.size() > USUAL_CROWD;
   }
 
   private double expectedMillis() {
@@ -113,7 +126,7 @@ final class Crowd {
       long until = from + step * GROWTH_STEP_MILLIS;
       int next =
           sizes.stream().filter(size -> size.at() <= until).mapToInt(Size::open).max().orElse(0);
-      if (next - peak < openByKey.size() / (2.0 * GROWTH_STEPS)) {
+      if (next - peak < LEAST_GROWTH_IN_A_STEP * openByKey.size()) {
         return false;
       }
       peak = next;

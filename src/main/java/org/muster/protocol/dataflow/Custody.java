@@ -189,7 +189,7 @@ final class Custody {
   }
 
   private void turnedHeavy() {
-    job.context().admission().tookHeavyRole();
+    job.context().backlogs().tookHeavyRole();
     linkToOtherCustodians();
     if (newest == null) {
       var promise = Promise.newBuilder().setKey(job.query().getKey());

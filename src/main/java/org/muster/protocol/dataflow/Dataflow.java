@@ -68,13 +68,15 @@ public final class Dataflow {
       Archive archive,
       BooleanSupplier knowsItsCell) {
     this.knowsItsCell = knowsItsCell;
+    Backlogs backlogs = new Backlogs(overlay, engine);
     this.context =
         new Context(
             overlay,
             engine,
             new QuerySignatures(overlay, notary),
             new Attestations(overlay, notary),
-            new Admission(overlay, engine),
+            backlogs,
+            new Admission(overlay, backlogs),
             new Stragglers(overlay),
             new Counters(),
             new HashSet<>());
@@ -90,13 +92,13 @@ public final class Dataflow {
     calls.serve(Procedures.REDUCE, this::reduce);
     calls.serve(Procedures.SLICE, this::slice);
     calls.serve(Procedures.PROGRESS, this::progress);
-    calls.serve(Procedures.BUSY, context.admission()::heard);
+    calls.serve(Procedures.BUSY, backlogs::heard);
     calls.serve(Procedures.ENDED, context.admission()::heardOfEnd);
   }
 
   /** For a queue outside the dataflow that queries wait in. */
   public void countBacklog(LongSupplier millis) {
-    context.admission().countAlso(millis);
+    context.backlogs().countAlso(millis);
   }
 
   /** The keeper is given the sites' signatures behind each seal that this peer makes. */
@@ -162,7 +164,8 @@ public final class Dataflow {
         && context.admission().isItselfTooFarBehind(request.getRemainingMillis())) {
       responder.reply(Root.RESIGNATION);
     } else if (rootsByKey.size() >= MOST_ROOTS
-        || !context.admission().admits(query.getTerms(), request.getRemainingMillis())) {
+        || (!request.getResumed()
+            && !context.admission().admits(query.getTerms(), request.getRemainingMillis()))) {
       context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);
       responder.reply(OVERLOADED);
     } else {

@@ -33,6 +33,6 @@ final class Keys {
     return (links.isLinked(site) || site.equals(context.overlay().self()))
         && !links.hasJustArrived(site, NEWCOMER_MILLIS)
         && !context.stragglers().isMute(site)
-        && !context.admission().isBehindOthers(site);
+        && !context.sparing().isBehindOthers(site);
   }
 }

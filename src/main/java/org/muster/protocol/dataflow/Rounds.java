@@ -281,7 +281,7 @@ final class Rounds implements Cancellable {
               && !blamed
               && lineup.isSealed()
               && lineup.canFinish()
-              && !context.admission().areManyBehind()) {
+              && !context.backlogs().areManyBehind()) {
             blamed = true;
             lineup.parts.forEach(part -> part.seat.dismiss(culprit));
           }
