@@ -94,11 +94,14 @@ final class Admission {
     return crowd.hasRoom(remainingMillis);
   }
 
-  /** For the root. */
-  boolean admits(Terms terms, long remainingMillis) {
+  /** For the root. Backlogs are estimates, and far too high on cold peers, so a count goes first. */
+  boolean admits(Query query, long remainingMillis) {
+    if (isCounted(query) && !crowd.isOverUsual()) {
+      return true;
+    }
     boolean admitted =
         !isItselfTooFarBehind(remainingMillis)
-            && !areTooManyBehind(limitMillis(remainingMillis), terms);
+            && !areTooManyBehind(limitMillis(remainingMillis), query.getTerms());
     excessRefusals = Math.max(0, excessRefusals + (admitted ? -1 : 1));
     return admitted;
   }

@@ -19,17 +19,14 @@ import org.muster.core.runtime.Loop;
  * long one would serve no more of them, and any slowing would lose all that are in it.
  */
 final class Crowd {
-  /**
-   * The 200 analysts that a pact is built for, and some ends that were not heard. While they
-   * arrive, or while the peers are cold, nothing tells them from a flood.
-   */
+  /** The 200 analysts that a pact is built for, and some whose ends were not heard. */
   private static final int USUAL_CROWD = 224;
 
   /** In a flood, the wait is held to this. */
   private static final double SHORT_SHARE_OF_DEADLINE = 0.35;
 
   /** But the usual crowd may wait this long, or its own retries would keep it a flood for good. */
-  private static final double LONG_SHARE_OF_DEADLINE = 0.55;
+  private static final double LONG_SHARE_OF_DEADLINE = 0.5;
 
   /** A wait like this is a flood even if it has crept up. */
   private static final double FULL_SHARE_OF_DEADLINE = 0.9;
@@ -38,7 +35,11 @@ final class Crowd {
   private static final int GROWTH_STEPS = 4;
 
   private static final long GROWTH_STEP_MILLIS = 1_250;
-  private static final double LEAST_GROWTH_IN_A_STEP = 0.03;
+  private static final double SLOW_GROWTH = 0.03;
+  private static final double FAST_GROWTH = 0.125;
+
+  /** For each query that has ended, this many open ones may be judged by its speed. */
+  private static final double MOST_EXTRAPOLATION = 3.5;
 
   /** Fewer may be slow by nature, and are needed to measure the rate. */
   private static final int LEAST_OPEN = 8;
@@ -77,7 +78,7 @@ final class Crowd {
       double usualDeadline =
           openByKey.values().stream().mapToLong(Open::deadlineMillis).average().orElseThrow();
       double share = expectedMillis() / usualDeadline;
-      if ((share > allowedShare() && (flooded || (isOverUsual() && keepsGrowing())))
+      if ((share > allowedShare() && (flooded || looksLikeAFlood()))
           || Math.min(share, longWaitMillis() / usualDeadline) > FULL_SHARE_OF_DEADLINE) {
         floodedUntil = now + MEMORY_MILLIS;
       }
@@ -104,29 +105,46 @@ final class Crowd {
     return isOverUsual() ? SHORT_SHARE_OF_DEADLINE : LONG_SHARE_OF_DEADLINE;
   }
 
-  private boolean isOverUsual() {
+  boolean isOverUsual() {
     return openByKey.size() > USUAL_CROWD;
   }
 
+  /**
+   * While a queue builds up, sites work ahead on its newest queries and few end, so the rate looks
+   * several times lower than it is. So it does on cold peers. The usual crowd is not judged by it.
+   */
+  private boolean looksLikeAFlood() {
+    return isOverUsual()
+        ? keepsGrowing(SLOW_GROWTH)
+        : keepsGrowing(FAST_GROWTH) && openByKey.size() <= MOST_EXTRAPOLATION * endedWhileBusy();
+  }
+
   private double expectedMillis() {
-    // Before the oldest came, the pact may have been idle, which says nothing of its speed.
-    long from = Math.max(oldest(), loop.now() - MEMORY_MILLIS);
-    long ended = endedAt.stream().filter(time -> time >= from).count();
-    return (double) openByKey.size() * (loop.now() - from) / Math.max(1, ended);
+    return (double) openByKey.size() * (loop.now() - busySince()) / Math.max(1, endedWhileBusy());
+  }
+
+  private long endedWhileBusy() {
+    long from = busySince();
+    return endedAt.stream().filter(time -> time >= from).count();
+  }
+
+  /** Before the oldest came, the pact may have been idle, which says nothing of its speed. */
+  private long busySince() {
+    return Math.max(openByKey.values().iterator().next().since(), loop.now() - MEMORY_MILLIS);
   }
 
   /**
    * Whether each of the last steps has brought a clearly higher peak. A fixed number of analysts
    * cannot do that, however their answers bunch.
    */
-  private boolean keepsGrowing() {
+  private boolean keepsGrowing(double share) {
     long from = loop.now() - GROWTH_STEPS * GROWTH_STEP_MILLIS;
     int peak = sizes.getFirst().open();
     for (int step = 1; step <= GROWTH_STEPS; step++) {
       long until = from + step * GROWTH_STEP_MILLIS;
       int next =
           sizes.stream().filter(size -> size.at() <= until).mapToInt(Size::open).max().orElse(0);
-      if (next - peak < LEAST_GROWTH_IN_A_STEP * openByKey.size()) {
+      if (next - peak < share * openByKey.size()) {
         return false;
       }
       peak = next;
@@ -138,10 +156,6 @@ final class Crowd {
   private long longWaitMillis() {
     return loop.now()
         - openByKey.values().stream().skip(LEAST_OPEN - 1).findFirst().orElseThrow().since();
-  }
-
-  private long oldest() {
-    return openByKey.values().iterator().next().since();
   }
 
   /** Word of an end may be lost, but no query outlives its deadline. */

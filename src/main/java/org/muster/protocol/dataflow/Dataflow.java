@@ -165,7 +165,7 @@ public final class Dataflow {
       responder.reply(Root.RESIGNATION);
     } else if (rootsByKey.size() >= MOST_ROOTS
         || (!request.getResumed()
-            && !context.admission().admits(query.getTerms(), request.getRemainingMillis()))) {
+            && !context.admission().admits(query, request.getRemainingMillis()))) {
       context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);
       responder.reply(OVERLOADED);
     } else {

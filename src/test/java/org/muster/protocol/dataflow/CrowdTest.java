@@ -25,6 +25,7 @@ class CrowdTest {
   private final Deque<Waiting> queue = new ArrayDeque<>();
   private final LongSummaryStatistics waits = new LongSummaryStatistics();
   private boolean sitesAreBehind = true;
+  private boolean asksAgainWhenTurnedAway;
   private long lastKey;
   private int turnedAway;
 
@@ -36,6 +37,34 @@ class CrowdTest {
     }
     serve(perSecond, atATime, this::ask);
     world.runFor(120_000);
+    assertThat(turnedAway).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 5000", "20, 10000", "25, 6000", "15, 20000"})
+  void analystsWhoArriveOneByOneAreNeverTurnedAway(int perSecond, int spreadMillis) {
+    analystsWhoAllBeginAtOnceAreNeverTurnedAway(perSecond, 1, spreadMillis);
+  }
+
+  @Test
+  void aPactThatIsSlowUntilItIsWarmIsNotFlooded() {
+    flood(7);
+    world.schedule(8_000, () -> serve(15, 1, () -> {}));
+    world.runFor(60_000);
+    assertThat(turnedAway).isZero();
+  }
+
+  @Test
+  void analystsWhoWereOnceAFloodAreLetBackIn() {
+    asksAgainWhenTurnedAway = true;
+    for (int analyst = 0; analyst < 200; analyst++) {
+      world.schedule(analyst, this::ask);
+    }
+    world.schedule(18_500, () -> serve(25, 1, this::ask));
+    world.runFor(45_000);
+    assertThat(turnedAway).isPositive();
+    turnedAway = 0;
+    world.runFor(60_000);
     assertThat(turnedAway).isZero();
   }
 
@@ -91,6 +120,9 @@ class CrowdTest {
   private void ask() {
     if (!crowd.hasRoom(DEADLINE_MILLIS)) {
       turnedAway++;
+      if (asksAgainWhenTurnedAway) {
+        world.schedule(1_000, this::ask);
+      }
       return;
     }
     Waiting waiting = new Waiting(++lastKey, world.now());
