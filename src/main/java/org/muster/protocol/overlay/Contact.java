@@ -8,9 +8,8 @@ import org.muster.core.runtime.Cancellable;
 final class Contact {
   static final long NEVER = Long.MIN_VALUE / 2;
 
-  private static final long ASSUMED_ROUND_TRIP_MILLIS = 250;
-
   final String site;
+  final RoundTrip roundTrip = new RoundTrip();
   Route route;
   boolean linked;
   boolean suspected;
@@ -40,29 +39,9 @@ final class Contact {
 
   boolean awaited;
 
-  private double roundTripMillis = -1;
-  private double variationMillis;
-
   Contact(String site) {
     this.site = site;
     this.route = Route.direct(site);
-  }
-
-  /** Smooths as TCP does, and returns by how much the sample was above the usual. */
-  double sampleRoundTrip(long millis) {
-    if (roundTripMillis < 0) {
-      roundTripMillis = Math.min(millis, ASSUMED_ROUND_TRIP_MILLIS);
-    }
-    double excess = millis - roundTripMillis;
-    variationMillis += (Math.abs(excess) - variationMillis) / 4;
-    roundTripMillis += excess / 8;
-    return excess;
-  }
-
-  long longRoundTripMillis() {
-    return roundTripMillis < 0
-        ? ASSUMED_ROUND_TRIP_MILLIS
-        : (long) (roundTripMillis + 2 * variationMillis);
   }
 
   void endSecondLook() {

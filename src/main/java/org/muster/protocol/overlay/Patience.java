@@ -31,7 +31,7 @@ final class Patience {
 
   void replied(Contact contact, long roundTripMillis, long now) {
     if (roundTripMillis >= 0 && roundTripMillis < STALL_MILLIS) {
-      double millis = contact.sampleRoundTrip(roundTripMillis);
+      double millis = contact.roundTrip.sample(roundTripMillis, now);
       slowestMillis *= fading(now);
       othersMillis *= fading(now);
       notedAt = now;
@@ -48,18 +48,18 @@ final class Patience {
   long millis(Contact contact, long now) {
     long slack = Math.max(FLOOR_MILLIS, (long) (1.5 * lateness(contact, now)));
     long dialling = contact.linked && contact.route.relay() == null ? 0 : DIALLING_MILLIS;
-    return contact.longRoundTripMillis() + slack + dialling;
+    return contact.roundTrip.longMillis(now) + slack + dialling;
   }
 
   /** Long enough for nearly every reply, but too short to leave a site out for. */
   long usualMillis(Contact contact, long now) {
-    return contact.longRoundTripMillis()
+    return contact.roundTrip.longMillis(now)
         + Math.max(FLOOR_MILLIS / 5, (long) lateness(contact, now));
   }
 
   /** The same for any sign of life. A dial gives one after two round trips. */
   long overdueMillis(Contact contact, long now) {
-    return usualMillis(contact, now) + (contact.linked ? 0 : contact.longRoundTripMillis());
+    return usualMillis(contact, now) + (contact.linked ? 0 : contact.roundTrip.longMillis(now));
   }
 
   /** If not, a silence is more likely to be a queue than a stall. */
