@@ -47,6 +47,7 @@ final class Admission {
   private final Overlay overlay;
   private final Backlogs backlogs;
   private final Crowd crowd;
+  private long behindSince = Long.MAX_VALUE;
   private double excessRefusals;
   private long decidedAt = Long.MIN_VALUE / 2;
 
@@ -59,9 +60,10 @@ final class Admission {
   /** This site has been asked for its contribution. */
   void arrived(Query query) {
     backlogs.reportOwn();
-    if (isCounted(query)) {
-      crowd.opened(query, areTooManyBehind(Backlogs.BEHIND_MILLIS, query.getTerms()));
-    }
+    boolean behind = areTooManyBehind(Backlogs.BEHIND_MILLIS, query.getTerms());
+    behindSince = behind ? Math.min(behindSince, overlay.loop().now()) : Long.MAX_VALUE;
+    // Where no ends are told, the count is too high. It can then clear a load, but not convict it.
+    crowd.opened(query, behind && isCounted(query));
   }
 
   /** For the root, since only it knows when the answer has been stored. */
@@ -94,14 +96,12 @@ final class Admission {
     return crowd.hasRoom(remainingMillis);
   }
 
-  /** For the root. Backlogs are estimates, and far too high on cold peers, so a count goes first. */
+  /** For the root. */
   boolean admits(Query query, long remainingMillis) {
-    if (isCounted(query) && !crowd.isOverUsual()) {
-      return true;
-    }
+    double limit = limitMillis(remainingMillis);
     boolean admitted =
-        !isItselfTooFarBehind(remainingMillis)
-            && !areTooManyBehind(limitMillis(remainingMillis), query.getTerms());
+        deservesTheDoubt(limit)
+            || (backlogs.ownMillis() <= limit && !areTooManyBehind(limit, query.getTerms()));
     excessRefusals = Math.max(0, excessRefusals + (admitted ? -1 : 1));
     return admitted;
   }
@@ -109,6 +109,15 @@ final class Admission {
   /** Such a peer would be a poor root, but that is no reason to turn the query away. */
   boolean isItselfTooFarBehind(long remainingMillis) {
     return backlogs.ownMillis() > limitMillis(remainingMillis);
+  }
+
+  /**
+   * Backlogs are estimates, and several times too high on cold peers or early in a burst. The usual
+   * crowd is judged by them only once the sites have really been behind for so long.
+   */
+  private boolean deservesTheDoubt(double limitMillis) {
+    long now = overlay.loop().now();
+    return !crowd.isOverUsual() && now - Math.min(behindSince, now) < limitMillis;
   }
 
   private double limitMillis(long remainingMillis) {
