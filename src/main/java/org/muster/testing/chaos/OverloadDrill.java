@@ -68,7 +68,11 @@ public record OverloadDrill(Duration length, PrintWriter progress) implements Dr
 
   /** Answers a second in the later two thirds of a spell of load, once queues have filled. */
   private double laterRate(
-      String spell, List<Inquiry> inquiries, long startMillis, Duration length, MachineMeter meter) {
+      String spell,
+      List<Inquiry> inquiries,
+      long startMillis,
+      Duration length,
+      MachineMeter meter) {
     long from = startMillis + length.toMillis() / 3;
     long to = startMillis + length.toMillis();
     long answers =

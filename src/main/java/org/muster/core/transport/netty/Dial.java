@@ -112,7 +112,9 @@ final class Dial implements Cancellable {
         .addListener(
             (ChannelFutureListener)
                 connected -> {
-                  if (!connected.isSuccess()) {
+                  if (connected.isSuccess()) {
+                    greet(connected.channel());
+                  } else {
                     failSoon();
                   }
                 });
@@ -124,8 +126,12 @@ final class Dial implements Cancellable {
     // Otherwise binding takes a port for this connection alone, and a busy machine runs out.
     opened.config().setOption(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true);
     opened.closeFuture().addListener(_ -> failSoon());
+  }
+
+  /** Not before the connection is there: a TLS engine is a third of what a dead site costs. */
+  private void greet(Channel connected) {
     greeter.greet(
-        opened,
+        connected,
         new Greeting.Dialled(site, 2 * emulatedRoundTrip),
         greeted -> end(Optional.of(greeted)));
   }
