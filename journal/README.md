@@ -4,6 +4,23 @@ One file for each decision: the problem, the options with their numbers, the cho
 guesses. Figures are those of the commit at the time, mostly from a shared machine. Older entries name
 packages without their layer. The present figures are in [bench/README.md](../bench/README.md).
 
+## Start here
+
+| decision | against | what decided it |
+| --- | --- | --- |
+| [Seal each cell, then choose the manifest](sealed-cells.md) | a manifest fixed first | that had 19% of queries in time at 3,000 sites (in a model) |
+| [One owner in each cell for each track](tracks.md) | any peer owns any key | 13 hops for about 22 (counted) |
+| [Hedge on a custodian](failover.md) | two custodians in every cell | a p99 of 3.9 s against 19.1 s (simulated) |
+| [Send a backlog as differences](convoys.md) | a first pass that only filters | 2 to 6 times less on the thinnest link, against about 1.8 |
+| [DuckDB's parser and our own binder](sql-front-end.md) | Calcite | of 30 queries it parsed 29, and Calcite 12 or 19 |
+| [A snapshot is a condition on rows](site-store.md) | a transaction for each | it costs 0.2 µs; as first built it [gave wrong answers](snapshot-race.md) |
+| [Two witnesses write before they reply](witnesses.md) | none, or all eight | 16 kB written for a batch against 42, and it outlasts a blackout |
+
+[attack-runs.md](attack-runs.md) then follows the bottleneck on real machines, and
+[admission.md](admission.md) has every run of a drill that kept failing.
+
+## Every entry
+
 **The main job**
 - [main-job.md](main-job.md): the target, and what the arithmetic said beforehand
 - [attack-runs.md](attack-runs.md): following the bottleneck on real machines, up to 3,000 sites

@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 The chaos tool and the simulator share code and assumptions with what they test. `checks/run` shares
-none. It was written from the contract and the documents, before reading the engine. Its reference is
+none. It was written from the specification and the documents, before reading the engine. Its reference is
 a few lines of Python for each question. [promises.md](../docs/promises.md) says what it covers.
 
 ## Every run

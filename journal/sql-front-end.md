@@ -2,7 +2,7 @@
 
 ## The problem
 
-The contract promises PostgreSQL's meaning, and analysts write PostgreSQL's dialect. The starting
+The specification promises PostgreSQL's meaning, and analysts write PostgreSQL's dialect. The starting
 design had Calcite parse, check and rewrite. The feasibility spike had already listed what would have
 to be worked around: no `INTERVAL '15 minutes'`; `::` only in the Babel parser, where
 `a/b::double` is silently read as `(a/b)::double`; no address type that survives `CAST`; `sum` of

@@ -1,7 +1,7 @@
 # Questions from someone who had not read the tests
 
 The SQL tests were written beside the planner, so they share its blind spots. To find those, 72
-questions were written from the contract alone, and later 24 more, as an analyst would write them for
+questions were written from the specification alone, and later 24 more, as an analyst would write them for
 PostgreSQL. They ran on ten real peers, and PostgreSQL ran them over the same rows. The data was valid
 but unkind: two empty sites, a third of all rows from one address, IPv4-mapped and other odd addresses,
 `/0` blocklists, text with quotes, line breaks and emoji, late and future rows, and 2% of `bytes` spread
@@ -14,7 +14,7 @@ them. Twelve were rejected, two failed, and nine differed.
 
 Seven differences had one cause. From 10^16 on, PostgreSQL gives a quotient no fraction, so it reads as
 an integer, and ours had 15 digits: 1.93013411427847E+17 for 193013411427846626. That is within the
-contract's 1e-9, but looks wrong. It does not take absurd data: the variance of a column in the billions
+promised 1e-9, but looks wrong. It does not take absurd data: the variance of a column in the billions
 is that large. The two failures were variances whose sum of squares passed 128 bits.
 
 Two ways were weighed, and only the second was built.
