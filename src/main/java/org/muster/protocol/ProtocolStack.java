@@ -22,14 +22,14 @@ import org.muster.protocol.dataflow.Engine;
 import org.muster.protocol.dataflow.Question;
 import org.muster.protocol.membership.Membership;
 import org.muster.protocol.overlay.Overlay;
-import org.muster.protocol.recovery.History;
+import org.muster.protocol.recovery.OwnBatches;
 import org.muster.protocol.recovery.Recovery;
 import org.muster.protocol.recovery.Standing;
 
 /** Everything that one peer says to others. Once it has started, use it only on its loop. */
 public final class ProtocolStack {
   /** All that the protocol keeps across restarts, and the site's own batches. */
-  public record Storage(Disk roster, Disk answers, Disk recovery, History history) {}
+  public record Storage(Disk roster, Disk answers, Disk recovery, OwnBatches history) {}
 
   private final Transport transport;
   private final Overlay overlay;

@@ -22,14 +22,14 @@ import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
-import org.muster.data.engine.duckdb.Functions;
+import org.muster.data.engine.duckdb.AddedFunctions;
 import org.muster.data.engine.duckdb.Interruption;
 import org.muster.data.engine.duckdb.Workspace;
 import org.muster.data.engine.rows.Differences;
 import org.muster.data.engine.rows.QueryException;
 import org.muster.data.engine.rows.Restoration;
 import org.muster.data.engine.run.Computation;
-import org.muster.data.engine.run.Site;
+import org.muster.data.engine.run.SiteData;
 import org.muster.data.store.SiteStore;
 import org.muster.data.store.Snapshot;
 import org.muster.protocol.dataflow.Computed;
@@ -165,7 +165,7 @@ public final class DuckDbEngine implements Engine {
     equip(snapshot.connection());
     Bundle bundle =
         computation.contribute(
-            new Site(
+            new SiteData(
                 profile.site(),
                 profile.kind(),
                 profile.region(),
@@ -180,7 +180,7 @@ public final class DuckDbEngine implements Engine {
       try (Statement statement = connection.createStatement()) {
         statement.execute("SELECT finite(NULL)");
       } catch (SQLException missing) {
-        Functions.register(connection);
+        AddedFunctions.register(connection);
       }
     }
   }

@@ -1,9 +1,9 @@
 package org.muster.data.store;
 
-import org.muster.protocol.recovery.History;
+import org.muster.protocol.recovery.OwnBatches;
 
 /** Shows a store's batches to the recovery protocol. Retention does not change what it shows. */
-public record StoreHistory(SiteStore store) implements History {
+public record StoreHistory(SiteStore store) implements OwnBatches {
   @Override
   public Mark newest() {
     Head head = store.head();

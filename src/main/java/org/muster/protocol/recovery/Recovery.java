@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.overlay.Overlay;
-import org.muster.protocol.recovery.History.Mark;
+import org.muster.protocol.recovery.OwnBatches.Mark;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,10 +24,10 @@ public final class Recovery {
 
   private final Overlay overlay;
   private final Loop loop;
-  private final History history;
+  private final OwnBatches history;
   private final BooleanSupplier rosterCaughtUp;
   private final Witness witness;
-  private final Inquiry inquiry;
+  private final WitnessInquiry inquiry;
   private final Announcer announcer;
   private final SavedFile file;
   private final long run;
@@ -49,7 +49,7 @@ public final class Recovery {
    *
    * @param rosterCaughtUp whether the roster is good enough to say who the witnesses are
    */
-  public Recovery(Overlay overlay, Disk disk, History history, BooleanSupplier rosterCaughtUp)
+  public Recovery(Overlay overlay, Disk disk, OwnBatches history, BooleanSupplier rosterCaughtUp)
       throws IOException {
     this.overlay = overlay;
     this.history = history;
@@ -61,7 +61,7 @@ public final class Recovery {
     standing = incarnation.getRecovering() ? Standing.RECOVERING : Standing.CHECKING;
     run = loop.random().nextLong();
     atStart = history.newest();
-    inquiry = new Inquiry(overlay, this::compare);
+    inquiry = new WitnessInquiry(overlay, this::compare);
     announcer =
         new Announcer(
             overlay,

@@ -19,14 +19,14 @@ import org.muster.core.plan.Plan;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Cargo;
-import org.muster.data.engine.duckdb.Functions;
+import org.muster.data.engine.duckdb.AddedFunctions;
 import org.muster.data.engine.duckdb.Interruption;
 import org.muster.data.engine.duckdb.Workspace;
 import org.muster.data.engine.memory.Memory;
 import org.muster.data.engine.rows.Differences;
 import org.muster.data.engine.rows.Restoration;
 import org.muster.data.engine.run.Computation;
-import org.muster.data.engine.run.Site;
+import org.muster.data.engine.run.SiteData;
 import org.muster.data.sql.Planner;
 import org.muster.data.store.SiteStore;
 import org.muster.data.store.Snapshot;
@@ -87,11 +87,11 @@ public final class ConvoyBenchmark {
         Plan plan = planner.plan(mix.get().sql(), Instant.ofEpochMilli(now));
         try (Snapshot snapshot = store.pin()) {
           if (number == 0) {
-            Functions.register(snapshot.connection());
+            AddedFunctions.register(snapshot.connection());
           }
           Bundle bundle =
               new Computation(plan, workspace, new Interruption())
-                  .contribute(new Site(name, "isp", "eu", store, snapshot, memory));
+                  .contribute(new SiteData(name, "isp", "eu", store, snapshot, memory));
           if (bundle.getSerializedSize() > Calls.CONTROL_BYTES) {
             contributions.add(
                 bundle.getBatchesList().stream().map(batch -> cargo(plan, batch)).toList());

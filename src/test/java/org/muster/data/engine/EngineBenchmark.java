@@ -24,12 +24,12 @@ import java.util.stream.IntStream;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
-import org.muster.data.engine.duckdb.Functions;
+import org.muster.data.engine.duckdb.AddedFunctions;
 import org.muster.data.engine.duckdb.Interruption;
 import org.muster.data.engine.duckdb.Workspace;
 import org.muster.data.engine.memory.Memory;
 import org.muster.data.engine.run.Computation;
-import org.muster.data.engine.run.Site;
+import org.muster.data.engine.run.SiteData;
 import org.muster.data.sql.Planner;
 import org.muster.data.store.SiteStore;
 import org.muster.data.store.Snapshot;
@@ -102,7 +102,7 @@ public final class EngineBenchmark {
       SiteStore store = SiteStore.open(directory.resolve(name(site)), name(site));
       Feeder.start(store, scenario, name(site)).close();
       try (Snapshot snapshot = store.pin()) {
-        Functions.register(snapshot.connection());
+        AddedFunctions.register(snapshot.connection());
       }
       return store;
     } catch (IOException | SQLException e) {
@@ -167,7 +167,7 @@ public final class EngineBenchmark {
       try (Snapshot snapshot = stores.get(site).pin()) {
         bundle =
             computation.contribute(
-                new Site(name(site), "isp", "eu", stores.get(site), snapshot, memory));
+                new SiteData(name(site), "isp", "eu", stores.get(site), snapshot, memory));
       }
       double millis = (cpuNanos() - start) / 1e6;
       add(Figure.SITE_MS, millis / stores.size());

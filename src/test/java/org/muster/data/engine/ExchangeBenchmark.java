@@ -23,12 +23,12 @@ import org.muster.core.plan.Plan;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
-import org.muster.data.engine.duckdb.Functions;
+import org.muster.data.engine.duckdb.AddedFunctions;
 import org.muster.data.engine.duckdb.Interruption;
 import org.muster.data.engine.duckdb.Workspace;
 import org.muster.data.engine.memory.Memory;
 import org.muster.data.engine.run.Computation;
-import org.muster.data.engine.run.Site;
+import org.muster.data.engine.run.SiteData;
 import org.muster.data.sql.Planner;
 import org.muster.data.store.SiteStore;
 import org.muster.data.store.Snapshot;
@@ -166,14 +166,15 @@ public final class ExchangeBenchmark {
         Workspace own = new Workspace(scratch.resolve("spill"), new Semaphore(1 << 20));
         OutputStream out = Files.newOutputStream(scratch.resolve("bundles"))) {
       try (Snapshot snapshot = store.pin()) {
-        Functions.register(snapshot.connection());
+        AddedFunctions.register(snapshot.connection());
       }
       for (int hour = 0; hour < CELL_SITES; hour++) {
         int number = cell * CELL_SITES + hour;
         share(hour, reducers).store(number, store);
         Memory memory = new Memory(1 << 30, Ticker.systemTicker());
         try (Snapshot snapshot = store.pin()) {
-          Site site = new Site("site-%04d".formatted(number), "isp", "eu", store, snapshot, memory);
+          SiteData site =
+              new SiteData("site-%04d".formatted(number), "isp", "eu", store, snapshot, memory);
           for (Question question : QUESTIONS) {
             new Computation(plan(question, hour), own, new Interruption())
                 .contribute(site)

@@ -251,7 +251,7 @@ class RecoveryTest {
 
   private record Backup(SimulatedDisk.Backup files, List<Long> batches) {}
 
-  private final class Site implements History {
+  private final class Site implements OwnBatches {
     final String name;
     final Host host;
     final List<Long> batches = new ArrayList<>();

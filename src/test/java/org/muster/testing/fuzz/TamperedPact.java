@@ -28,7 +28,7 @@ import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.dataflow.Computed;
 import org.muster.protocol.dataflow.Engine;
 import org.muster.protocol.dataflow.Question;
-import org.muster.protocol.recovery.History;
+import org.muster.protocol.recovery.OwnBatches;
 import org.muster.testing.simulation.world.Host;
 import org.muster.testing.simulation.world.World;
 
@@ -120,7 +120,7 @@ public final class TamperedPact {
     }
   }
 
-  private record NoBatches() implements History {
+  private record NoBatches() implements OwnBatches {
     @Override
     public Mark newest() {
       return new Mark(0, ByteString.EMPTY);

@@ -116,7 +116,7 @@ public final class Workspace implements AutoCloseable {
 
       Connection opened = new DuckDBDriver().connect("jdbc:duckdb:", settings);
       try (Statement statement = opened.createStatement()) {
-        Functions.register(opened);
+        AddedFunctions.register(opened);
         statement.execute("SET enable_external_access = false; SET lock_configuration = true");
       } catch (SQLException e) {
         opened.close();

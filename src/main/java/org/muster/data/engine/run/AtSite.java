@@ -23,7 +23,7 @@ import org.muster.data.store.SiteStore;
  * Stage 0. A statement whose scans can all be served from memory runs in the worker's own database,
  * where its plan is kept. Any other runs in the site's.
  */
-record AtSite(Site site, Workspace workspace, Interruption interruption) implements Place {
+record AtSite(SiteData site, Workspace workspace, Interruption interruption) implements Place {
   private record OfBlocklist(SiteStore store, long version, Exchange exchange, Class<?> form) {}
 
   @Override

@@ -58,7 +58,7 @@ public final class Computation {
     this.interruption = interruption;
   }
 
-  public Bundle contribute(Site site) throws SQLException {
+  public Bundle contribute(SiteData site) throws SQLException {
     Place place = new AtSite(site, workspace, interruption);
     SortedMap<Integer, Batch> batches = new TreeMap<>();
     Map<Integer, Packer> packers = new HashMap<>();

@@ -23,7 +23,7 @@ import org.muster.data.store.HeldBatch;
 import org.muster.data.store.Snapshot;
 
 /** Reads one table of a site's snapshot, for the copy in memory. */
-record SnapshotReader(Site site, Table table) implements TableCopy.Reader {
+record SnapshotReader(SiteData site, Table table) implements TableCopy.Reader {
   private static final int TIME_FIELD = 0;
 
   @Override

@@ -23,7 +23,7 @@ final class ConstantTables {
 
   private ConstantTables() {}
 
-  static QueryTree values(Syntax list, Scope scope) {
+  static QueryTree values(Syntax list, NameScope scope) {
     List<List<Term>> columns = new ArrayList<>();
     List<Syntax> rows = list.children("values");
     rows.getFirst().elements().forEach(_ -> columns.add(new ArrayList<>()));
@@ -40,7 +40,7 @@ final class ConstantTables {
         columns, IntStream.rangeClosed(1, columns.size()).mapToObj(i -> "column" + i).toList());
   }
 
-  static QueryTree function(Syntax from, Scope scope) {
+  static QueryTree function(Syntax from, NameScope scope) {
     Syntax call = from.child("function");
     String name = call.text("function_name");
     List<Syntax> arguments = call.children("children");

@@ -21,11 +21,11 @@ import org.muster.data.sql.tree.Variety;
 /** Binds a FROM clause. */
 final class FromBinder {
   /** Rows, and the names of their columns. */
-  record Source(Node node, List<Scope.Column> columns) {}
+  record Source(Node node, List<NameScope.Column> columns) {}
 
   private FromBinder() {}
 
-  static Source bind(Syntax from, Scope scope) {
+  static Source bind(Syntax from, NameScope scope) {
     try {
       if (from.has("sample") || from.has("at_clause")) {
         throw new Rejection("sampling is not supported: answers are exact");
@@ -52,9 +52,9 @@ final class FromBinder {
     }
   }
 
-  private static QueryTree table(Syntax from, Scope scope) {
+  private static QueryTree table(Syntax from, NameScope scope) {
     String name = from.text("table_name");
-    Scope.Definition definition = scope.definitions().get(name);
+    NameScope.Definition definition = scope.definitions().get(name);
     if (definition != null && !from.has("schema_name")) {
       QueryTree query =
           QueryBinder.bindNested(
@@ -91,7 +91,7 @@ final class FromBinder {
     return new Source(
         query.root(),
         IntStream.range(0, names.size())
-            .mapToObj(i -> new Scope.Column(table, names.get(i), query.columns().get(i), false))
+            .mapToObj(i -> new NameScope.Column(table, names.get(i), query.columns().get(i), false))
             .toList());
   }
 

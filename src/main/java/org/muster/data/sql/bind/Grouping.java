@@ -25,7 +25,7 @@ import org.muster.data.sql.tree.Variety;
 final class Grouping {
   private static final int MAX_SETS = 32;
 
-  private final Scope scope;
+  private final NameScope scope;
   private final Subqueries ofRows = new Subqueries();
   private final Map<Variable, Term> keys = new LinkedHashMap<>();
   private final List<Variable> keysAsWritten = new ArrayList<>();
@@ -33,7 +33,7 @@ final class Grouping {
   private final Map<List<Variable>, Variable> setNumbers = new LinkedHashMap<>();
   private final Set<Variable> ungrouped = new HashSet<>();
 
-  Grouping(Scope scope) {
+  Grouping(NameScope scope) {
     this.scope = scope;
   }
 
@@ -100,7 +100,7 @@ final class Grouping {
         String name =
             scope.columns().stream()
                 .filter(each -> each.variable().equals(column))
-                .map(Scope.Column::name)
+                .map(NameScope.Column::name)
                 .findFirst()
                 .orElse("?");
         throw new Rejection(
@@ -147,7 +147,7 @@ final class Grouping {
   }
 
   private boolean belongsToOuterQuery(Variable column) {
-    for (Scope outer = scope.outer(); outer != null; outer = outer.outer()) {
+    for (NameScope outer = scope.outer(); outer != null; outer = outer.outer()) {
       if (outer.owns(column)) {
         return true;
       }

@@ -80,7 +80,7 @@ final class Intervals {
     if (!amount.is("class", "CONSTANT")) {
       throw new Rejection("write a computed interval as n * INTERVAL '1 minute'");
     }
-    return Optional.of(Literals.read(amount).value() + " " + unit.group(1));
+    return Optional.of(LiteralBinder.read(amount).value() + " " + unit.group(1));
   }
 
   private static Term make(List<Syntax> parts, TermBinder binder) {

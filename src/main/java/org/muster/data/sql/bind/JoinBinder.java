@@ -19,17 +19,17 @@ import org.muster.data.sql.typing.Conversions;
 /** Binds one JOIN, with its ON, USING or NATURAL. */
 final class JoinBinder {
   private final Syntax join;
-  private final Scope scope;
+  private final NameScope scope;
   private final Source left;
   private final Source right;
   private final Subqueries subqueries = new Subqueries();
   private final List<Term> conditions = new ArrayList<>();
-  private final List<Scope.Column> columns = new ArrayList<>();
+  private final List<NameScope.Column> columns = new ArrayList<>();
 
   /** The one column that USING makes of each pair. */
   private final Map<Variable, Term> merged = new LinkedHashMap<>();
 
-  private JoinBinder(Syntax join, Scope scope, Source left, Source right) {
+  private JoinBinder(Syntax join, NameScope scope, Source left, Source right) {
     this.join = join;
     this.scope = scope;
     this.left = left;
@@ -38,7 +38,7 @@ final class JoinBinder {
     columns.addAll(right.columns());
   }
 
-  static Source bind(Syntax join, Scope scope) {
+  static Source bind(Syntax join, NameScope scope) {
     Source left = FromBinder.bind(join.child("left"), scope);
     if (!Set.of("REGULAR", "NATURAL", "CROSS").contains(join.text("ref_type"))) {
       throw new Rejection("this kind of join is not PostgreSQL, and is not supported");
@@ -51,7 +51,7 @@ final class JoinBinder {
       conditions.add(
           TermBinder.ofRows(scope.nest(columns), subqueries).condition(join.child("condition")));
     }
-    List<Scope.Column> mergedColumns = namesInUsing().stream().map(this::merge).toList();
+    List<NameScope.Column> mergedColumns = namesInUsing().stream().map(this::merge).toList();
     columns.addAll(0, mergedColumns);
     return new Source(rows(Terms.and(conditions)).extend(merged), columns);
   }
@@ -61,13 +61,13 @@ final class JoinBinder {
       return join.texts("using_columns");
     }
     return scope.nest(left.columns()).visible("").stream()
-        .map(Scope.Column::name)
+        .map(NameScope.Column::name)
         .filter(scope.nest(right.columns())::hasOwn)
         .toList();
   }
 
   /** Equates the two columns of this name, hides them, and gives the one that stands for both. */
-  private Scope.Column merge(String name) {
+  private NameScope.Column merge(String name) {
     List<Term> pair =
         List.of(
             scope.nest(left.columns()).resolve("", name),
@@ -83,9 +83,9 @@ final class JoinBinder {
     columns.replaceAll(
         column ->
             pair.contains(column.variable())
-                ? new Scope.Column(column.table(), column.name(), column.variable(), true)
+                ? new NameScope.Column(column.table(), column.name(), column.variable(), true)
                 : column);
-    return new Scope.Column("", name, Terms.assign(merged, value), false);
+    return new NameScope.Column("", name, Terms.assign(merged, value), false);
   }
 
   private Node rows(Term condition) {
@@ -110,7 +110,7 @@ final class JoinBinder {
    * The tree does not say whether LATERAL was written. So the left side's columns are offered only
    * to a subquery that makes no sense without them.
    */
-  private static Source bindRight(Syntax right, Source left, Scope scope) {
+  private static Source bindRight(Syntax right, Source left, NameScope scope) {
     try {
       return FromBinder.bind(right, scope);
     } catch (Rejection rejection) {

@@ -52,7 +52,7 @@ public final class Listings {
   }
 
   /** SHOW TABLES, or DESCRIBE of a table or a query. */
-  static QueryTree show(Syntax show, Scope scope) {
+  static QueryTree show(Syntax show, NameScope scope) {
     if (show.is("table_name", "\"tables\"")) {
       return of(
           List.of("table", "description"),

@@ -26,7 +26,7 @@ import org.muster.data.sql.typing.Digits;
 /** DISTINCT, ORDER BY, LIMIT and OFFSET. */
 final class Modifiers {
   private final Syntax query;
-  private final Scope scope;
+  private final NameScope scope;
   private final boolean nested;
   private final List<Order> order = new ArrayList<>();
   private final List<Term> distinctOn = new ArrayList<>();
@@ -34,7 +34,7 @@ final class Modifiers {
   private long offset;
   private @Nullable Long limit;
 
-  Modifiers(Syntax query, Scope scope, boolean nested) {
+  Modifiers(Syntax query, NameScope scope, boolean nested) {
     this.query = query;
     this.scope = scope;
     this.nested = nested;
@@ -53,7 +53,7 @@ final class Modifiers {
     if (!key.is("class", "CONSTANT")) {
       return -1;
     }
-    Constant constant = Literals.read(key);
+    Constant constant = LiteralBinder.read(key);
     if (!constant.type().isInteger() || constant.asLong() < 1 || constant.asLong() > count) {
       throw key.reject("a constant here must be a position in the select list, from 1 to " + count);
     }

@@ -13,7 +13,7 @@ public final class QueryBinder {
   private QueryBinder() {}
 
   public static QueryTree bind(Syntax statement, Instant asOf) {
-    Scope scope = Scope.of(new StatementContext(asOf));
+    NameScope scope = NameScope.of(new StatementContext(asOf));
     if (statement.child("from_table").is("type", "SHOW_REF")) {
       return Listings.show(statement.child("from_table"), scope);
     }
@@ -25,13 +25,13 @@ public final class QueryBinder {
     return query;
   }
 
-  static BoundQuery bindNested(Syntax query, Scope outer) {
+  static BoundQuery bindNested(Syntax query, NameScope outer) {
     return bind(query, outer, true);
   }
 
-  private static BoundQuery bind(Syntax query, Scope outer, boolean nested) {
+  private static BoundQuery bind(Syntax query, NameScope outer, boolean nested) {
     outer.statement().countQueryBlock();
-    Scope scope = outer;
+    NameScope scope = outer;
     for (Syntax definition : query.child("cte_map").children("map")) {
       scope = scope.define(definition.text("key"), definition.child("value"));
     }

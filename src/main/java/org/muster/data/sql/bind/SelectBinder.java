@@ -25,7 +25,7 @@ final class SelectBinder {
 
   private final Syntax select;
   private final FromBinder.Source source;
-  private final Scope scope;
+  private final NameScope scope;
   private final Grouping grouping;
   private final Windows windows = new Windows();
   private final Subqueries ofGroups = new Subqueries();
@@ -33,7 +33,7 @@ final class SelectBinder {
   private final List<Item> items = new ArrayList<>();
   private final Map<Syntax, Term> groupKeys = new LinkedHashMap<>();
 
-  SelectBinder(Syntax select, Scope outer) {
+  SelectBinder(Syntax select, NameScope outer) {
     this.select = select;
     source = FromBinder.bind(select.child("from_table"), outer);
     scope = outer.nest(source.columns());
@@ -130,7 +130,7 @@ final class SelectBinder {
             .anyMatch(item::has)) {
       throw item.reject("only a plain * is supported");
     }
-    List<Scope.Column> columns = scope.visible(item.text("relation_name"));
+    List<NameScope.Column> columns = scope.visible(item.text("relation_name"));
     if (columns.isEmpty()) {
       throw item.reject("there is no table here for * to stand for");
     }

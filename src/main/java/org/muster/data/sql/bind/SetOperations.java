@@ -24,7 +24,7 @@ import org.muster.data.sql.typing.Conversions;
 final class SetOperations {
   private SetOperations() {}
 
-  static QueryTree bind(Syntax operation, Scope scope) {
+  static QueryTree bind(Syntax operation, NameScope scope) {
     BoundQuery left = QueryBinder.bindNested(operation.child("left"), scope);
     BoundQuery right = QueryBinder.bindNested(operation.child("right"), scope);
     String kind = operation.text("setop_type");

@@ -37,13 +37,13 @@ final class TermBinder {
           "COMPARE_GREATERTHANOREQUALTO", Operator.GREATER_OR_EQUAL,
           "COMPARE_NOT_DISTINCT_FROM", Operator.IS_NOT_DISTINCT_FROM);
 
-  private final Scope scope;
+  private final NameScope scope;
   private final @Nullable Subqueries subqueries;
   private final @Nullable Grouping grouping;
   private final @Nullable Windows windows;
 
   TermBinder(
-      Scope scope,
+      NameScope scope,
       @Nullable Subqueries subqueries,
       @Nullable Grouping grouping,
       @Nullable Windows windows) {
@@ -53,16 +53,16 @@ final class TermBinder {
     this.windows = windows;
   }
 
-  static TermBinder simple(Scope scope) {
+  static TermBinder simple(NameScope scope) {
     return new TermBinder(scope, null, null, null);
   }
 
   /** For what is computed of each row, before any grouping. */
-  static TermBinder ofRows(Scope scope, Subqueries subqueries) {
+  static TermBinder ofRows(NameScope scope, Subqueries subqueries) {
     return new TermBinder(scope, subqueries, null, null);
   }
 
-  static Constant constant(Syntax syntax, Scope scope, SqlType type) {
+  static Constant constant(Syntax syntax, NameScope scope, SqlType type) {
     if (Folding.fold(Conversions.coerce(simple(scope).bind(syntax), type))
         instanceof Constant constant) {
       return constant;
@@ -70,14 +70,14 @@ final class TermBinder {
     throw syntax.reject("a constant is needed here");
   }
 
-  Scope scope() {
+  NameScope scope() {
     return scope;
   }
 
   Term bind(Syntax syntax) {
     try {
       return switch (syntax.text("class")) {
-        case "CONSTANT" -> Literals.read(syntax);
+        case "CONSTANT" -> LiteralBinder.read(syntax);
         case "COLUMN_REF" -> column(syntax.texts("column_names"));
         case "CAST" -> CastBinder.bind(syntax, this);
         case "COMPARISON" -> comparison(syntax);
@@ -139,7 +139,7 @@ final class TermBinder {
           .map(element -> CastBinder.cast(element, type))
           .toList();
     }
-    return Literals.array(constant(syntax, scope, SqlType.TEXT));
+    return LiteralBinder.array(constant(syntax, scope, SqlType.TEXT));
   }
 
   private Term column(List<String> names) {

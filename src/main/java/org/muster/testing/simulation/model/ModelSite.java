@@ -8,14 +8,14 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
-import org.muster.protocol.recovery.History;
+import org.muster.protocol.recovery.OwnBatches;
 import org.muster.testing.simulation.world.World;
 
 /**
  * One site's logs and processor. It ingests on a schedule, so that asking it twice can give two
  * snapshots. It outlasts the site's processes, and its disks.
  */
-public final class ModelSite implements History {
+public final class ModelSite implements OwnBatches {
   private static final int BATCH_GAP_MILLIS = 700;
 
   private static final int HANG_MILLIS = 86_400_000;

@@ -10,7 +10,7 @@ import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
 
 /** Asks the witnesses and their stand-ins what they remember, when a site starts. */
-final class Inquiry {
+final class WitnessInquiry {
   /** How long silent witnesses are awaited when those who replied know too little. */
   static final long PATIENCE_MILLIS = 5_000;
 
@@ -24,7 +24,7 @@ final class Inquiry {
   private long firstReplyAt;
   private long lastAskedAt;
 
-  Inquiry(Overlay overlay, Consumer<Note> notes) {
+  WitnessInquiry(Overlay overlay, Consumer<Note> notes) {
     this.overlay = overlay;
     this.notes = notes;
   }

@@ -11,8 +11,8 @@ import org.muster.data.sql.syntax.Syntax;
 import org.muster.data.sql.tree.Variable;
 
 /** The names that an expression can see: its own query's columns, then those of enclosing ones. */
-record Scope(
-    @Nullable Scope outer,
+record NameScope(
+    @Nullable NameScope outer,
     List<Column> columns,
     Map<String, Definition> definitions,
     StatementContext statement) {
@@ -20,20 +20,20 @@ record Scope(
   record Column(String table, String name, Variable variable, boolean hidden) {}
 
   /** A WITH query. It is bound anew at each use, in the scope where it was written. */
-  record Definition(Syntax syntax, Scope scope) {}
+  record Definition(Syntax syntax, NameScope scope) {}
 
-  static Scope of(StatementContext statement) {
-    return new Scope(null, List.of(), ImmutableMap.of(), statement);
+  static NameScope of(StatementContext statement) {
+    return new NameScope(null, List.of(), ImmutableMap.of(), statement);
   }
 
-  Scope nest(List<Column> inner) {
-    return new Scope(this, inner, definitions, statement);
+  NameScope nest(List<Column> inner) {
+    return new NameScope(this, inner, definitions, statement);
   }
 
-  Scope define(String name, Syntax syntax) {
+  NameScope define(String name, Syntax syntax) {
     Map<String, Definition> more = new LinkedHashMap<>(definitions);
     more.put(name, new Definition(syntax, this));
-    return new Scope(outer, columns, more, statement);
+    return new NameScope(outer, columns, more, statement);
   }
 
   /** The columns that {@code table.*} stands for, or {@code *} if the table is empty. */
@@ -54,7 +54,7 @@ record Scope(
   Variable resolve(String table, String name) {
     List<Column> candidates = new ArrayList<>();
     List<String> tables = new ArrayList<>();
-    for (Scope scope = this; scope != null; scope = scope.outer) {
+    for (NameScope scope = this; scope != null; scope = scope.outer) {
       List<Column> visible = scope.visible(table);
       List<Column> found = visible.stream().filter(column -> column.name.equals(name)).toList();
       if (found.size() == 1) {

@@ -11,8 +11,8 @@ import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 
 /** Reads the parser's constants. */
-final class Literals {
-  private Literals() {}
+final class LiteralBinder {
+  private LiteralBinder() {}
 
   static Constant read(Syntax constant) {
     Syntax value = constant.child("value");

@@ -30,12 +30,12 @@ import org.muster.data.engine.rows.Rows;
 import org.muster.data.engine.rows.Vector;
 
 /** The functions that our statements call and DuckDB does not have. */
-public final class Functions {
+public final class AddedFunctions {
   private interface RowFunction {
     void apply(DuckDBDataChunkReader arguments, int row, DuckDBWritableVector result);
   }
 
-  private Functions() {}
+  private AddedFunctions() {}
 
   /** Once for each database. */
   public static void register(Connection connection) throws SQLException {
@@ -50,16 +50,16 @@ public final class Functions {
     for (Field field : Field.values()) {
       try (var emit =
           scalar("emit_" + field, BOOLEAN, INTEGER, DuckDBColumnType.valueOf(field.name()))) {
-        emit.withVolatile().withVectorizedFunction(Functions::emit).register(connection);
+        emit.withVolatile().withVectorizedFunction(AddedFunctions::emit).register(connection);
       }
     }
     // These are volatile so that a kept statement cannot remember what they gave another site.
     try (var siteName = scalar("site_name", VARCHAR);
         var listed = scalar("listed", BOOLEAN, INTEGER, UTINYINT, UBIGINT, UBIGINT)) {
-      siteName.withVolatile().withVectorizedFunction(Functions::siteName).register(connection);
-      listed.withVolatile().withVectorizedFunction(Functions::listed).register(connection);
+      siteName.withVolatile().withVectorizedFunction(AddedFunctions::siteName).register(connection);
+      listed.withVolatile().withVectorizedFunction(AddedFunctions::listed).register(connection);
     }
-    rowWise(connection, scalar("finite", DOUBLE, DOUBLE), Functions::finite);
+    rowWise(connection, scalar("finite", DOUBLE, DOUBLE), AddedFunctions::finite);
     rowWise(
         connection,
         scalar("quotient_digits", VARCHAR, VARCHAR, VARCHAR),
@@ -73,7 +73,7 @@ public final class Functions {
     rowWise(
         connection,
         scalar("address_text", VARCHAR, UTINYINT, UBIGINT, UBIGINT),
-        Functions::addressText);
+        AddedFunctions::addressText);
     rowWise(
         connection,
         scalar("interval_text", VARCHAR, BIGINT),

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 
 /** The batches on this site's disk. */
-public interface History {
+public interface OwnBatches {
   /** Stands for the batches from the first up to this one, and for their content. */
   record Mark(long sequence, ByteString chain) {}
 
