@@ -44,6 +44,18 @@ class LostCustodianTest {
   @ParameterizedTest
   @EnumSource(names = {"FLAGSHIP", "FEEDBACK"})
   void aDeputyFinishesForAReducerWhoseSlicesAreOut(Shape shape) {
+    loseACellWhoseSlicesAreOut(shape);
+  }
+
+  /** A quick reducer may get its own output away with its slices, and then needs no deputy. */
+  @ParameterizedTest
+  @EnumSource(names = {"TOP_TALKERS", "FLAGSHIP_ANY_BLOCKLIST"})
+  void aDeputyFinishesForAReducerThatWasStillAtWork(Shape shape) {
+    trial.pact.sites().forEach(site -> site.model().delayEachJob(300));
+    loseACellWhoseSlicesAreOut(shape);
+  }
+
+  private void loseACellWhoseSlicesAreOut(Shape shape) {
     Multiset<String> slicesSent = HashMultiset.create();
     List<Site> lost = new ArrayList<>();
     watch(
