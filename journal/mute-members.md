@@ -30,19 +30,49 @@ engine that takes work and finishes none. Nothing in the protocol would have rep
 
 | who | how it shows | now |
 | --- | --- | --- |
-| A mute root | A working root asks the asking peer, its cell-mate, for a contribution | With no such request in a third of the time, the next root is tried |
+| A mute root | A working root asks the asking peer, its cell-mate, for a contribution | With no such request in a third of the time (since a sixth), the next root is tried |
 | A mute custodian, or one whose engine hangs | Its cell alone has no seal, halfway to the ceiling | It gets an understudy. If more than a sixteenth of the cells lag, the pact is only busy, and none does |
 | A root whose engine hangs | It gave a 429, going by its own backlog | It hands the query back |
 
 A second root after a fixed time would have been simpler, but would double the work of a slow pact.
 
+## Not waiting for it
+
+After all that, every answer still took 15 s of a 20 s deadline while a member was mute. A custodian cannot tell that site
+from a large one at work. But it can remember. `Stragglers` counts a miss when a site lets the ceiling pass, has replied to no
+other query meanwhile, and the rest of its cell was done in a third of the time. After two misses the site gets only the
+short grace of a site that is warming up. Three things keep an honest, slow site in the answers:
+
+- In a surge the others are slow too, so no miss is counted.
+- A question with a clearly longer deadline than those it missed waits for it in full.
+- Queries that go on without it cancel their requests, so it could never reply. The custodian therefore keeps one more request
+  open for its whole time, and any reply clears the record. Letting the record expire would be simpler, but each expiry would
+  cost a question 15 s, at each of the cell's 32 custodians.
+
+Waits in `MuteMemberTest`: 20 simulated sites, of which the mute one owns tracks in its cell.
+
+| the mute site is | before | with `Stragglers` | and then |
+| --- | --- | --- | --- |
+| only a member | 15 s | 0.8-1.4 s, after two questions of 15 s | the same |
+| the custodian | 15 s | 8.2-8.6 s | 3.4-3.8 s: the understudy comes at three times what the other cells took, or 2.5 s |
+| the root | 15 s | 7.5 s | 4.2 s: the next root is tried after a sixth of the time |
+
+Roots keep no record of mute custodians. At 3,000 sites a root meets the same one about every five minutes, too seldom to learn.
+A custodian that has promised a seal is at work on many rows, and still gets its understudy only halfway to the ceiling.
+
+## A custodian that seals and then hangs
+
+The root had no way to tell whom a round was waiting for. Partition 0 has, since it runs every stage. If the cells sealed
+promptly and the round has run for a fifth of the deadline, the root asks it. If just one custodian owes a slice of the earliest
+stage, that one is replaced; if none does, partition 0's own is. The old round runs on, and may still win. A round may be merely
+heavy, so this is done once for a query, and not in a busy pact. `LostCustodianTest` hangs an engine after its seal, after its
+first slice, and at the root. All three questions were refused, and now cover every site.
+
 ## What is left
 
-**While a member is mute, every answer takes 15 s of a 20 s deadline.** It covers all the others. A custodian
-cannot tell that site from a large one at work, and waits for it until the ceiling. Not waiting for a site
-that has missed ceilings before would also leave out an honest site that is slow at one heavy question,
-so that was not built. The manifest names the site as `late`, and the remedy is to mend or expel it. A
-custodian that seals and then does not reduce is not replaced either.
+Each custodian learns for itself, so the first questions on each track still take 15 s. A mute site that is alone in its cell
+holds every answer until the root's ceiling. A second hung reducer in one query is not replaced. All this has run only in the
+simulator: stopping a real process does not make it mute, but silent.
 
 A restart beside a mute member is slow: the test allows two minutes. Counting such a member as suspected
 everywhere would be faster, but the overlay cannot tell it from a site with a long computation. I did not

@@ -19,8 +19,9 @@ The machine was shared.
   it was never put again. Now a call whose reply is waiting is forgotten when its route changes. The same
   strike is then answered 6.8 s later. Our first fix only dropped replies that had not begun to leave; a test
   with a large reply showed that this was not enough.
-- **Still open:** one question of that run takes 15.9 s. It looks like the mirror image, a request that waits
-  on the cut link until the link is dialled again.
+- **A request stuck on a cut link.** One question of that run still took 15.9 s. It was the mirror image: a
+  request that is queued is not renewed, so it waited until the link was dialled again. Now it is sent again
+  when its route changes. With that fix put on a5f88f7, the same question under the same strike takes 5.7 s.
 - **A lost note.** A note sent without a reply could stay lost for a minute if no batch followed. It is now
   confirmed after 20 s. Confirming after 10 s doubled the replies at a site whose batches drift.
 - **A light round that began on a promise** stopped watching its custodians once their seals proved small,

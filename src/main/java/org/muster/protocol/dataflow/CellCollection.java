@@ -82,6 +82,8 @@ final class CellCollection implements Turnout.Listener {
    * is behind spend its link on this query rather than the next, and this peer merge it all again.
    */
   void roundHasBegun() {
+    // Or a site that gets ready in a surge would start with every open query, and stay behind.
+    turnout.stopAskingAgain();
     if (takenMillis() >= allowedMillis) {
       turnout.cancel();
     }

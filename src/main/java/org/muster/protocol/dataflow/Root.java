@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Progress;
@@ -98,6 +99,7 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     }
     seats.forEach(computing::add);
     seats.get(home).fillWithSelf();
+    doubtLaggards((timetable.sealBy() - startedAt) / 2, _ -> true);
     review();
   }
 
@@ -192,25 +194,24 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     seats.forEach(CellSeat::fill);
     if (!hadLaggards && !laggards().isEmpty()) {
       hadLaggards = true;
-      doubtLaggardsAfter(context.loop().now() - startedAt);
+      long taken = context.loop().now() - startedAt;
+      // One that has promised is at work on many rows, which its sites must not send twice so soon.
+      doubtLaggards(Math.max(PROMPT_MILLIS - taken, 2 * taken), seat -> seat.promised().isEmpty());
     }
     changed();
   }
 
-  /**
-   * A custodian whose engine hangs still answers probes, and would take its whole cell with it. If
-   * many cells lag, the pact is only busy, and must not be given more to do.
-   */
-  private void doubtLaggardsAfter(long othersMillis) {
-    long halfway = (timetable.sealBy() - startedAt) / 2;
-    long delay = Math.min(halfway, Math.max(PROMPT_MILLIS, 3 * othersMillis)) - othersMillis;
-    if (delay >= 0) {
-      computing.add(
-          context.loop().schedule(delay, () -> laggards().forEach(CellSeat::addUnderstudy)));
-    }
+  /** A custodian that is mute, or whose engine hangs, would take its whole cell with it. */
+  private void doubtLaggards(long afterMillis, Predicate<CellSeat> doubted) {
+    computing.add(
+        context
+            .loop()
+            .schedule(
+                afterMillis,
+                () -> laggards().stream().filter(doubted).forEach(CellSeat::addUnderstudy)));
   }
 
-  /** The cells that are awaited, unless they are many. */
+  /** The awaited cells. If there are many, the pact is only busy, and must not be given more. */
   private List<CellSeat> laggards() {
     List<CellSeat> awaited = seats.stream().filter(CellSeat::isAwaited).toList();
     return awaited.size() <= Math.max(1, seats.size() / 16) ? awaited : List.of();

@@ -45,6 +45,7 @@ final class Turnout implements Cancellable {
   private final Set<String> asked = new HashSet<>();
 
   private final Scope calls = new Scope();
+  private final Scope laterCalls = new Scope();
 
   Turnout(Job job, ContributeRequest request, long ceiling, Listener listener) {
     this.job = job;
@@ -53,19 +54,14 @@ final class Turnout implements Cancellable {
     this.listener = listener;
   }
 
-  /** The nearer the ceiling, the more often: by then, every moment may decide a refusal. */
   void start() {
-    if (isCancelled()) {
-      return;
-    }
-    for (String site : members()) {
-      if (asked.add(site)) {
-        missing.putIfAbsent(site, Reason.LATE);
-        calls.add(job.call(site, Procedures.CONTRIBUTE, request, new Call(site)));
-      }
-    }
-    long left = ceiling - job.context().loop().now();
-    job.schedule(Math.clamp(left / 10, SHORTEST_GAP_MILLIS, LONGEST_GAP_MILLIS), this::start);
+    members().forEach(site -> missing.put(site, Reason.LATE));
+    askTheRest(calls);
+  }
+
+  /** Leaves open only the calls of the start. */
+  void stopAskingAgain() {
+    laterCalls.cancel();
   }
 
   List<String> members() {
@@ -90,6 +86,22 @@ final class Turnout implements Cancellable {
 
   boolean isCancelled() {
     return calls.isCancelled();
+  }
+
+  /** The nearer the ceiling, the more often: by then, every moment may decide a refusal. */
+  private void askTheRest(Scope scope) {
+    if (scope.isCancelled()) {
+      return;
+    }
+    for (String site : members()) {
+      if (asked.add(site)) {
+        scope.add(job.call(site, Procedures.CONTRIBUTE, request, new Call(site)));
+      }
+    }
+    long left = ceiling - job.context().loop().now();
+    job.schedule(
+        Math.clamp(left / 10, SHORTEST_GAP_MILLIS, LONGEST_GAP_MILLIS),
+        () -> askTheRest(laterCalls));
   }
 
   private final class Call implements ReplyListener<ContributeReply> {

@@ -4,8 +4,8 @@
  * <ol>
  *   <li>{@link org.muster.protocol.dataflow.Asking} signs the query and puts it at its root.
  *   <li>{@code Root} has a custodian collect each cell ({@code CellSeat}).
- *   <li>{@code Contributor} runs stage 0 at each site; the custodian's {@code CellCollection}
- *       merges the contributions and seals them.
+ *   <li>The custodian's {@code Turnout} asks each site, where {@code Contributor} runs stage 0. Its
+ *       {@code CellCollection} merges the contributions and seals them.
  *   <li>{@code Choice} makes the manifest of one seal from each cell, and the root starts a round.
  *   <li>Each custodian's {@code Reducer} takes a slice of every seal, and runs the later stages.
  *   <li>The root stores the answer in the {@link org.muster.protocol.dataflow.Archive}, and

@@ -8,10 +8,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.query.MissingSite;
 import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
 import org.muster.testing.simulation.model.Shape;
 import org.muster.testing.simulation.pact.Faults.Outage;
+import org.muster.testing.simulation.pact.FramePurposes;
 import org.muster.testing.simulation.pact.Reply;
 import org.muster.testing.simulation.pact.Site;
 
@@ -63,6 +65,25 @@ class RestartsTest {
       trial.faults.repairAll();
       trial.awaitReady();
     }
+  }
+
+  /** In a surge it would start with the work of every open query, and stay behind. */
+  @Test
+  void aStartingSiteIsNoLongerAskedOnceTheRoundHasBegun() {
+    Trial trial = new Run(Setup.of(1), _ -> {}, false).found(SITES, 1);
+    Site starting = trial.pact.sites().getLast();
+    trial.faults.keepOut(starting, MissingSite.Reason.RECOVERING);
+    trial.pact.sites().forEach(site -> site.model().delayEachJob(1_000));
+    List<String> frames = new ArrayList<>();
+    FramePurposes.Listener log =
+        (_, to, purpose, _) -> frames.add(to.equals(starting.name()) ? "its " + purpose : purpose);
+    trial.world.network().observe(new FramePurposes(log));
+
+    trial.ask(trial.pact.sites().getFirst(), Shape.FLAGSHIP);
+
+    assertThat(frames).filteredOn("its contribute"::equals).hasSizeGreaterThan(1);
+    assertThat(frames.subList(frames.indexOf("slice reply"), frames.size()))
+        .doesNotContain("its contribute");
   }
 
   private static List<Site> cellOf(Trial trial, Site site) {
