@@ -109,6 +109,9 @@ final class CellCollection implements Turnout.Listener {
       efforts.add(Analysis.effort(0, site, takenMillis(), List.of(), List.of(rows.getBundle())));
     }
     job.rowsCameFrom(site);
+    if (Window.isLarge(reply.getContribution())) {
+      job.releaseAtEnd(site);
+    }
     return true;
   }
 
