@@ -19,6 +19,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.data.engine.duckdb.Interruption;
@@ -27,8 +28,8 @@ import org.muster.data.engine.memory.Memory;
 
 /**
  * The threads that compute for all the peers of a process. Work is taken in the order of its
- * query's issue time and key, so the later steps of an old query go before the first step of a new
- * one.
+ * query's {@link Precedence} and key, so the later steps of an old query go before the first step
+ * of a new one.
  */
 public final class Workers implements AutoCloseable {
   private static final int MAX_WAITING = 50_000;
@@ -42,7 +43,8 @@ public final class Workers implements AutoCloseable {
     void shed();
   }
 
-  private record Job(long issuedAt, long key, long number, Work work, Interruption interruption) {}
+  private record Job(
+      long precedence, long key, long number, Work work, Interruption interruption) {}
 
   private final Memory memory;
   private final Semaphore heapKilobytes;
@@ -51,7 +53,7 @@ public final class Workers implements AutoCloseable {
   private final List<Thread> threads = new ArrayList<>();
   private final NavigableSet<Job> waiting =
       new TreeSet<>(
-          Comparator.comparingLong(Job::issuedAt)
+          Comparator.comparingLong(Job::precedence)
               .thenComparingLong(Job::key)
               .thenComparingLong(Job::number));
   private final Set<Job> running = new LinkedHashSet<>();
@@ -75,8 +77,7 @@ public final class Workers implements AutoCloseable {
   }
 
   synchronized Cancellable submit(Query query, Work work) {
-    Job job =
-        new Job(query.getIssuedAtMillis(), query.getKey(), submitted++, work, new Interruption());
+    Job job = new Job(Precedence.of(query), query.getKey(), submitted++, work, new Interruption());
     waiting.add(job);
     if (closed || waiting.size() > MAX_WAITING) {
       waiting.removeLast().work.shed();

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.PackedAnswer;
+import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.roster.Member;
 import org.muster.core.runtime.Cancellable;
@@ -87,11 +88,7 @@ public final class Answers {
                         .build();
                 Placing placing =
                     new Placing(
-                        overlay,
-                        keepers,
-                        copy,
-                        query.getIssuedAtMillis(),
-                        () -> stored.accept(answer));
+                        overlay, keepers, copy, Precedence.of(query), () -> stored.accept(answer));
                 scope.add(placing);
                 placing.start();
               }

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
+import org.muster.core.query.Precedence;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
 import org.muster.core.roster.Member;
@@ -174,8 +175,7 @@ public final class Asking implements Cancellable {
             liveRoots.add(root);
           }
         };
-    scope.add(
-        context.calls().call(root, Procedures.RUN, request, query.getIssuedAtMillis(), listener));
+    scope.add(context.calls().call(root, Procedures.RUN, request, Precedence.of(query), listener));
   }
 
   /**

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.dataflow.Counters.Counter;
@@ -306,9 +307,7 @@ final class CellSeat implements Cancellable {
         next.setKnown(seal.getId());
       }
       call =
-          context
-              .calls()
-              .call(site, Procedures.COLLECT, next.build(), query.getIssuedAtMillis(), this);
+          context.calls().call(site, Procedures.COLLECT, next.build(), Precedence.of(query), this);
     }
   }
 }

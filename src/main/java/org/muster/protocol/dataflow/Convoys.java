@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Cargo;
+import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.Counters.Counter;
@@ -122,7 +123,7 @@ final class Convoys {
   }
 
   private List<Load> takeOldest() {
-    waiting.sort(Comparator.comparingLong(load -> load.query.getIssuedAtMillis()));
+    waiting.sort(Comparator.comparingLong(load -> Precedence.of(load.query)));
     List<Load> loads = new ArrayList<>();
     while (!waiting.isEmpty()
         && loads.size() < MOST_LOADS
@@ -201,7 +202,7 @@ final class Convoys {
   }
 
   private static long orderOf(List<Load> loads) {
-    return loads.getFirst().query.getIssuedAtMillis();
+    return Precedence.of(loads.getFirst().query);
   }
 
   private static long bytesOf(List<Load> loads) {

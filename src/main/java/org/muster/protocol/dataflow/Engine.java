@@ -15,7 +15,7 @@ import org.muster.core.runtime.Cancellable;
  * Computes on rows, which the dataflow only carries.
  *
  * <p>Methods are called on the peer's loop and return at once; callbacks run on it later. Waiting
- * work is taken in the order of (issue time, key), the same at every peer, so that under load all
+ * work is taken in the order of (precedence, key), the same at every peer, so that under load all
  * peers work on the same queries.
  */
 public interface Engine {

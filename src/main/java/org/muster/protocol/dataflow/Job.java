@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
@@ -41,7 +42,7 @@ final class Job implements Cancellable {
   <Q extends MessageLite, R extends MessageLite> Cancellable call(
       String site, Procedure<Q, R> procedure, Q request, ReplyListener<R> listener) {
     Cancellable call =
-        context.calls().call(site, procedure, request, query.getIssuedAtMillis(), listener);
+        context.calls().call(site, procedure, request, Precedence.of(query), listener);
     scope.add(call);
     return call;
   }

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
+import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
@@ -257,7 +258,7 @@ final class Rounds implements Cancellable {
                   reducer.source.getCustodian(),
                   Procedures.REDUCE,
                   request.setPartition(partition).build(),
-                  query.getIssuedAtMillis(),
+                  Precedence.of(query),
                   reply -> replied(lineup, reducer, reply)));
     }
     if (lineup.prompt) {

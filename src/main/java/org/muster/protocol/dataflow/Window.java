@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Contribution;
+import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
@@ -36,11 +37,11 @@ final class Window {
   private static final double LONGEST_SHARE_OF_DEADLINE = 0.5;
   private static final long MOST_HELD_BYTES = 64 << 20;
 
-  private record Place(long issuedAt, long key) {}
+  private record Place(long precedence, long key) {}
 
   private final Loop loop;
   private final NavigableMap<Place, Turn> turns =
-      new TreeMap<>(Comparator.comparingLong(Place::issuedAt).thenComparingLong(Place::key));
+      new TreeMap<>(Comparator.comparingLong(Place::precedence).thenComparingLong(Place::key));
   private long heldBytes;
 
   Window(Loop loop) {
@@ -54,10 +55,7 @@ final class Window {
   }
 
   static Release releaseOf(Query query) {
-    return Release.newBuilder()
-        .setIssuedAtMillis(query.getIssuedAtMillis())
-        .setKey(query.getKey())
-        .build();
+    return Release.newBuilder().setPrecedence(Precedence.of(query)).setKey(query.getKey()).build();
   }
 
   int size() {
@@ -66,7 +64,7 @@ final class Window {
 
   /** Runs {@code send} when it is that contribution's turn, which is mostly at once. */
   Cancellable pass(Query query, long askedAt, Contribution contribution, Runnable send) {
-    Place place = new Place(query.getIssuedAtMillis(), query.getKey());
+    Place place = new Place(Precedence.of(query), query.getKey());
     int bytes = contribution.getSerializedSize();
     if (turns.containsKey(place) || !contribution.hasRows()) {
       send.run();
@@ -85,7 +83,7 @@ final class Window {
 
   void release(Release release, Responder<Empty> custodian) {
     custodian.reply(Empty.getDefaultInstance());
-    Turn turn = turns.get(new Place(release.getIssuedAtMillis(), release.getKey()));
+    Turn turn = turns.get(new Place(release.getPrecedence(), release.getKey()));
     if (turn != null && turn.send == null) {
       turn.cancel();
     }

@@ -8,6 +8,7 @@ import org.muster.core.query.Bundle;
 import org.muster.core.query.HeavyKey;
 import org.muster.core.query.HotKey;
 import org.muster.core.query.Layout;
+import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 
 /** Makes a query's batches, and deals them into one slice for each partition. */
@@ -33,7 +34,7 @@ final class Dealer {
   static Parcel parcel(
       Query query, ModelExchange flow, Provenance provenance, Volume volume, long destination) {
     long bytes = BATCH_HEADER_BYTES + volume.rows() * flow.bytesPerRow();
-    return new Parcel(bytes, query.getIssuedAtMillis(), provenance, volume, destination);
+    return new Parcel(bytes, Precedence.of(query), provenance, volume, destination);
   }
 
   static List<HeavyKey> heavyKeys(Volume volume) {

@@ -2,18 +2,19 @@ package org.muster.testing.simulation.model;
 
 import java.util.Comparator;
 import java.util.TreeSet;
+import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 
 /** One peer's processor: one job at a time, in the order that the engine's seam lays down. */
 final class WorkQueue {
-  private record Job(long issuedAt, long key, long number, double millis, Runnable done) {}
+  private record Job(long precedence, long key, long number, double millis, Runnable done) {}
 
   private final Loop loop;
   private final TreeSet<Job> waiting =
       new TreeSet<>(
-          Comparator.comparingLong(Job::issuedAt)
+          Comparator.comparingLong(Job::precedence)
               .thenComparingLong(Job::key)
               .thenComparingLong(Job::number));
   private Cancellable running = Cancellable.NOTHING;
@@ -27,7 +28,7 @@ final class WorkQueue {
   }
 
   Cancellable submit(Query query, double millis, Runnable done) {
-    Job job = new Job(query.getIssuedAtMillis(), query.getKey(), jobCount++, millis, done);
+    Job job = new Job(Precedence.of(query), query.getKey(), jobCount++, millis, done);
     waiting.add(job);
     waitingMillis += millis;
     startNext();
