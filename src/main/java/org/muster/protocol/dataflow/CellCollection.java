@@ -49,6 +49,9 @@ final class CellCollection implements Turnout.Listener {
   /** The rows of all in {@link #covered}, but for those that are being merged just now. */
   private final List<Bundle> bundles = new ArrayList<>();
 
+  /** In a surge, the time until then was spent behind the sites' windows. */
+  private long firstRowsAfterMillis;
+
   private long lastRowsAfterMillis;
   private long rowsIn;
   private boolean graceBegun;
@@ -97,6 +100,9 @@ final class CellCollection implements Turnout.Listener {
       return false;
     }
     lastRowsAfterMillis = takenMillis();
+    if (covered.isEmpty()) {
+      firstRowsAfterMillis = lastRowsAfterMillis;
+    }
     covered.add(receipt.get());
     bundles.add(rows.getBundle());
     long before = rowsIn;
@@ -122,7 +128,8 @@ final class CellCollection implements Turnout.Listener {
       seal();
     } else if (!graceBegun && awaitsOnlyStragglers()) {
       graceBegun = true;
-      job.schedule(Math.max(GRACE_MILLIS, takenMillis() / 2), this::endGrace);
+      job.schedule(
+          Math.max(GRACE_MILLIS, (takenMillis() - firstRowsAfterMillis) / 2), this::endGrace);
     }
   }
 

@@ -44,8 +44,8 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
   private static final double CUT_OFF_SHARE = 0.75;
 
   /**
-   * If most cells take longer than this to seal, the pact is busy. Rounds that start ahead, and
-   * deputies, would then spend frames that it cannot spare.
+   * If most cells take longer than this to seal, the pact is busy. A slow round is then no sign of
+   * a fault.
    */
   private static final long PROMPT_MILLIS = 2_500;
 
@@ -130,11 +130,10 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     prompt = prompt || (now < startedAt + PROMPT_MILLIS && isNearlyCollected());
     boolean awaited = seats.stream().anyMatch(CellSeat::isAwaited);
     if (awaited && now < timetable.chooseBy()) {
-      if (prompt
-          && now >= healingUntil
+      if (now >= healingUntil
           && isNearlyCollected()
           && seats.stream().noneMatch(CellSeat::isLookedAtAgain)) {
-        rounds.startAhead(filledSeats());
+        rounds.startAhead(filledSeats(), prompt);
       }
       return;
     }
