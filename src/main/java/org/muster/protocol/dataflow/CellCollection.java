@@ -49,9 +49,6 @@ final class CellCollection implements Turnout.Listener {
   /** The rows of all in {@link #covered}, but for those that are being merged just now. */
   private final List<Bundle> bundles = new ArrayList<>();
 
-  /** In a surge, the time until then was spent behind the sites' windows. */
-  private long firstRowsAfterMillis;
-
   private long lastRowsAfterMillis;
   private long rowsIn;
   private boolean graceBegun;
@@ -100,9 +97,6 @@ final class CellCollection implements Turnout.Listener {
       return false;
     }
     lastRowsAfterMillis = takenMillis();
-    if (covered.isEmpty()) {
-      firstRowsAfterMillis = lastRowsAfterMillis;
-    }
     covered.add(receipt.get());
     bundles.add(rows.getBundle());
     long before = rowsIn;
@@ -115,9 +109,6 @@ final class CellCollection implements Turnout.Listener {
       efforts.add(Analysis.effort(0, site, takenMillis(), List.of(), List.of(rows.getBundle())));
     }
     job.rowsCameFrom(site);
-    if (Window.isLarge(reply.getContribution())) {
-      job.releaseAtEnd(site);
-    }
     return true;
   }
 
@@ -128,8 +119,7 @@ final class CellCollection implements Turnout.Listener {
       seal();
     } else if (!graceBegun && awaitsOnlyStragglers()) {
       graceBegun = true;
-      job.schedule(
-          Math.max(GRACE_MILLIS, (takenMillis() - firstRowsAfterMillis) / 2), this::endGrace);
+      job.schedule(Math.max(GRACE_MILLIS, takenMillis() / 2), this::endGrace);
     }
   }
 

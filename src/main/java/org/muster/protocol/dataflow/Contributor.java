@@ -31,7 +31,6 @@ final class Contributor {
   private static final class Entry {
     final List<Waiter> waiters = new ArrayList<>();
     Cancellable work = Cancellable.NOTHING;
-    Cancellable turn = Cancellable.NOTHING;
     @Nullable Contribution contribution;
   }
 
@@ -40,13 +39,11 @@ final class Contributor {
   /** By signature, which has been checked, and so stands for the whole query. */
   private final SoftTable<ByteString, Entry> entries;
 
-  private final Window window;
   private final Convoys convoys;
   private long keptBytes;
 
-  Contributor(Context context, Window window) {
+  Contributor(Context context) {
     this.context = context;
-    this.window = window;
     this.convoys = new Convoys(context);
     context.backlogs().countAlso(convoys::waitMillis);
     this.entries = new SoftTable<>(context.loop(), this::drop);
@@ -82,21 +79,14 @@ final class Contributor {
       entries.put(key, entry, Timetable.LONGEST_MILLIS);
       await(key, entry, waiter);
       context.admission().arrived(query);
-      long askedAt = context.loop().now();
       entry.work =
           context
               .engine()
               .contribute(
                   query,
-                  unsigned -> {
-                    Contribution contribution = context.attestations().signed(query, unsigned);
-                    entry.turn =
-                        window.pass(
-                            query,
-                            askedAt,
-                            contribution,
-                            () -> send(query, key, entry, contribution));
-                  });
+                  contribution ->
+                      computed(
+                          query, key, entry, context.attestations().signed(query, contribution)));
     }
   }
 
@@ -113,7 +103,7 @@ final class Contributor {
             });
   }
 
-  private void send(Query query, ByteString key, Entry entry, Contribution contribution) {
+  private void computed(Query query, ByteString key, Entry entry, Contribution contribution) {
     int bytes = contribution.getSerializedSize();
     context.counters().add(Counter.CONTRIBUTIONS, 1);
     context.counters().add(Counter.CONTRIBUTION_BYTES, bytes);
@@ -124,6 +114,7 @@ final class Contributor {
         && keptBytes + bytes <= MOST_KEPT_BYTES
         && entries.size() < MOST_QUERIES / 2) {
       entry.contribution = contribution;
+      entry.work = Cancellable.NOTHING;
       keptBytes += bytes;
       entries.put(key, entry, KEPT_MILLIS);
     }
@@ -140,10 +131,8 @@ final class Contributor {
   }
 
   private void drop(Entry entry) {
-    if (entry.contribution == null) {
-      entry.work.cancel();
-      entry.turn.cancel();
-    } else {
+    entry.work.cancel();
+    if (entry.contribution != null) {
       keptBytes -= entry.contribution.getSerializedSize();
     }
   }

@@ -53,7 +53,6 @@ public final class Dataflow {
   private final Context context;
   private final Archive archive;
   private final BooleanSupplier knowsItsCell;
-  private final Window window;
   private final Contributor contributor;
 
   /** By signature. If a reply is lost, running the query again would often be too late. */
@@ -83,13 +82,11 @@ public final class Dataflow {
             new HashSet<>());
     this.archive = archive;
     this.outcomes = new SoftTable<>(overlay.loop(), _ -> {});
-    this.window = new Window(overlay.loop());
-    this.contributor = new Contributor(context, window);
+    this.contributor = new Contributor(context);
     Calls calls = overlay.calls();
     calls.serve(Procedures.RUN, this::run);
     calls.serve(Procedures.COLLECT, this::collect);
     calls.serve(Procedures.CONTRIBUTE, contributor::contribute);
-    calls.serve(Procedures.RELEASE, window::release);
     calls.serve(Procedures.CARRY, new Carrier(context)::carry);
     calls.serve(Procedures.PROMISE, this::promised);
     calls.serve(Procedures.REDUCE, this::reduce);
@@ -132,7 +129,7 @@ public final class Dataflow {
     SortedMap<String, Long> counters = context.counters().byName();
     counters.put("roots_held", (long) rootsByKey.size());
     counters.put("custodies_held", (long) custodiesByAttempt.size());
-    counters.put("contributions_held", (long) contributor.size() + window.size());
+    counters.put("contributions_held", (long) contributor.size());
     return counters;
   }
 

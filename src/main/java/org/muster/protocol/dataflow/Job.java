@@ -68,11 +68,6 @@ final class Job implements Cancellable {
     fault(CollectReply.newBuilder().setFailure(message).build());
   }
 
-  /** The site's {@link Window} has room for another query once this one is over. */
-  void releaseAtEnd(String site) {
-    scope.add(() -> context.calls().notice(site, Procedures.RELEASE, Window.releaseOf(query)));
-  }
-
   void rowsCameFrom(String site) {
     if (!site.equals(context.overlay().self()) && senders.add(site)) {
       context.counters().raise(Counter.WIDEST_FAN_IN, senders.size());

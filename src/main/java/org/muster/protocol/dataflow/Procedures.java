@@ -14,7 +14,6 @@ import org.muster.protocol.dataflow.wire.ProgressRequest;
 import org.muster.protocol.dataflow.wire.Promise;
 import org.muster.protocol.dataflow.wire.ReduceReply;
 import org.muster.protocol.dataflow.wire.ReduceRequest;
-import org.muster.protocol.dataflow.wire.Release;
 import org.muster.protocol.dataflow.wire.RunRequest;
 import org.muster.protocol.dataflow.wire.SliceReply;
 import org.muster.protocol.dataflow.wire.SliceRequest;
@@ -56,10 +55,6 @@ final class Procedures {
   /** Only ever a notice. */
   static final Procedure<Ended, Empty> ENDED =
       new Procedure<>("ended", Ended.parser(), Empty.parser(), Vigilance.PATIENT);
-
-  /** Only ever a notice. */
-  static final Procedure<Release, Empty> RELEASE =
-      new Procedure<>("release", Release.parser(), Empty.parser(), Vigilance.PATIENT);
 
   private Procedures() {}
 }

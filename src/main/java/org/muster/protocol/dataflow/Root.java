@@ -44,8 +44,8 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
   private static final double CUT_OFF_SHARE = 0.75;
 
   /**
-   * If most cells take longer than this to seal, the pact is busy. A slow round is then no sign of
-   * a fault.
+   * If most cells take longer than this to seal, the pact is busy. Rounds that start ahead, and
+   * deputies, would then spend frames that it cannot spare.
    */
   private static final long PROMPT_MILLIS = 2_500;
 
@@ -130,10 +130,11 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     prompt = prompt || (now < startedAt + PROMPT_MILLIS && isNearlyCollected());
     boolean awaited = seats.stream().anyMatch(CellSeat::isAwaited);
     if (awaited && now < timetable.chooseBy()) {
-      if (now >= healingUntil
+      if (prompt
+          && now >= healingUntil
           && isNearlyCollected()
           && seats.stream().noneMatch(CellSeat::isLookedAtAgain)) {
-        rounds.startAhead(filledSeats(), prompt);
+        rounds.startAhead(filledSeats());
       }
       return;
     }

@@ -81,7 +81,7 @@ final class Rounds implements Cancellable {
     boolean hasDeputies;
 
     Lineup(List<Part> parts, Layout layout, boolean prompt) {
-      this.hasDeputies = Layouts.isFull(layout, parts.size());
+      this.hasDeputies = prompt && Layouts.isFull(layout, parts.size());
       this.parts = parts;
       this.layout = layout;
       this.prompt = prompt;
@@ -161,7 +161,7 @@ final class Rounds implements Cancellable {
    * Starts a round before some of these seats have sealed, if all of those have promised to, and
    * the seals so far are enough to settle both the layout and the query's terms.
    */
-  void startAhead(List<CellSeat> filled, boolean prompt) {
+  void startAhead(List<CellSeat> filled) {
     List<Part> parts = new ArrayList<>();
     for (CellSeat seat : filled) {
       Optional<Round.Source> source = seat.sealed().map(Sealed::source).or(seat::promised);
@@ -176,7 +176,7 @@ final class Rounds implements Cancellable {
         .filter(_ -> listener.choose(seals).objection(query.getTerms()).isEmpty())
         .ifPresent(
             layout -> {
-              lineups.add(new Lineup(parts, layout, prompt));
+              lineups.add(new Lineup(parts, layout, true));
               run(lineups.getLast(), 0);
             });
   }
