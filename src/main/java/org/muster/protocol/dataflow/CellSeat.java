@@ -28,6 +28,9 @@ import org.muster.protocol.overlay.Succession;
  * back before its successor is done.
  */
 final class CellSeat implements Cancellable {
+  /** A custodian that was away for longer may have restarted, and be far behind its stand-in. */
+  private static final long BRIEF_DOUBT_MILLIS = 3_000;
+
   private static final long ASK_AGAIN_MILLIS = 200;
 
   /** The root. */
@@ -104,6 +107,20 @@ final class CellSeat implements Cancellable {
   void addUnderstudy() {
     if (!context.backlogs().areManyBehind() && liveCustodians() == 1) {
       succession.next(context.sparing()::isBehindOthers).ifPresent(this::appoint);
+    }
+  }
+
+  /**
+   * Lets go of whoever was called in for a custodian that has since shown that it is alive. A burst
+   * of queries makes many seem silent for a moment, and each of their cells would be sent and
+   * merged twice just when the pact can least afford it.
+   */
+  void releaseNeedlessStandIns() {
+    for (int at = 1; at < custodians.size(); at++) {
+      Custodian standIn = custodians.get(at);
+      if (standIn.live && standIn.seal == null && custodians.get(at - 1).wasWronglyDoubted()) {
+        standIn.release();
+      }
     }
   }
 
@@ -226,6 +243,7 @@ final class CellSeat implements Cancellable {
     private boolean live = true;
     private boolean dismissed;
     private boolean wasSilent;
+    private long doubtedAt = Long.MIN_VALUE;
     private long resignedAt = Long.MAX_VALUE;
     private Round.@Nullable Source promise;
     private @Nullable Seal seal;
@@ -259,6 +277,7 @@ final class CellSeat implements Cancellable {
     @Override
     public void silent() {
       wasSilent = true;
+      doubtedAt = context.loop().now();
       lose();
     }
 
@@ -268,6 +287,20 @@ final class CellSeat implements Cancellable {
           && !dismissed
           && resignedAt <= context.loop().now() - ASK_AGAIN_MILLIS
           && !context.overlay().links().suspects(site);
+    }
+
+    private boolean wasWronglyDoubted() {
+      return live
+          && doubtedAt > context.loop().now() - BRIEF_DOUBT_MILLIS
+          && context.overlay().links().hasHeardSince(site, doubtedAt);
+    }
+
+    /** It can be asked again, like one that resigned. */
+    private void release() {
+      call.cancel();
+      live = false;
+      promise = null;
+      resignedAt = context.loop().now();
     }
 
     private void askAgain() {
@@ -286,6 +319,7 @@ final class CellSeat implements Cancellable {
     @Override
     public void overdue() {
       if (live && listener.mayHedge()) {
+        doubtedAt = context.loop().now();
         addUnderstudy();
         listener.changed();
       }

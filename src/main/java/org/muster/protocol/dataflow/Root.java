@@ -49,6 +49,7 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
    */
   private static final long PROMPT_MILLIS = 2_500;
 
+  private static final long BUSY_MILLIS = 2_000;
   private static final int LEAST_HEDGES = 4;
   private static final long SLOW_STORING_MILLIS = 1_000;
 
@@ -77,7 +78,8 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     this.archive = archive;
     this.query = query;
     this.signed = request.getQuery();
-    this.timetable = Timetable.of(context.loop().now(), request.getRemainingMillis());
+    this.timetable =
+        Timetable.of(context.loop().now(), request.getRemainingMillis(), query.getCellBits());
     this.startedAt = context.loop().now();
     this.done = done;
     this.mayResign = request.getMayResign();
@@ -157,7 +159,7 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
   @Override
   public boolean mayHedge() {
     long hedged = seats.stream().filter(seat -> seat.liveCustodians() > 1).count();
-    return hedged < Math.max(LEAST_HEDGES, seats.size() / 10);
+    return !isBusy() && hedged < Math.max(LEAST_HEDGES, seats.size() / 10);
   }
 
   @Override
@@ -192,6 +194,9 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
   private void review() {
     computing.add(context.loop().schedule(REVIEW_GAP_MILLIS, this::review));
     seats.forEach(CellSeat::fill);
+    if (isBusy()) {
+      seats.forEach(CellSeat::releaseNeedlessStandIns);
+    }
     if (!hadLaggards && !laggards().isEmpty()) {
       hadLaggards = true;
       long taken = context.loop().now() - startedAt;
@@ -215,6 +220,12 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
   private List<CellSeat> laggards() {
     List<CellSeat> awaited = seats.stream().filter(CellSeat::isAwaited).toList();
     return awaited.size() <= Math.max(1, seats.size() / 16) ? awaited : List.of();
+  }
+
+  /** Whether many cells are slow, so that what they wait for is most likely their sites' queues. */
+  private boolean isBusy() {
+    return context.loop().now() >= startedAt + BUSY_MILLIS
+        && 4 * seats.stream().filter(CellSeat::isAwaited).count() > Math.max(4, seats.size());
   }
 
   private CollectRequest.Builder collectRequest() {

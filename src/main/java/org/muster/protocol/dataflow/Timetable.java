@@ -16,12 +16,16 @@ package org.muster.protocol.dataflow;
 record Timetable(long sealBy, long chooseBy, long coverBy, long replyBy) {
   static final long LONGEST_MILLIS = 3_600_000;
 
-  static Timetable of(long now, long remainingMillis) {
+  /** Up to eight cells. With more, each merge is larger, and the slowest of more is awaited. */
+  private static final int SMALL_PACT_BITS = 3;
+
+  static Timetable of(long now, long remainingMillis, int cellBits) {
+    int doublings = Math.max(0, cellBits - SMALL_PACT_BITS);
     long total = Math.clamp(remainingMillis, 0, LONGEST_MILLIS);
     long deadline = now + total;
     return new Timetable(
-        deadline - Math.min(total * 40 / 100, 5_000),
-        deadline - Math.min(total * 25 / 100, 3_500),
+        deadline - Math.min(total * 40 / 100, 5_000 + 500L * doublings),
+        deadline - Math.min(total * 25 / 100, 3_500 + 250L * doublings),
         deadline - Math.min(total * 10 / 100, 1_000),
         deadline);
   }

@@ -228,6 +228,12 @@ public final class Links {
     }
   }
 
+  /** Whether there has been a sign of life from the site after that moment. */
+  public boolean hasHeardSince(String site, long moment) {
+    Contact contact = contacts.get(site);
+    return contact != null && contact.heardAt > moment;
+  }
+
   /** About how long the site takes to reply to something that needs no work. */
   long usualMillis(String site) {
     Contact contact = contacts.get(site);
