@@ -23,7 +23,8 @@ build() {
   local work=$root/target/quick
   command -v mvn >/dev/null || { echo "Muster must be built first, and that needs Maven: install it, so that mvn is on the PATH." >&2; exit 1; }
   echo "Building Muster ..." >&2
-  rm -rf "$work/lib" "$work/classes" "$work/muster.jar"
+  # All of it: code generated for a message that has since gone would not compile.
+  rm -rf "$work"
   (cd "$root" && mvn -q -B -Dquick -Dmaven.test.skip -Dbuild.folder="$work" package) >"$builds/log" 2>&1 </dev/null \
     || { cat "$builds/log" >&2; echo "The build failed." >&2; exit 1; }
   rm -rf "$builds/next"
