@@ -63,13 +63,15 @@ are tested only by the files.
 ## What reading found that fuzzing did not
 
 The fuzzer draws its patterns and literals from a short list. So the code that translates them was read,
-and about 400 expressions were written against its weak places and compared with PostgreSQL.
+and about 500 queries were written against its weak places and compared with PostgreSQL.
 
 - `substring('CORP\ann' FROM '\\(\w+)')` gave `\ann`. A look-behind took the parenthesis for an escaped
   one. `RegularExpression` now cuts a pattern into tokens.
 - `width_bucket(100.1, 100, 101, 10)` gave 1 for 2, because it worked in doubles.
 - `reverse` kept accents with their letters, `\s` missed the vertical tab, and `regexp_replace` mistook
   `\\&` and a group that the pattern lacks.
+- `SELECT tcp_flags & 0x12` was read as `tcp_flags & 0`, named `x12`. A constant that `ROLLUP` left out
+  did not become NULL. Both are now rejected.
 - Computed text lost its zone when cast to a timestamp, and a month in it became 30 days. `'nan'` was a
   number. These now fail.
 

@@ -2,6 +2,7 @@ package org.muster.data.sql.bind;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -124,6 +125,11 @@ final class Grouping {
     for (Syntax position : set.elements()) {
       Variable key = keysAsWritten.get(Integer.parseInt(position.text()));
       chosen.put(key, requireNonNull(keys.get(key)));
+    }
+    if (!Maps.filterValues(keys, Constant.class::isInstance).keySet().stream()
+        .allMatch(chosen::containsKey)) {
+      // Its column could not be told from the same constant elsewhere in the SELECT.
+      throw new Rejection("a grouping set cannot leave out a constant; select it in a subquery");
     }
     Map<Variable, Variable> renamed = new HashMap<>();
     Node copy = Nodes.copy(groupBy(input, chosen), renamed);

@@ -31,6 +31,9 @@ record SourceText(String text, Map<Integer, String> operatorsByOffset) {
 
   private static final Map<Pattern, String> AMBIGUOUS =
       ImmutableMap.of(
+          // The parser would read 0x12 as 0 with the alias x12.
+          Pattern.compile("(?<![\\w$\\p{L}])\\d[\\d.]*+(?!e[-+]?\\d)[\\p{L}_]"),
+          "a number must be decimal, and have a space before the next word",
           Pattern.compile("\\bsimilar\\s++to\\b"),
           "SIMILAR TO is not supported; use LIKE, or ~ with a regular expression",
           Pattern.compile(CAST_TO + "(?:real\\b|float4\\b|float\\s*+\\()"),
