@@ -1,10 +1,12 @@
-"""The load: two writers at every site, analysts, and readers of old answers."""
+"""The load: two writers at every site, analysts, readers of old answers, and a watch on each site and on the cores."""
 
 import json
+import os
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from pathlib import Path
 from random import Random
 
 import logs
@@ -37,6 +39,7 @@ class Clients:
     def open_site(self, site):
         random = Random(f"{self.seed} {site}")
         self.kept[site] = []
+        self.spawn(self.keep_probing, site)
         self.write(site, random, "flows", self.load.more_flows.get(site, self.load.flows), spread=18 * logs.MINUTE)
         self.write(site, random, "firewall", 1000, spread=18 * logs.MINUTE)
         self.turns[site] = [threading.Lock(), threading.Lock()]
@@ -47,6 +50,7 @@ class Clients:
         for analyst in range(ANALYSTS):
             self.spawn(self.keep_asking, analyst)
         self.spawn(self.keep_fetching)
+        self.spawn(self.keep_watching_cores)
 
     def finish(self):
         self.ending.set()
@@ -115,6 +119,17 @@ class Clients:
                                    question=name, window=window, clock=logs.time_text(now()), must_succeed=must_succeed)
         if entry["status"] == 200:
             self.answer_ids.append(json.loads(entry["reply"])["id"])
+
+    def keep_probing(self, random, site):
+        while not self.ending.wait(0.25):
+            self.recorder.call("probe", site, "GET", "/v1/status")
+
+    def keep_watching_cores(self, random):
+        ours = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+        while not self.ending.wait(0.25):
+            lines = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
+            ticks = [list(map(int, line[1:9])) for line in lines if line[0] in ours]
+            self.recorder.note("cores", idle=sum(core[3] for core in ticks), total=sum(map(sum, ticks)))
 
     def keep_fetching(self, random):
         while not self.ending.wait(0.05):

@@ -88,9 +88,16 @@ class Faults:
                 os.kill(self.pact.pid(site), signal.SIGCONT)
 
     def cut_for(self, seconds, pairs):
+        with self.cut(pairs):
+            time.sleep(seconds)
+
+    @contextmanager
+    def cut(self, pairs):
+        since = time.monotonic()
         self.pact.cut(pairs)
-        time.sleep(seconds)
+        yield
         self.pact.heal()
+        self.recorder.note("cut", pairs=pairs, since=since)
 
     def partition(self):
         few = self.victims(5)
@@ -105,6 +112,7 @@ class Faults:
         """Busy loops on the peers' two cores hold up any thread at any point, while batches keep coming."""
         cores = sorted(os.sched_getaffinity(0))
         few = self.random.sample(cores, min(2, len(cores)))
+        since = time.monotonic()
         self.pact.confine(few)
         hogs = [subprocess.Popen(["taskset", "-c", str(core), "timeout", "25", "sh", "-c", "while :; do :; done"],
                                  start_new_session=True)  # Linux shares a core out by session.
@@ -112,6 +120,7 @@ class Faults:
         for hog in hogs:
             hog.wait()
         self.pact.confine(cores)
+        self.recorder.note("starved", since=since)
 
     def wipe(self):
         self.lose_disk(self.victims(2)[1])
@@ -122,6 +131,7 @@ class Faults:
         with self.clients.writers_held(site), self.stopped([site]):
             self.pact.copy_disk(site)
             self.recorder.note("disk copied", site=site)
+        self.recorder.note("joining")
         newcomer = self.pact.add()
         self.recorder.note("member", site=newcomer, kind=self.pact.sites[newcomer]["kind"])
         self.clients.open_site(newcomer)
@@ -137,10 +147,9 @@ class Faults:
             self.recorder.note("disk lost", site=site)
         self.await_status([site])
         # In a pact this small every site keeps every answer, so one that has caught up needs nobody.
-        self.pact.cut([*product([site], self.pact.sites), *product(self.pact.sites, [site])])
-        for answer_id in earlier_answers[-5:] + earlier_answers[::max(1, len(earlier_answers) // 15)]:
-            self.clients.fetch(site, answer_id, must_succeed=True)
-        self.pact.heal()
+        with self.cut([*product([site], self.pact.sites), *product(self.pact.sites, [site])]):
+            for answer_id in earlier_answers[-5:] + earlier_answers[::max(1, len(earlier_answers) // 15)]:
+                self.clients.fetch(site, answer_id, must_succeed=True)
         # Neither new batches nor a restart may make it forget the loss.
         time.sleep(2)
         with self.stopped([site]):

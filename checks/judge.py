@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 from history import History
 from logs import time_millis
+from owed import LEAST_COVERAGE, Owed
 from questions import QUESTIONS, QueryFails
 
 REASONS = {"unreachable", "late", "declined", "stale", "recovering", "overloaded", "failed"}
@@ -15,6 +16,7 @@ class Judge:
     def __init__(self, record):
         self.record = record
         self.history = History(record)
+        self.owed = Owed(record, self.history)
         self.outages = [entry for entry in record if entry["event"] == "outage"]
         self.answers = {}
         for entry in record:
@@ -22,11 +24,30 @@ class Judge:
                 self.answers.setdefault(json.loads(entry["reply"])["id"], entry["reply"])
 
     def problems(self, entry):
-        checks = {"query": self._query, "fetch": self._fetch, "stopped": self._stopped}
+        checks = {"query": self._query, "fetch": self._fetch, "stopped": self._stopped, "probe": self._probe}
         found = list(checks[entry["event"]](entry)) if entry["event"] in checks else []
         if entry.get("must_succeed") and entry["status"] != 200:
             found.append(("recovers", f"got {entry['status']}: {entry['reply'][:300]}"))
         return [(promise, entry, message) for promise, message in found]
+
+    def left_out(self, entries):
+        """How often answers owed a healthy site a place, and the problems if too many were denied one."""
+        owed, problems = 0, []
+        for entry in entries:
+            if entry["event"] == "query" and entry["status"] == 200:
+                healthy = self.owed.healthy(entry)
+                owed += len(healthy)
+                problems += [("covers", entry, f"it left out the healthy {line}")
+                             for line in json.loads(entry["reply"])["manifest"]["missing"] if line["site"] in healthy]
+        return owed, len(problems), problems if len(problems) > owed * (1 - LEAST_COVERAGE) else []
+
+    def _probe(self, entry):
+        if entry["status"] != 200:
+            if not self._excused(entry):
+                yield "in time", f"a running site gave no status: {entry['reply']}"
+        elif json.loads(entry["reply"])["recovering"] and not any(
+                batch.lost < entry["at"] and entry["sent"] < batch.loss_accepted + 10 for batch in self.history.batches[entry["site"]]):
+            yield "recovers", "it says that it is recovering, with no loss to accept"
 
     def _excused(self, entry):
         return any(entry["site"] in outage["sites"] and outage["since"] < entry["at"] and entry["sent"] < outage["at"]
@@ -48,11 +69,13 @@ class Judge:
         late = entry["at"] - entry["sent"] - terms["deadline_ms"] / 1000
         if (late > 1 or entry["status"] is None) and not self._excused(entry):
             yield "in time", f"got {entry['status']}, {late:.2f} s after the deadline"
+        if entry["status"] in (429, 503) and (sites := self.owed.sites_left(entry)):
+            yield "answers", f"{len(sites)} sound sites were enough for {terms['min_coverage']} in {terms['deadline_ms']} ms: {entry['reply']}"
         match entry["status"]:
             case 200:
                 yield from self._answer(entry, terms, json.loads(entry["reply"]))
             case 503:
-                yield from self._refusal(json.loads(entry["reply"]))
+                yield from self._refusal(entry, json.loads(entry["reply"]))
             case 422 if self._could_fail(entry, terms):
                 pass
             case 429 | None:
@@ -69,8 +92,15 @@ class Judge:
                  for row in batch.rows if row.ts >= earliest]
         return reference(entry["question"], SimpleNamespace(flows=flows)) is None
 
-    def _refusal(self, reply):
+    def _reasons(self, entry, missing):
+        for line in missing:
+            # No site of a test pact has a policy.
+            if line["reason"] not in REASONS - {"declined"} or (line["reason"] == "stale" and not self.owed.may_be_stale(entry, line["site"])):
+                yield "manifest", f"an unknown or untrue reason: {line}"
+
+    def _refusal(self, entry, reply):
         error = reply["error"]
+        yield from self._reasons(entry, error["missing"])
         missing = {line["site"] for line in error["missing"]}
         if reply.keys() & {"id", "rows"} or error["code"] != "refused":
             yield "refuses", "a refusal has rows, an ID or the wrong code"
@@ -98,8 +128,7 @@ class Judge:
         named = [line["site"] for line in manifest["covered"] + manifest["missing"]]
         if not len(named) == len(set(named)) == manifest["members"] or set(named) - self.history.members.keys():
             yield "manifest", f"{manifest['members']} members, but it names {named}"
-        if {line["reason"] for line in manifest["missing"]} - REASONS:
-            yield "manifest", f"an unknown reason in {manifest['missing']}"
+        yield from self._reasons(entry, manifest["missing"])
         ready = {site for site, member in self.history.members.items() if member["at"] < entry["sent"]}
         if 2 * len(manifest["covered"]) > manifest["members"] and ready - set(named):
             yield "manifest", f"it does not name {ready - set(named)}"
