@@ -52,6 +52,9 @@ class Clients:
         self.spawn(self.keep_fetching)
         self.spawn(self.keep_watching_cores)
 
+    def start_insisting(self):
+        self.spawn(self.keep_insisting)
+
     def finish(self):
         self.ending.set()
         for task in self.tasks:
@@ -112,6 +115,13 @@ class Clients:
                 terms["as_of"] = logs.time_text(moment - moment % random.choice((1, logs.MINUTE)))
             window = random.choice((20, 300, 600, 900, 900, 900, 1000, 3600)), random.choice((None, None, None, 0, 10, 120))
             self.ask(random.choice(sites), random.choices(names, weights)[0], window, terms)
+
+    def keep_insisting(self, random):
+        """Analysts are all waiting just when a fault ends. These cheap questions come on schedule."""
+        while not self.ending.wait(0.4):
+            terms = {"min_coverage": random.choice((0.6, 0.9, 1, 1)), "deadline_ms": random.choice((3000, 6000, 6000, 10_000))}
+            site, name = random.choice(sorted(self.recorder.pact.sites)), random.choice(("lookup", "census", "scanners"))
+            self.tasks.append(self.threads.submit(self.ask, site, name, (20, None), terms))
 
     def ask(self, site, name, window, terms, must_succeed=False):
         body = json.dumps({"sql": questions.sql(name, *window), **terms})

@@ -28,6 +28,15 @@ class Faults:
             fault()
             after_each()
 
+    def inject_apart(self):
+        """Above, one fault excuses the refusals after the last. Here each lasts, or is over, long enough for answers to be owed."""
+        faults = [self.kill_all, self.partition, self.tangle, self.kill_for_long, self.pause_for_long, self.kill_all]
+        for fault in self.random.sample(faults, len(faults)):
+            print(f"  {fault.__name__}, and calm", flush=True)
+            self.recorder.note("fault", name=fault.__name__)
+            fault()
+            time.sleep(10)
+
     def victims(self, count):
         """The first is a large site."""
         small = sorted(set(self.pact.sites) - set(LARGE_SITES))
@@ -65,6 +74,13 @@ class Faults:
     def kill(self):
         with self.stopped(self.victims(3)):
             time.sleep(1)
+
+    def kill_for_long(self):
+        with self.stopped(self.victims(4)):
+            time.sleep(8)
+
+    def pause_for_long(self):
+        self.pause_for(10, self.victims(4))
 
     def leave(self):
         with self.stopped(self.victims(2), signal.SIGTERM):

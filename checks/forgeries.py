@@ -22,6 +22,18 @@ def unnoticed(judge):
     absent = json.loads(partial["reply"])["manifest"]["missing"][0]["site"]
     fetch = first("fetch", 200)
 
+    # An answer that was owed although sites were down, cut off or only just back.
+    owed = first("query", 200, lambda entry: judge.owed.during_a_fault(entry) and judge.owed.sites_left(entry))
+    members = judge.history.members
+    nobody = [{"site": site, "reason": "unreachable"} for site in members]
+    refusal = json.dumps({"error": {"code": "refused", "members": len(members), "reached": 0, "missing": nobody}})
+    probe = first("probe", 200)
+
+    def call_a_site(reason):
+        def edit(answer):
+            answer["manifest"]["missing"].append({"site": answer["manifest"]["covered"].pop()["site"], "reason": reason})
+        return edit
+
     def count_one_more(answer):
         answer["rows"][0][1] += 1
 
@@ -46,12 +58,20 @@ def unnoticed(judge):
         "a required site missing": ("refuses", edited(partial, "body", lambda terms: terms.update(require_sites=[absent]))),
         "a stale site covered": ("refuses", edited(census, "body", lambda terms: terms.update(max_lag_ms=600_000))),
         "a miscounted refusal": ("refuses", edited(first("query", 503), "reply", lambda reply: reply["error"].update(reached=-1))),
+        "a needless refusal": ("answers", {**owed, "status": 503, "reply": refusal}),
+        "an untrue reason": ("manifest", edited(census, "reply", call_a_site("stale"))),
+        "an invented loss": ("recovers", edited(probe, "reply", lambda status: status.update(recovering=True))),
         "a late reply": ("in time", {**census, "at": census["sent"] + 21.1}),
         "a changed answer": ("same answer", {**fetch, "reply": fetch["reply"] + " "}),
         "a lost answer": ("recovers", {**fetch, "status": 503, "must_succeed": True}),
     }
     missed = [name for name, (promise, entry) in forgeries.items()
               if promise not in {problem[0] for problem in judge.problems(entry)}]
+
+    wide = first("query", 200, lambda entry: judge.owed.healthy(entry) >= {
+        line["site"] for line in json.loads(entry["reply"])["manifest"]["covered"]})
+    if not judge.left_out([edited(wide, "reply", call_a_site("unreachable"))])[-1]:
+        missed.append("a healthy site left out")
 
     batch = first("batch", 200)
     again = edited(batch, "reply", lambda reply: reply.update(sequence=2))
