@@ -23,13 +23,19 @@ The machine was shared, at loads of 30 to 100. During seeds 8 and 9 the load fel
 | 9 | b3c404b, side by side with seed 8 | 1,520 | passed |
 | 8, heavy | 0b57da7 | 1,189 | passed |
 | 10 | 0b57da7, side by side with seed 8 | 1,507 | passed, with one needless refusal |
+| 11 | 7fb57d9; refusals are judged from here on | 994 | passed |
+| 10 | 7fb57d9 | 1,092 | passed, but see [the refusal that it excused](#judging-refusals) |
+| 12, heavy | 7fb57d9; with the calm spells from here on | 1,746 | passed |
+| 13 | 67f5450 | 2,222 | passed |
+| 10 | f53fd96, an old build with known faults, as a control | 2,429 | **failed**, as it should: 12 needless refusals, and 19 of 16,290 healthy sites left out |
+| 14 | c3a52cb | 2,246 | passed |
 
-Seeds 1 and 2 starved the peers only by confining them to two cores. Seeds 3 and 4 added twelve busy
+From seed 11 on, a run had four cores, of which about a sixth was idle. Seeds 1 and 2 starved the peers only by confining them to two cores. Seeds 3 and 4 added twelve busy
 loops on those cores.
 
 ## Can it fail?
 
-Each run forges 14 breaches in its own record, and all were caught every time. Two bugs were also
+Each run forges breaches in its own record, 14 at first and now 18, and all were caught every time. Two bugs were also
 planted in a copy of the sources.
 
 - **`<=` for `<` where the rows in memory are extended backwards**, which doubles the rows on one
@@ -97,6 +103,42 @@ Neither came back on that seed. **Seed 10 then had another, which is not explain
 killed and started again, a question with 6 s called two running sites unreachable, and was refused with 10 of 13. A
 question at the same peer 0.6 s later covered all 13. Three more refusals in those two runs were followed by a whole
 answer at most 1.3 s before their deadlines.
+
+## Judging refusals
+
+All those refusals were found by hand, in runs that passed. So a third reader, who had written none of the
+program, gave the judge [a rule](../docs/promises.md#when-an-answer-is-owed). Its figures were committed before the first
+run, and have not changed. The 5 s are the wait that the steady load is allowed, and the 99.9% is the attack load's goal.
+
+The obvious rule is to blame a refusal whenever a later question was answered in time. I did not use it. The later
+question may be cheaper, or may have slipped in between two faults. It served only to pick refusals to read by hand.
+
+**The first form had little power.** Faults came 3 s apart, so the next one excused nearly every refusal after
+the last. And the ten analysts were all waiting just when a fault ended. I saw this in seed 11's timeline. The old
+sequence was left as it was, and six faults with 10 s of calm were added after it, with questions on a schedule.
+The questions owed in a plain run rose from about 250 to about 700.
+
+**It can fail.** A forged refusal and a forged omission are caught in every run. The better test was f53fd96, which
+earlier passed the check. It now fails with 12 refusals:
+
+- Nine gave up on sites that had just restarted, seven of them after every peer had. That is seed 10's situation,
+  though these gave up early, and seed 10's waited out its time.
+- Three were new to me. For 6.5 s after a partition had healed, two sites went on calling each other unreachable.
+
+**It excused one real fault.** In seed 10 on 7fb57d9 a question hung for 3 s in a whole pact, and then a pause
+began, which the rule takes as an excuse. Read by hand, it led to a bug: a root that had once had too few sites
+waited for every missing one, even a stale one. Fixed in 224978c.
+
+**What stays within the limit.** For up to 2 s after a partition heals, some answers lack a site on the asker's own side.
+My guess is that their custodian is on the other side, and has its link to the root back before the one to that site.
+That is most of the 1 to 8 sites left out in a run, of 7,000 to 17,000.
+
+## The small print, and SQL
+
+`checks/contract` was written from the contract and [api.md](../docs/api.md). All 191 expectations held at the first
+try, on 7fb57d9. `checks/sql` asks 136 questions chosen to trip a distributed plan: NULLs in `NOT IN`, outer joins on
+`site`, overlapping networks, an empty site. All agreed with PostgreSQL at the first try, on 67f5450. Two more were
+[documented differences](../docs/sql.md#differences-from-postgresql), and it reported both.
 
 ## Late replies under starvation
 
