@@ -281,8 +281,10 @@ public final class Links {
                 await(contact);
                 return;
               }
+              // A handshake that drags is more often a busy site than a stalled one.
+              boolean isNews = contact.linked && !contact.doubted;
               suspect(contact);
-              if (!contact.doubted && patience.repliesArePrompt(loop.now())) {
+              if (isNews && patience.repliesArePrompt(loop.now())) {
                 // A stall closes no socket, so each neighbour would lose a query's time to it.
                 neighbours.audienceForDoubt().forEach(site -> sendDoubt(contact.site, site));
               }

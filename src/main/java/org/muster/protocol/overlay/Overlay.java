@@ -20,6 +20,7 @@ public final class Overlay {
   private static final int PROBED_EACH_TURN = 10;
 
   private static final int MOST_TURNS_UNPROBED = 6;
+  private static final long DIAL_GAP_MILLIS = 50;
 
   private final String self;
   private final Loop loop;
@@ -86,8 +87,7 @@ public final class Overlay {
       neighbours =
           current.find(self).map(member -> neighboursOf(member, current)).orElse(List.of());
       if (turns > 0) {
-        // A new neighbour may have given this peer up for gone, and be waiting for its call.
-        loop.execute(() -> neighbours.forEach(site -> links().check(site, Long.MAX_VALUE)));
+        neighbours.stream().filter(site -> !links().isLinked(site)).forEach(this::dialSoon);
       }
     }
     return neighbours;
@@ -124,6 +124,15 @@ public final class Overlay {
     }
     sites.remove(self);
     return List.copyOf(sites);
+  }
+
+  /**
+   * A new neighbour may have given this peer up for gone, and be waiting for its call. Both ends
+   * hear of a new roster at once, so each waits a random moment, or both would shake hands.
+   */
+  private void dialSoon(String site) {
+    long delay = loop.random().nextLong(DIAL_GAP_MILLIS * neighbours.size());
+    loop.schedule(delay, () -> links().check(site, Long.MAX_VALUE));
   }
 
   private void keepAlive() {

@@ -11,6 +11,7 @@ import org.muster.core.roster.Member;
 public final class Succession {
   private static final int HEIRS_CONSIDERED = 3;
   private static final int MOST_SECOND_LOOKS = 3;
+  private static final long HANDOVER_MILLIS = 15_000;
 
   private final Overlay overlay;
   private final int bits;
@@ -49,12 +50,22 @@ public final class Succession {
     return cells
         .owner(track, cell, _ -> true)
         .filter(first -> isFree.test(first.site()))
+        .map(first -> isWarm(first.site()) ? first : warmHeir(cells, isFree).orElse(first))
         .or(() -> linkedHeir(cells, isFree))
         .or(() -> cells.owner(track, cell, isFree))
         // A thin link is worse than any queue.
         .filter(Cells::isFast)
         .or(() -> cells.owner(track, cell, this::isEligible))
         .map(owner -> appoint(owner.site()));
+  }
+
+  /** An owner that is just back is busy with handshakes, so its heir stays on for a while. */
+  private Optional<Member> warmHeir(Cells cells, Predicate<String> isFree) {
+    return linkedHeir(cells, isFree.and(this::isWarm));
+  }
+
+  private boolean isWarm(String site) {
+    return !overlay.links().hasJustArrived(site, HANDOVER_MILLIS);
   }
 
   /** An heir that has dialled this peer knows better whether those before it are there. */
