@@ -2,6 +2,7 @@ package org.muster.protocol.overlay;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -84,10 +85,11 @@ public final class Overlay {
     Roster current = roster();
     if (current != neighboursRoster) {
       neighboursRoster = current;
+      Set<String> before = new HashSet<>(neighbours);
       neighbours =
           current.find(self).map(member -> neighboursOf(member, current)).orElse(List.of());
       if (turns > 0) {
-        neighbours.stream().filter(site -> !links().isLinked(site)).forEach(this::dialSoon);
+        neighbours.stream().filter(site -> !before.contains(site)).forEach(this::dialSoon);
       }
     }
     return neighbours;

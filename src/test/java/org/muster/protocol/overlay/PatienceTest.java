@@ -30,6 +30,24 @@ class PatienceTest {
     assertThat(patience.millis(bystander, 30_000)).isEqualTo(usual);
   }
 
+  @Test
+  void aBusyMomentIsForgottenEvenIfTheSiteIsNeverProbedAgain() {
+    long usual = patience.millis(one, 0);
+    patience.replied(one, 2_000, 0);
+    patience.replied(one, 2_500, 0);
+
+    assertThat(patience.millis(one, 60_000)).isLessThan(usual + 200);
+  }
+
+  @Test
+  void aPathThatHasGrownLongerIsRemembered() {
+    for (int probe = 0; probe < 100; probe++) {
+      patience.replied(one, 900, 1_000L * probe);
+    }
+
+    assertThat(patience.millis(one, 600_000)).isGreaterThan(1_200);
+  }
+
   private Contact linked(String site) {
     Contact contact = new Contact(site);
     contact.linked = true;
