@@ -37,6 +37,7 @@ final class Crowd {
   private static final long GROWTH_STEP_MILLIS = 1_250;
   private static final double SLOW_GROWTH = 0.03;
   private static final double FAST_GROWTH = 0.125;
+  private static final double SPEEDING_UP = 1.1;
 
   /** For each query that has ended, this many open ones may be judged by its speed. */
   private static final double MOST_EXTRAPOLATION = 3.5;
@@ -77,9 +78,8 @@ final class Crowd {
     if ((flooded || sitesAreBehind) && openByKey.size() >= LEAST_OPEN) {
       double usualDeadline =
           openByKey.values().stream().mapToLong(Open::deadlineMillis).average().orElseThrow();
-      double share = expectedMillis() / usualDeadline;
-      if ((share > allowedShare() && (flooded || looksLikeAFlood()))
-          || Math.min(share, longWaitMillis() / usualDeadline) > FULL_SHARE_OF_DEADLINE) {
+      if ((isTooLongFor(usualDeadline) && (flooded || looksLikeAFlood()))
+          || Math.min(expectedMillis(), longWaitMillis()) > FULL_SHARE_OF_DEADLINE * usualDeadline) {
         floodedUntil = now + MEMORY_MILLIS;
       }
     }
@@ -98,33 +98,44 @@ final class Crowd {
     forgetThePast();
     return loop.now() >= floodedUntil
         || openByKey.size() < LEAST_OPEN
-        || expectedMillis() < allowedShare() * remainingMillis;
-  }
-
-  private double allowedShare() {
-    return isOverUsual() ? SHORT_SHARE_OF_DEADLINE : LONG_SHARE_OF_DEADLINE;
+        || !isTooLongFor(remainingMillis);
   }
 
   boolean isOverUsual() {
     return openByKey.size() > USUAL_CROWD;
   }
 
+  private boolean isTooLongFor(double deadlineMillis) {
+    return isOverUsual()
+        ? expectedMillis() > SHORT_SHARE_OF_DEADLINE * deadlineMillis
+        : expectedMillis() > LONG_SHARE_OF_DEADLINE * deadlineMillis && isRateKnown();
+  }
+
   /**
    * While a queue builds up, sites work ahead on its newest queries and few end, so the rate looks
-   * several times lower than it is. So it does on cold peers. The usual crowd is not judged by it.
+   * several times lower than it is. So it does on cold peers.
    */
+  private boolean isRateKnown() {
+    return loop.now() - busySince() >= MEMORY_MILLIS
+        || openByKey.size() <= MOST_EXTRAPOLATION * endedSince(busySince());
+  }
+
   private boolean looksLikeAFlood() {
-    return isOverUsual()
-        ? keepsGrowing(SLOW_GROWTH)
-        : keepsGrowing(FAST_GROWTH) && openByKey.size() <= MOST_EXTRAPOLATION * endedWhileBusy();
+    return isOverUsual() ? keepsGrowing(SLOW_GROWTH) : keepsGrowing(FAST_GROWTH) && !isSpeedingUp();
+  }
+
+  private boolean isSpeedingUp() {
+    long half = GROWTH_STEPS * GROWTH_STEP_MILLIS / 2;
+    long lately = endedSince(loop.now() - half);
+    return lately > SPEEDING_UP * (endedSince(loop.now() - 2 * half) - lately);
   }
 
   private double expectedMillis() {
-    return (double) openByKey.size() * (loop.now() - busySince()) / Math.max(1, endedWhileBusy());
+    long from = busySince();
+    return (double) openByKey.size() * (loop.now() - from) / Math.max(1, endedSince(from));
   }
 
-  private long endedWhileBusy() {
-    long from = busySince();
+  private long endedSince(long from) {
     return endedAt.stream().filter(time -> time >= from).count();
   }
 

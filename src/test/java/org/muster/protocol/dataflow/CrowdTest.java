@@ -2,12 +2,14 @@ package org.muster.protocol.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.query.Query;
 import org.muster.testing.simulation.world.World;
 
@@ -50,6 +52,24 @@ class CrowdTest {
   void aPactThatIsSlowUntilItIsWarmIsNotFlooded() {
     flood(7);
     world.schedule(8_000, () -> serve(15, 1, () -> {}));
+    world.runFor(60_000);
+    assertThat(turnedAway).isZero();
+  }
+
+  /** The answers of each second, as 24 cold peers of full size gave them in three runs. */
+  @ParameterizedTest
+  @ValueSource(strings = {"0 3 0 0 3 6 7 9 17", "0 2 1 1 2 6 6 8 14", "0 0 3 0 3 4 11 21 13"})
+  void norIsOneThatWarmsUpByDegrees(String answersEachSecond) {
+    flood(10);
+    long at = 0;
+    for (String answers : Splitter.on(' ').split(answersEachSecond)) {
+      int count = Integer.parseInt(answers);
+      for (int answer = 1; answer <= count; answer++) {
+        world.schedule(at + 1_000L * answer / count, () -> end(1, () -> {}));
+      }
+      at += 1_000;
+    }
+    world.schedule(at, () -> serve(20, 1, () -> {}));
     world.runFor(60_000);
     assertThat(turnedAway).isZero();
   }
@@ -140,13 +160,17 @@ class CrowdTest {
     world.schedule(
         1_000L * atATime / perSecond,
         () -> {
-          for (int served = 0; served < atATime && !queue.isEmpty(); served++) {
+          end(atATime, afterEach);
+          serve(perSecond, atATime, afterEach);
+        });
+  }
+
+  private void end(int most, Runnable afterEach) {
+          for (int served = 0; served < most && !queue.isEmpty(); served++) {
             Waiting done = queue.remove();
             waits.accept(world.now() - done.since());
             crowd.ended(done.key(), true);
             afterEach.run();
           }
-          serve(perSecond, atATime, afterEach);
-        });
   }
 }
