@@ -79,7 +79,8 @@ final class Crowd {
       double usualDeadline =
           openByKey.values().stream().mapToLong(Open::deadlineMillis).average().orElseThrow();
       if ((isTooLongFor(usualDeadline) && (flooded || looksLikeAFlood()))
-          || Math.min(expectedMillis(), longWaitMillis()) > FULL_SHARE_OF_DEADLINE * usualDeadline) {
+          || Math.min(expectedMillis(), longWaitMillis())
+              > FULL_SHARE_OF_DEADLINE * usualDeadline) {
         floodedUntil = now + MEMORY_MILLIS;
       }
     }

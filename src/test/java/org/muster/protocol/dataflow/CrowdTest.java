@@ -166,11 +166,11 @@ class CrowdTest {
   }
 
   private void end(int most, Runnable afterEach) {
-          for (int served = 0; served < most && !queue.isEmpty(); served++) {
-            Waiting done = queue.remove();
-            waits.accept(world.now() - done.since());
-            crowd.ended(done.key(), true);
-            afterEach.run();
-          }
+    for (int served = 0; served < most && !queue.isEmpty(); served++) {
+      Waiting done = queue.remove();
+      waits.accept(world.now() - done.since());
+      crowd.ended(done.key(), true);
+      afterEach.run();
+    }
   }
 }
