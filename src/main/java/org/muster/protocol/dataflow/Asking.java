@@ -135,6 +135,7 @@ public final class Asking implements Cancellable {
 
   private void putAt(String root) {
     liveRoots.add(root);
+    // An echo shows that a root has taken the query on.
     wasTakenOn |= hasBeenPut && !context.keysAwaitingEcho().contains(query.getKey());
     hasBeenPut = true;
     awaitEcho(root);

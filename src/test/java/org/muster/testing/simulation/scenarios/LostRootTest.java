@@ -30,7 +30,8 @@ class LostRootTest {
     trial.world.runFor(500);
     Site root =
         trial.pact.sites().stream()
-            .filter(site -> !site.equals(asker) && site.counters().getOrDefault("roots_held", 0L) > 0)
+            .filter(
+                site -> !site.equals(asker) && site.counters().getOrDefault("roots_held", 0L) > 0)
             .findFirst()
             .orElseThrow();
     trial.faults.repairAfter(3_000, trial.faults.strike(root, Outage.PAUSE));
