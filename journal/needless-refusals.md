@@ -41,9 +41,21 @@ failed; comparing the figures showed it. I first blamed the [earlier understudie
 those back gave the very same figures. The rule is back. With only the asking stopped, the worst of six seeds had 99.959%; with the open
 repeats cancelled too, as before, 99.988%. `RestartsTest` now guards it.
 
+## After a partition
+
+The outside check then saw two cell-mates call each other unreachable for 6.5 s after a partition of 7 s had healed. That is
+when Linux retransmits: at 6.2 s, and next at 12.6 s. A silent link is dialled afresh after 6 s for just this reason, but the 6 s
+counted from the latest suspicion, which can be late in two ways.
+
+- A notice expects no reply, so TCP may back off for seconds before any call raises a suspicion.
+- One direction heals first. Its frames keep clearing the suspicion, while nothing gets out.
+
+Both were worked out from the code; the record does not say which it was. My first test passed without a fix, because
+**the simulator was too kind**: it capped the backoff at 3.2 s. With the cap gone, a test of each fails (`CallsTest`). Now the
+6 s count from when the link was last heard, and begin anew only once a probe has come back.
+
 ## Left as it is
 
-After a cut of a few seconds, TCP has backed off, and a link is dialled afresh only after 6 s. In 45 simulated cuts, questions
-that needed every site were refused with up to 4.0 s left after the healing. Dialling sooner would drop the queued rows of a
-link that is only congested, so I did not try it. For about a second after a partition, the outside check also saw answers leave
-out healthy sites (8 of 15,622), probably behind a custodian whose own links had not yet come back.
+After a cut of 3 to 6 s, questions may still wait about 3 s for TCP. Dialling sooner would drop the queued rows of a link that is
+only congested, so I did not try it. For about a second after a partition, the outside check also saw answers leave out healthy
+sites (8 of 15,622), probably behind a custodian whose own links had not yet come back.

@@ -23,13 +23,16 @@ final class Contact {
   long heardAt = NEVER;
   long hurriedAt = NEVER;
   long wantedAt;
-  long dialledAt;
   long suspectedAt;
 
   /** When it was first heard, or last came back from a real absence. */
   long arrivedAt;
 
-  int retries;
+  /** Its link is new, or a probe has come back on it since it was last suspected. */
+  boolean proven;
+
+  /** When it was last dialled, or its link last seemed to work. */
+  long triedSince;
 
   /** Those who wait for the outcome of a second look. */
   final List<Runnable> onlookers = new ArrayList<>(0);

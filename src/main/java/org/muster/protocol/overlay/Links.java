@@ -19,20 +19,15 @@ import org.muster.core.transport.Transport;
  * direct link is cut.
  */
 public final class Links {
-  /** TCP backs off for ever longer on a dead link, so a fresh dial sees a healed cut sooner. */
-  private static final long REDIAL_AFTER_MILLIS = 6_000;
-
   private static final long FORGET_AFTER_MILLIS = 60_000;
 
   /** A timer this late means that this peer was not running, so it could not have heard. */
   private static final long OWN_STALL_MILLIS = 100;
 
   /** A shorter silence may have been no more than a busy moment. */
-  private static final long ABSENCE_MILLIS = 3_000;
+  static final long ABSENCE_MILLIS = 3_000;
 
   private static final long LATELY_MILLIS = 15_000;
-  private static final long HURRY_MILLIS = 500;
-  private static final long UNTIMED = Long.MIN_VALUE;
 
   /** The layer above. */
   interface Listener {
@@ -53,6 +48,7 @@ public final class Links {
   private final Router router;
   private final Patience patience = new Patience();
   private final Tempo tempo;
+  private final Retries retries;
   private final Map<String, Contact> contacts = new LinkedHashMap<>();
 
   Links(
@@ -68,6 +64,7 @@ public final class Links {
     this.neighbours = new Neighbourhood(loop, neighbours, this::isLinked);
     this.router = new Router(self, loop, transport, inbound);
     this.tempo = new Tempo(loop);
+    this.retries = new Retries(loop, transport, router, this.neighbours, tempo);
   }
 
   void start() {
@@ -152,8 +149,7 @@ public final class Links {
       return false;
     }
     if (contact.onlookers.isEmpty()) {
-      redial(contact);
-      sendProbe(Route.direct(site), UNTIMED, List.of());
+      retries.redial(contact);
       Cancellable limit =
           loop.schedule(patience.millis(contact, loop.now()), contact::endSecondLook);
       contact.onlookers.add(limit::cancel);
@@ -164,9 +160,8 @@ public final class Links {
   /** Tries a suspected site now, rather than at its next retry, which may be seconds away. */
   void retryNow(String site) {
     Contact contact = contacts.get(site);
-    if (contact != null && contact.suspected && loop.now() - contact.hurriedAt >= HURRY_MILLIS) {
-      contact.hurriedAt = loop.now();
-      sendProbe(Route.direct(site), UNTIMED, List.of());
+    if (contact != null && contact.suspected) {
+      retries.hurry(contact);
     }
   }
 
@@ -201,15 +196,14 @@ public final class Links {
 
   void probe(String site, List<Long> calls) {
     if (site.equals(self)) {
-      sendProbe(Route.direct(self), UNTIMED, calls);
+      router.probe(Route.direct(self), Router.UNTIMED, calls);
       return;
     }
     Contact contact = wanted(site);
-    if (contact.route.relay() != null && loop.now() - contact.dialledAt > REDIAL_AFTER_MILLIS) {
-      redial(contact);
-      sendProbe(Route.direct(site), UNTIMED, List.of());
+    if (contact.route.relay() != null && retries.isRedialDue(contact)) {
+      retries.redial(contact);
     }
-    sendProbe(contact.route, contact.linked ? loop.now() : UNTIMED, calls);
+    router.probe(contact.route, contact.linked ? loop.now() : Router.UNTIMED, calls);
     await(contact);
   }
 
@@ -260,11 +254,6 @@ public final class Links {
     return contact;
   }
 
-  private void sendProbe(Route route, long sentAt, List<Long> calls) {
-    var probe = Frame.Probe.newBuilder().setSentAt(sentAt).addAllCalls(calls);
-    router.send(route, Frame.newBuilder().setProbe(probe).build(), Transport.URGENT, Router.IGNORE);
-  }
-
   private void await(Contact contact) {
     if (contact.awaited || contact.suspected) {
       return;
@@ -299,34 +288,8 @@ public final class Links {
     contact.suspected = true;
     contact.suspectedAt = loop.now();
     contact.route = Route.direct(contact.site);
-    contact.dialledAt = loop.now();
-    contact.retries = 0;
-    retry(contact);
+    retries.begin(contact);
     listener.suspected(contact.site);
-  }
-
-  private void retry(Contact contact) {
-    Absence absence = Absence.of(contact, loop.now(), transport, neighbours);
-    int retry = contact.retries++;
-    if (absence != Absence.STALLED && loop.now() - contact.dialledAt > REDIAL_AFTER_MILLIS) {
-      redial(contact);
-    }
-    if (absence.triesDirectly(retry)) {
-      sendProbe(Route.direct(contact.site), UNTIMED, List.of());
-    }
-    if (absence.triesRelay(retry)) {
-      anyLinkedNeighbour()
-          .ifPresent(relay -> sendProbe(new Route(contact.site, relay), UNTIMED, List.of()));
-    }
-    long gap = absence.gapMillisAfter(retry);
-    boolean recent = loop.now() - contact.suspectedAt < ABSENCE_MILLIS;
-    contact.timer = loop.schedule(recent ? tempo.quicken(gap) : gap, () -> retry(contact));
-  }
-
-  private void redial(Contact contact) {
-    transport.disconnect(contact.site);
-    contact.linked = false;
-    contact.dialledAt = loop.now();
   }
 
   private void sendDoubt(String about, String listener) {
@@ -363,6 +326,7 @@ public final class Links {
       Contact contact = contacts.computeIfAbsent(site, Contact::new);
       boolean wasLinked = contact.linked;
       contact.linked = true;
+      contact.proven |= !wasLinked;
       // Behind a relay, a direct frame shows only that the link works towards this peer.
       if (contact.route.relay() == null) {
         alive(contact, !wasLinked);
@@ -399,22 +363,23 @@ public final class Links {
         alive(contact, false);
       } else if (contact != null && route.relay() != null && contact.suspected) {
         // It has found a relay, which may be the only one that there is.
-        sendProbe(route, UNTIMED, List.of());
+        router.hail(route);
       } else if (contact != null
           && route.relay() == null
           && contact.route.relay() != null
           && frame.hasProbe()) {
         // A relay is one more peer that can fail, so leave it as soon as the direct link may work.
-        sendProbe(route, UNTIMED, List.of());
+        router.hail(route);
       }
       listener.received(route, frame);
     }
 
     /** A probe's reply proves its route in both directions. */
     private void answered(Contact contact, Route route, long sentAt) {
-      if (sentAt != UNTIMED && route.relay() == null) {
+      if (sentAt != Router.UNTIMED && route.relay() == null) {
         patience.replied(contact, loop.now() - sentAt, loop.now());
       }
+      contact.proven |= route.relay() == null;
       boolean better = contact.suspected || route.relay() == null;
       boolean moved = better && !route.equals(contact.route);
       if (moved) {
@@ -449,7 +414,7 @@ public final class Links {
       }
       contact.doubted = true;
       if (!contact.suspected && !contact.awaited) {
-        sendProbe(contact.route, loop.now(), List.of());
+        router.probe(contact.route, loop.now(), List.of());
         await(contact);
       }
     }

@@ -1,6 +1,7 @@
 package org.muster.protocol.overlay;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
 import java.util.Optional;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
@@ -12,6 +13,9 @@ import org.slf4j.LoggerFactory;
 /** Sends a frame along a route: to this peer itself, over a link, or wrapped for a relay. */
 final class Router {
   static final Runnable IGNORE = () -> {};
+
+  /** For a probe whose reply would say nothing of the round trip. */
+  static final long UNTIMED = Long.MIN_VALUE;
 
   private final String self;
   private final Loop loop;
@@ -44,6 +48,16 @@ final class Router {
       return transport.send(
           route.relay(), Frame.newBuilder().setToRelay(relayed).build(), order, left);
     }
+  }
+
+  void probe(Route route, long sentAt, List<Long> calls) {
+    var probe = Frame.Probe.newBuilder().setSentAt(sentAt).addAllCalls(calls);
+    send(route, Frame.newBuilder().setProbe(probe).build(), Transport.URGENT, IGNORE);
+  }
+
+  /** Asks only whether the route works. */
+  void hail(Route route) {
+    probe(route, UNTIMED, List.of());
   }
 
   /** Passes on a frame for which this peer is the relay. */

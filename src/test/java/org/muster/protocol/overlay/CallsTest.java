@@ -199,6 +199,32 @@ class CallsTest {
     assertThat(events).endsWith("replied");
   }
 
+  /** A notice expects no reply, so TCP backs off for long before anybody is suspected. */
+  @Test
+  void aLinkThatBackedOffUnnoticedIsUsedSoonAfterItsCutHeals() {
+    Cancellable cut = cutWithNoWayAround();
+    overlay(caller).calls().notice(callee, ECHO, BytesValue.getDefaultInstance());
+    world.runFor(5_500);
+    call(10);
+    world.runFor(1_500);
+    cut.cancel();
+    world.runFor(2_500);
+    assertThat(events).endsWith("replied");
+  }
+
+  /** The callee's frames get through first, and keep clearing the caller's suspicion. */
+  @Test
+  void aLinkThatIsStillBackedOffInOneDirectionIsUsedSoonAfterItsCutHeals() {
+    Cancellable cut = cutWithNoWayAround();
+    call(10);
+    world.runFor(1_000);
+    overlay(callee).links().check(caller, 0);
+    world.runFor(6_000);
+    cut.cancel();
+    world.runFor(3_000);
+    assertThat(events).endsWith("replied");
+  }
+
   @Test
   void workIsDroppedWhenItsCallerCancelsOrDies() {
     workMillis = 100_000;
@@ -212,6 +238,14 @@ class CallsTest {
     world.runFor(15_000);
     assertThat(events).containsExactly("abandoned", "abandoned");
     assertThat(overlay(callee).calls().held()).isZero();
+  }
+
+  /** Only the direct link heals. */
+  private Cancellable cutWithNoWayAround() {
+    hosts.keySet().stream()
+        .filter(site -> !site.equals(caller))
+        .forEach(site -> world.network().cutPair(site, callee));
+    return world.network().cutPair(caller, callee);
   }
 
   private void start(String site) {

@@ -11,7 +11,6 @@ import org.muster.core.transport.Frame;
 final class Wire {
   private static final int BUFFER_BYTES = 256 << 10;
   private static final int FIRST_RETRY_MILLIS = 200;
-  private static final int LONGEST_RETRY_MILLIS = 3200;
   private static final int GIVE_UP_MILLIS = 60_000;
   private static final int LONGEST_REORDERING_MILLIS = 2000;
 
@@ -103,7 +102,7 @@ final class Wire {
               land(stuck.remove());
             }
           } else if (network.events.now() < giveUpAt && !severed) {
-            retryAfter(Math.min(2 * waitMillis, LONGEST_RETRY_MILLIS), giveUpAt);
+            retryAfter(2 * waitMillis, giveUpAt);
           } else if (sender.uses(this)) {
             sender.transport.lose(sender);
           }
