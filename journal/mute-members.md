@@ -63,10 +63,14 @@ A custodian that has promised a seal is at work on many rows, and still gets its
 ## A custodian that seals and then hangs
 
 The root had no way to tell whom a round was waiting for. Partition 0 has, since it runs every stage. If the cells sealed
-promptly and the round has run for a fifth of the deadline, the root asks it. If just one custodian owes a slice of the earliest
+promptly and the round has run for three tenths of the deadline, the root asks it. If just one custodian owes a slice of the earliest
 stage, that one is replaced; if none does, partition 0's own is. The old round runs on, and may still win. A round may be merely
 heavy, so this is done once for a query, and not in a busy pact. `LostCustodianTest` hangs an engine after its seal, after its
 first slice, and at the root. All three questions were refused, and now cover every site.
+
+At first the root asked after a fifth of the deadline. In the surge of `simulate attack --sites 300` it then blamed healthy
+reducers 7, 26 and 4 times on three of six seeds. At three tenths it blames none on those seeds. Much later, and the hung site's
+own contribution, which is kept for 8 s, would be gone.
 
 ## What is left
 

@@ -102,7 +102,7 @@ asked again, and a custodian never asked a member that it heard of after the que
 Neither came back on that seed. **Seed 10 then had another, which is not explained.** Just after all peers had been
 killed and started again, a question with 6 s called two running sites unreachable, and was refused with 10 of 13. A
 question at the same peer 0.6 s later covered all 13. Three more refusals in those two runs were followed by a whole
-answer at most 1.3 s before their deadlines.
+answer at most 1.3 s before their deadlines. [Refusals like these](needless-refusals.md) were later reproduced, and fixed.
 
 ## Judging refusals
 

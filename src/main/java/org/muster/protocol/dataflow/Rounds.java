@@ -263,7 +263,8 @@ final class Rounds implements Cancellable {
     }
     if (lineup.prompt) {
       ReduceRequest inquiry = request.setPartition(0).clearSlices().setInquiry(true).build();
-      long patience = Math.max(LEAST_PATIENCE_MILLIS, query.getTerms().getDeadlineMillis() / 5);
+      long patience =
+          Math.max(LEAST_PATIENCE_MILLIS, query.getTerms().getDeadlineMillis() * 3 / 10);
       calls.add(context.loop().schedule(patience, () -> findHoldup(lineup, inquiry)));
     }
   }
