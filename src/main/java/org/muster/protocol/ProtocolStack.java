@@ -67,6 +67,8 @@ public final class ProtocolStack {
   }
 
   /**
+   * Starts every part of the protocol.
+   *
    * @param contacts addresses to try when too few of the members that this peer knows reply
    */
   public void start(List<String> contacts) {

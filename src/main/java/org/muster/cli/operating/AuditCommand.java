@@ -65,7 +65,8 @@ public final class AuditCommand implements Callable<Integer> {
     if (entry.receipts() != null) {
       text.append(" the rows of %d sites".formatted(entry.receipts().size()));
     }
-    if (entry.release() instanceof AuditEntry.Release release) {
+    AuditEntry.Release release = entry.release();
+    if (release != null) {
       text.append(" %,d bytes of snapshot %s".formatted(release.bytes(), release.snapshot()));
       for (AuditEntry.Output output : release.outputs()) {
         text.append(

@@ -41,6 +41,8 @@ public final class Shell {
   }
 
   /**
+   * Reads and runs statements until the user leaves.
+   *
    * @param terms its SQL is ignored
    */
   public static void run(MusterClient client, Question terms) throws IOException {

@@ -10,6 +10,8 @@ public interface RecordSink {
   void skipped();
 
   /**
+   * Tells of input that could not be read.
+   *
    * @param place a file and line, or a sender and byte
    */
   void malformed(String place, MalformedException problem);

@@ -81,10 +81,11 @@ public final class Retention {
     long stored = 0;
     for (Table table : StoredTables.LOGS) {
       String sql =
-          "SELECT sum(count) FROM pragma_storage_info('%s') WHERE segment_type = 'TIMESTAMP'";
-      stored += Database.number(snapshot.connection(), sql.formatted(Schema.name(table))).orElse(0);
+          "SELECT sum(count) FROM pragma_storage_info('%s') WHERE segment_type = 'TIMESTAMP'"
+              .formatted(Schema.name(table));
+      stored += Database.number(snapshot.connection(), sql).orElse(0);
     }
-    return overLogs(snapshot, "count(*)", "true").orElse(0) / Math.max(1.0, stored);
+    return overLogs(snapshot, "count(*)", "true").orElse(0) / (double) Math.max(1, stored);
   }
 
   /** A snapshot keeps its ID unless something really is dropped. */

@@ -62,7 +62,7 @@ final class Crowd {
 
   boolean hasRoom(long remainingMillis) {
     open.forgetThePast();
-    return !isFlooded() || open.size() < LEAST_OPEN || !isTooLongFor(remainingMillis);
+    return !isFlooded() || open.size() < LEAST_OPEN || !isTooLongFor((double) remainingMillis);
   }
 
   boolean isOverUsual() {
@@ -87,7 +87,7 @@ final class Crowd {
 
   /** Not by the very oldest: that may be a query whose end this peer did not hear of. */
   private boolean isFull(double deadlineMillis) {
-    return Math.min(open.expectedMillis(), open.ageMillis(LEAST_OPEN))
+    return Math.min(open.expectedMillis(), (double) open.ageMillis(LEAST_OPEN))
         > FULL_SHARE_OF_DEADLINE * deadlineMillis;
   }
 }

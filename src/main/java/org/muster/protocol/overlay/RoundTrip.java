@@ -32,7 +32,7 @@ final class RoundTrip {
     double excess = millis - smoothedMillis;
     variationMillis += (Math.abs(excess) - variationMillis) / 4;
     smoothedMillis += excess / 8;
-    pathMillis = Math.min(millis, pathMillis + RISE * (millis - pathMillis));
+    pathMillis = Math.min((double) millis, pathMillis + RISE * (millis - pathMillis));
     return excess;
   }
 

@@ -28,6 +28,8 @@ final class Announcer {
   private @Nullable Announcement lastAnnouncement;
 
   /**
+   * Sends nothing until it is started, or asked to announce.
+   *
    * @param earlierNotes hears what the witnesses held before
    */
   Announcer(

@@ -24,7 +24,9 @@ public final class ClientTls {
    */
   public static Optional<SslContext> forServer(HostAndPort listen, SiteConfiguration.Api api)
       throws IOException {
-    if (api.tlsCertificate() instanceof Path certificate && api.tlsKey() instanceof Path key) {
+    Path certificate = api.tlsCertificate();
+    Path key = api.tlsKey();
+    if (certificate != null && key != null) {
       try {
         return Optional.of(
             SslContextBuilder.forServer(certificate.toFile(), key.toFile())

@@ -23,6 +23,8 @@ public final class Routes implements RequestRouter {
   private static final long SMALL_BODY_BYTES = 256 << 10;
 
   /**
+   * A request that has found its route.
+   *
    * @param parameter the path's last part
    */
   public record Call(Exchange exchange, Caller caller, String parameter) {}

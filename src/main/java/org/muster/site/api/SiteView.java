@@ -7,6 +7,8 @@ import org.muster.core.roster.Roster;
 /** The running peer, as its operator sees it. Thread-safe; no method blocks. */
 public interface SiteView {
   /**
+   * Where this site stands in the pact.
+   *
    * @param ready joined, and caught up on the roster and on answers
    * @param recovering its own logs went back in time, and the loss is not yet accepted
    */

@@ -16,6 +16,8 @@ public record Vitals(String site, Standing standing, Network network, Storage st
   private static final double LEAST_FREE_SHARE = 0.05;
 
   /**
+   * The site as a member.
+   *
    * @param address where the roster says that this site listens; empty once it has departed
    * @param rollCall the last one held for this peer's start, while it has not reached a majority
    */
@@ -27,12 +29,16 @@ public record Vitals(String site, Standing standing, Network network, Storage st
       Optional<Tally> rollCall) {}
 
   /**
+   * What the links tell about this site.
+   *
    * @param clocksAheadMillis for each linked site, its clock less this one's
    * @param portUnreachable other members were asked to dial this one, and none did
    */
   public record Network(List<Long> clocksAheadMillis, boolean portUnreachable) {}
 
   /**
+   * The logs, and the disk that holds them.
+   *
    * @param newestRecordAge empty if the site holds no log record
    * @param failingSources the name and the trouble of each log source that is held up
    */

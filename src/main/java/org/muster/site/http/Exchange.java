@@ -132,6 +132,8 @@ public final class Exchange {
   }
 
   /**
+   * Sends the last event of a stream.
+   *
    * @param json on one line
    */
   public void endEvents(String name, ByteString json) {

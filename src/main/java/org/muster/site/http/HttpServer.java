@@ -23,6 +23,8 @@ public final class HttpServer implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 1024;
 
   /**
+   * What the server is started with.
+   *
    * @param spoolFolder where large bodies wait
    * @param patience how long a client may take over a request's headers. A connection is reused for
    *     twice as long, and may be idle for four times as long

@@ -26,6 +26,7 @@ import org.muster.site.api.Questions;
 import org.muster.site.api.Verdict;
 
 /** Takes a client's question through the planner, onto the loop, and back. */
+@SuppressWarnings("UndefinedEquals") // A future is equal only to itself, which is what is meant.
 final class PeerQuestions implements Questions {
   private static final long PROGRESS_EVERY_MILLIS = 200;
 

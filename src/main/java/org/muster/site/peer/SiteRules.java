@@ -65,8 +65,8 @@ final class SiteRules {
     List<String> networks = requireNonNullElse(rules.ownNetworks(), List.of());
     return new OwnHosts(
         networks.stream().map(IpNetwork::parse).toList(),
-        rules.ownSubnets() instanceof String lengths
-            ? Grain.Subnets.parse(lengths)
+        rules.ownSubnets() != null
+            ? Grain.Subnets.parse(rules.ownSubnets())
             : OwnHosts.NONE.finest());
   }
 

@@ -109,7 +109,8 @@ public final class Bookkeeper implements AutoCloseable {
 
   private void charge(Question question, AuditEntry entry) {
     recent.charge(question, Resource.WORK_MILLIS, entry.workMillis());
-    if (entry.release() instanceof Release release) {
+    Release release = entry.release();
+    if (release != null) {
       recent.charge(question, Resource.BYTES, release.bytes());
       for (Output output : release.outputs()) {
         recent.charge(question, Resource.parse(output.detail()), output.rows());

@@ -135,8 +135,10 @@ final class Examination implements Cancellable {
     for (Map.Entry<Resource, Long> amount : taken.entrySet()) {
       long limit = allowed(amount.getKey());
       if (amount.getValue() > limit) {
-        String reason = "it would take %d %s, and may have %d";
-        decline(new Declined(reason.formatted(amount.getValue(), amount.getKey().key(), limit)));
+        decline(
+            new Declined(
+                "it would take %d %s, and may have %d"
+                    .formatted(amount.getValue(), amount.getKey().key(), limit)));
         return;
       }
     }

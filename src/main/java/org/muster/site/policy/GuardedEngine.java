@@ -16,6 +16,8 @@ public final class GuardedEngine extends ContributionFilter {
   /** Runs a plan on the site's logs. */
   public interface Scanner {
     /**
+     * Computes this site's part of a query.
+     *
      * @param started called on any thread, when the work has left the queue
      */
     Cancellable contribute(Query query, Runnable started, Consumer<Contribution> done);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.Immutable;
 import java.util.EnumSet;
 import java.util.Map;
 
@@ -22,8 +23,11 @@ public record Policy(
     boolean quotesData) {
 
   /**
+   * How much of a resource may be taken.
+   *
    * @param perHour for each asking site, over the last sixty minutes
    */
+  @Immutable
   public record Allowance(long perQuery, long perHour) {
     static final Allowance UNLIMITED = new Allowance(Long.MAX_VALUE, Long.MAX_VALUE);
 

@@ -15,6 +15,7 @@ import org.muster.core.runtime.Loop;
  * its key. When it is forgotten, its issue time becomes its asker's <em>floor</em>, and nothing
  * that the same asker issued at or before that is served again.
  */
+@SuppressWarnings("EnumOrdinal") // Indexes arrays that never leave memory.
 final class RecentQuestions {
   static final long HOUR_MILLIS = TimeUnit.HOURS.toMillis(1);
 

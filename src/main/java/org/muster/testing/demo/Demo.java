@@ -24,20 +24,6 @@ public final class Demo {
   /** With fewer, losing three sites would take coverage below what the question demands. */
   public static final int FEWEST_SITES = 12;
 
-  private static final String FLAGSHIP =
-      """
-      WITH widespread AS (
-        SELECT src_ip FROM flows
-        WHERE ts >= now() - INTERVAL '15' MINUTE
-        GROUP BY src_ip HAVING count(DISTINCT site) > %d)
-      SELECT subnet(f.src_ip, 24) AS net, count(DISTINCT f.src_ip) AS sources,
-             sum(f.bytes) AS total_bytes
-      FROM flows f JOIN widespread w ON w.src_ip = f.src_ip
-      WHERE f.ts >= now() - INTERVAL '15' MINUTE
-        AND EXISTS (SELECT 1 FROM blocklist b
-                    WHERE b.site = f.site AND ip_in(f.src_ip, b.network))
-      GROUP BY 1 ORDER BY total_bytes DESC, net LIMIT 10""";
-
   private final TestPact pact;
   private final PrintWriter out;
   private final boolean terminal;
@@ -57,7 +43,7 @@ public final class Demo {
     paused = pact.sites().subList(sites - victims, sites);
     // The question asks for more than 40 sites. Of 48, 44 are left to answer it.
     int threshold = Math.min(40, (sites - 2 * victims) * 40 / 44);
-    flagship = Question.of(FLAGSHIP.formatted(threshold)).withMinCoverage(0.75);
+    flagship = Question.of(flagshipSql(threshold)).withMinCoverage(0.75);
   }
 
   public void run() throws IOException {
@@ -144,5 +130,21 @@ public final class Demo {
 
   private static String names(List<PactSite> sites) {
     return sites.stream().map(PactSite::site).collect(joining(", "));
+  }
+
+  private static String flagshipSql(int threshold) {
+    return """
+      WITH widespread AS (
+        SELECT src_ip FROM flows
+        WHERE ts >= now() - INTERVAL '15' MINUTE
+        GROUP BY src_ip HAVING count(DISTINCT site) > %d)
+      SELECT subnet(f.src_ip, 24) AS net, count(DISTINCT f.src_ip) AS sources,
+             sum(f.bytes) AS total_bytes
+      FROM flows f JOIN widespread w ON w.src_ip = f.src_ip
+      WHERE f.ts >= now() - INTERVAL '15' MINUTE
+        AND EXISTS (SELECT 1 FROM blocklist b
+                    WHERE b.site = f.site AND ip_in(f.src_ip, b.network))
+      GROUP BY 1 ORDER BY total_bytes DESC, net LIMIT 10"""
+        .formatted(threshold);
   }
 }

@@ -16,6 +16,7 @@ import static org.muster.data.engine.Plans.exchange;
 import static org.muster.data.engine.Plans.filter;
 import static org.muster.data.engine.Plans.join;
 import static org.muster.data.engine.Plans.literal;
+import static org.muster.data.engine.Plans.literalRows;
 import static org.muster.data.engine.Plans.measure;
 import static org.muster.data.engine.Plans.plan;
 import static org.muster.data.engine.Plans.project;
@@ -23,7 +24,6 @@ import static org.muster.data.engine.Plans.receive;
 import static org.muster.data.engine.Plans.scan;
 import static org.muster.data.engine.Plans.sort;
 import static org.muster.data.engine.Plans.types;
-import static org.muster.data.engine.Plans.values;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
@@ -124,7 +124,7 @@ class DuckDbEngineTest {
             aggregate(receive(2), List.of(), measure(BIGINT, Function.SUM, 0)),
             types(BIGINT),
             exchange(0, scan(Table.FLOWS, 3), types(INET), 0).setSpreadAgainst(1),
-            exchange(0, values(types(INET), List.of(HOT.toString())), types(INET), 0),
+            exchange(0, literalRows(types(INET), List.of(HOT.toString())), types(INET), 0),
             exchange(
                 1, aggregate(pairs, List.of(), measure(BIGINT, Function.COUNT)), types(BIGINT)));
     Query query = Query.newBuilder().setPlan(plan).build();
@@ -146,8 +146,8 @@ class DuckDbEngineTest {
   @Test
   void addressesMeetTheirNetworksByPrefixOrByBroadcast() {
     Relation addresses =
-        values(types(INET), List.of("10.1.15.9", "10.1.16.9", "2001:db8:1:ffff::1", "null"));
-    Relation networks = values(types(CIDR), List.of("10.1.0.0/20", "2001:db8:1::/48"));
+        literalRows(types(INET), List.of("10.1.15.9", "10.1.16.9", "2001:db8:1:ffff::1", "null"));
+    Relation networks = literalRows(types(CIDR), List.of("10.1.0.0/20", "2001:db8:1::/48"));
     Relation listed =
         join(
             Join.Kind.SEMI,
@@ -206,7 +206,7 @@ class DuckDbEngineTest {
   void aSiteThatLagsIsStale() {
     Query.Builder query =
         Query.newBuilder()
-            .setPlan(plan(values(types(INTEGER), List.of()), types(INTEGER)))
+            .setPlan(plan(literalRows(types(INTEGER), List.of()), types(INTEGER)))
             .setTerms(Terms.newBuilder().setMaxLagMillis(1000));
     assertThat(pact.contribute(0, query.setAsOfMillis(FLOWS + 999).build()).hasRows()).isTrue();
     assertThat(pact.contribute(0, query.setAsOfMillis(FLOWS + 1000).build()).getAbsent())
@@ -258,7 +258,7 @@ class DuckDbEngineTest {
               pact.engine(1).contribute(query, results::add));
       Thread.sleep(pauseMillis);
       work.forEach(Cancellable::cancel);
-      assertThat(pact.run(plan(values(types(INTEGER), List.of("1")), types(INTEGER)), 1))
+      assertThat(pact.run(plan(literalRows(types(INTEGER), List.of("1")), types(INTEGER)), 1))
           .isEqualTo("[[1]]");
     }
     assertThat(results).isEmpty();

@@ -50,6 +50,7 @@ import org.muster.data.synthetic.SiteLogs;
  * With 47 sites, the later stages get about as many rows and batches as one reducer of a pact of
  * 3,000 does.
  */
+@SuppressWarnings("EnumOrdinal") // Indexes an array of totals.
 public final class EngineBenchmark {
   private static final long ORIGIN_MILLIS = 4_000_000_000_000L;
   private static final Layout ONE = Layout.newBuilder().setPartitions(1).build();

@@ -18,6 +18,7 @@ import static org.muster.data.engine.Plans.call;
 import static org.muster.data.engine.Plans.column;
 import static org.muster.data.engine.Plans.exchange;
 import static org.muster.data.engine.Plans.literal;
+import static org.muster.data.engine.Plans.literalRows;
 import static org.muster.data.engine.Plans.measure;
 import static org.muster.data.engine.Plans.plan;
 import static org.muster.data.engine.Plans.project;
@@ -25,7 +26,6 @@ import static org.muster.data.engine.Plans.receive;
 import static org.muster.data.engine.Plans.sort;
 import static org.muster.data.engine.Plans.type;
 import static org.muster.data.engine.Plans.types;
-import static org.muster.data.engine.Plans.values;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -50,7 +50,7 @@ class ExpressionTest extends OnOneEmptySite {
             BOOLEAN, INTEGER, BIGINT, HUGEINT, DOUBLE, TEXT, TIMESTAMP, INTERVAL, INET, CIDR, DATE,
             DECIMAL);
     Relation rows =
-        values(
+        literalRows(
             types,
             List.of(
                 "true -5 -9223372036854775808 -170141183460469231731687303715884105727 0.5 a-text-that-is-not-inlined'é 1000 90061500000 ffff::1 10.0.0.0/8 1 12",
@@ -145,7 +145,7 @@ class ExpressionTest extends OnOneEmptySite {
 
   @Test
   void windowsSeeWholeAddresses() {
-    Relation rows = values(types(INET), List.of("::1", "9.0.0.1", "1.0.0.1"));
+    Relation rows = literalRows(types(INET), List.of("::1", "9.0.0.1", "1.0.0.1"));
     WindowCall.Builder ordered =
         WindowCall.newBuilder().setType(type(INET)).addOrderBy(SortKey.getDefaultInstance());
     Window.Builder window =
@@ -187,7 +187,7 @@ class ExpressionTest extends OnOneEmptySite {
   }
 
   private String evaluate(Expression expression) {
-    Relation row = project(values(types(INTEGER), List.of("1")), expression);
+    Relation row = project(literalRows(types(INTEGER), List.of("1")), expression);
     String rows = pact.run(plan(row, List.of(expression.getType())), 1);
     return rows.substring(2, rows.length() - 2);
   }

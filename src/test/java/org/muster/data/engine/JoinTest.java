@@ -10,12 +10,12 @@ import static org.muster.data.engine.Plans.column;
 import static org.muster.data.engine.Plans.exchange;
 import static org.muster.data.engine.Plans.join;
 import static org.muster.data.engine.Plans.literal;
+import static org.muster.data.engine.Plans.literalRows;
 import static org.muster.data.engine.Plans.plan;
 import static org.muster.data.engine.Plans.receive;
 import static org.muster.data.engine.Plans.sort;
 import static org.muster.data.engine.Plans.type;
 import static org.muster.data.engine.Plans.types;
-import static org.muster.data.engine.Plans.values;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -64,8 +64,8 @@ class JoinTest extends OnOneEmptySite {
 
   @Test
   void anAntiJoinKeepsRowsWhoseKeyIsNull() {
-    Relation left = values(types(INET), List.of("null", "::1", "::2"));
-    Relation right = values(types(INET), List.of("null", "::1"));
+    Relation left = literalRows(types(INET), List.of("null", "::1", "::2"));
+    Relation right = literalRows(types(INET), List.of("null", "::1"));
     Expression equal = call(BOOLEAN, Operator.EQUAL, column(0), column(1));
     assertThat(pact.run(plan(sort(join(Join.Kind.ANTI, left, right, equal), 0), types(INET)), 1))
         .isEqualTo("[[\"::2\"],[null]]");
@@ -103,8 +103,8 @@ class JoinTest extends OnOneEmptySite {
         plan(
             join(kind, receive(0), receive(1), condition),
             types,
-            exchange(0, values(leftTypes, left), leftTypes),
-            exchange(0, values(rightTypes, right), rightTypes));
+            exchange(0, literalRows(leftTypes, left), leftTypes),
+            exchange(0, literalRows(rightTypes, right), rightTypes));
 
     List<String> actual = new ArrayList<>();
     for (JsonNode row : new ObjectMapper().readTree(pact.run(plan, 1))) {

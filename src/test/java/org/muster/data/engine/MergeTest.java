@@ -11,6 +11,7 @@ import static org.muster.core.plan.Type.Kind.TIMESTAMP;
 import static org.muster.data.engine.Plans.aggregate;
 import static org.muster.data.engine.Plans.column;
 import static org.muster.data.engine.Plans.exchange;
+import static org.muster.data.engine.Plans.literalRows;
 import static org.muster.data.engine.Plans.measure;
 import static org.muster.data.engine.Plans.plan;
 import static org.muster.data.engine.Plans.project;
@@ -18,7 +19,6 @@ import static org.muster.data.engine.Plans.receive;
 import static org.muster.data.engine.Plans.scan;
 import static org.muster.data.engine.Plans.sort;
 import static org.muster.data.engine.Plans.types;
-import static org.muster.data.engine.Plans.values;
 
 import java.io.IOException;
 import java.math.BigInteger;
@@ -75,7 +75,7 @@ class MergeTest {
               sometimes(random.nextBoolean()),
               sometimes(random.nextBoolean())));
     }
-    Exchange.Builder sent = exchange(0, values(types, rows), types, 0);
+    Exchange.Builder sent = exchange(0, literalRows(types, rows), types, 0);
     Relation merged = aggregate(receive(0), List.of(0, 1), measures);
     Expression[] same =
         IntStream.range(0, types.size()).mapToObj(Plans::column).toArray(Expression[]::new);
@@ -139,7 +139,7 @@ class MergeTest {
         plan(
             aggregate(receive(0), List.of(0), measure(BIGINT, Function.SUM, 1)),
             types,
-            exchange(0, values(types, List.of("true " + Long.MAX_VALUE, "true 1")), types));
+            exchange(0, literalRows(types, List.of("true " + Long.MAX_VALUE, "true 1")), types));
     try (LocalPact pact = new LocalPact(directory, 1)) {
       assertThatThrownBy(() -> pact.run(plan, 1))
           .isInstanceOf(QueryException.class)

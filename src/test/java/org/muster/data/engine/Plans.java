@@ -83,7 +83,7 @@ final class Plans {
   }
 
   /** Each row's values are separated by spaces. */
-  static Relation values(List<Type> types, List<String> rows) {
+  static Relation literalRows(List<Type> types, List<String> rows) {
     Values.Builder values = Values.newBuilder().addAllTypes(types);
     for (String row : rows) {
       String[] cells = row.split(" ", -1);

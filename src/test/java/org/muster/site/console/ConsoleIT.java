@@ -100,11 +100,9 @@ class ConsoleIT {
   void textStaysTextAndNumbersKeepTheirDigits() throws Exception {
     String markup = "<img src=x onerror=alert(1)>";
     String batch =
-        "ts,src_ip,dst_ip,src_port,dst_port,proto,action,rule\n%s,192.0.2.1,192.0.2.2,,,6,deny,%s\n";
-    pact.site(1)
-        .client()
-        .ingest(
-            "firewall", BodyPublishers.ofString(batch.formatted(Instant.now(), markup)), "markup");
+        "ts,src_ip,dst_ip,src_port,dst_port,proto,action,rule\n%s,192.0.2.1,192.0.2.2,,,6,deny,%s\n"
+            .formatted(Instant.now(), markup);
+    pact.site(1).client().ingest("firewall", BodyPublishers.ofString(batch), "markup");
 
     ask("SELECT rule, 9007199254740993 AS n FROM firewall WHERE rule LIKE '<%'");
     see("#view", markup + " 9007199254740993");

@@ -191,8 +191,9 @@ class SiteRulesIT {
     Path key = folder.resolve("api.key");
     Path certificate = folder.resolve("api.pem");
     String request =
-        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost -keyout %s -out %s";
-    Launcher.run(Map.of(), List.of("sh", "-c", request.formatted(key, certificate)));
+        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost -keyout %s -out %s"
+            .formatted(key, certificate);
+    Launcher.run(Map.of(), List.of("sh", "-c", request));
     edit(
         file,
         "# tls\n",

@@ -32,6 +32,7 @@ import org.muster.testing.testpact.PactDesign;
 import org.muster.testing.testpact.TestPact;
 
 /** Real clients ask a running pact of five, of which one is down, and get what HTTP gets. */
+@SuppressWarnings("TimeInStaticInitializer") // The logs end when this one run begins.
 class PostgresClientsIT {
   private static final String NODE_POSTGRES = "pg@8.23.1";
   private static final String COVERAGE = "covers 4 of 5 sites (80.0%); 1 missing: site-0004";

@@ -281,10 +281,9 @@ class PostgresServerTest {
     Path certificate = folder.resolve("certificate.pem");
     Path key = folder.resolve("key.pem");
     String openssl =
-        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=peer -addext subjectAltName=IP:127.0.0.1 -out %s -keyout %s";
-    assertThat(
-            new ProcessBuilder("sh", "-c", openssl.formatted(certificate, key)).start().waitFor())
-        .isZero();
+        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=peer -addext subjectAltName=IP:127.0.0.1 -out %s -keyout %s"
+            .formatted(certificate, key);
+    assertThat(new ProcessBuilder("sh", "-c", openssl).start().waitFor()).isZero();
     HostAndPort address = HostAndPort.fromParts("127.0.0.1", 0);
     server.close();
     server =

@@ -21,8 +21,14 @@ import org.muster.data.synthetic.SiteLogs;
  * by hand for it. It has one thread, so that no CPU goes on waiting.
  */
 final class PooledDuckDb {
-  private static final String FLAGSHIP =
-      """
+
+  private PooledDuckDb() {}
+
+  static Contender.Session open(Contest contest, Path file) throws SQLException {
+    DuckDBConnection connection =
+        DriverManager.getConnection("jdbc:duckdb:" + file).unwrap(DuckDBConnection.class);
+    String sql =
+        """
       WITH by_site AS MATERIALIZED (
         SELECT site, family, high, low, sum(bytes) AS bytes FROM flows
         WHERE ts >= make_timestamp_ms(%d) GROUP BY ALL),
@@ -37,17 +43,10 @@ final class PooledDuckDb {
         FROM masked SEMI JOIN blocklist USING (site, family, bits, network_high, network_low))
       SELECT family, high >> 16 << 16 AS net_high, CASE family WHEN 4 THEN low >> 8 << 8 ELSE 0 END AS net_low,
         count(DISTINCT (high, low)), sum(bytes) AS total_bytes
-      FROM listed GROUP BY ALL ORDER BY total_bytes DESC, family, net_high, net_low LIMIT 100""";
-
-  private PooledDuckDb() {}
-
-  static Contender.Session open(Contest contest, Path file) throws SQLException {
-    DuckDBConnection connection =
-        DriverManager.getConnection("jdbc:duckdb:" + file).unwrap(DuckDBConnection.class);
-    String sql =
-        FLAGSHIP.formatted(
-            contest.asOf().minusSeconds(Contest.WINDOW_SECONDS).toEpochMilli(),
-            contest.flagship().threshold());
+      FROM listed GROUP BY ALL ORDER BY total_bytes DESC, family, net_high, net_low LIMIT 100"""
+            .formatted(
+                contest.asOf().minusSeconds(Contest.WINDOW_SECONDS).toEpochMilli(),
+                contest.flagship().threshold());
     try (Statement statement = connection.createStatement()) {
       statement.execute(
           """

@@ -13,6 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One socket of a link, from the end of its greeting until it closes. */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty tells the handlers of every failure.
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 

@@ -18,6 +18,7 @@ import org.muster.core.runtime.netty.EventLoops;
 import org.muster.core.runtime.netty.NettyLoop;
 
 /** One attempt to reach a peer and greet it. */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty tells the handlers of every failure.
 final class Dial implements Cancellable {
   /** The other machine's kernel answers this, however busy its peer is. */
   private static final int CONNECT_MILLIS = 2_000;

@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
  * The exchange of hellos on a new socket. The accepting end says nothing about itself until the
  * dialler has proved that it is a member.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty tells the handlers of every failure.
 final class Greeting extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(Greeting.class);
 

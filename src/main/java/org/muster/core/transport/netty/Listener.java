@@ -21,6 +21,7 @@ import org.muster.core.runtime.netty.EventLoops;
 import org.muster.core.runtime.netty.NettyLoop;
 
 /** The peer's port, and the sockets on it that have not yet proved who they are. */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty tells the handlers of every failure.
 final class Listener {
   static final int MAX_STRANGERS = 1024;
 

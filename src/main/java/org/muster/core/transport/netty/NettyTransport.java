@@ -19,6 +19,7 @@ import org.muster.core.transport.Frame;
 import org.muster.core.transport.Transport;
 
 /** One peer's links. Methods must be called on its loop unless they say otherwise. */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty tells the handlers of every failure.
 public final class NettyTransport implements Transport, AutoCloseable {
   private static final long REVIEW_GAP_MILLIS = 1_000;
 

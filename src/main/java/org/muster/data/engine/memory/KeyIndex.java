@@ -91,7 +91,7 @@ public final class KeyIndex {
     // Keys of dropped rows are never taken out, so now and then the index starts again.
     KeyIndex index = keyCount() > 2 * keysAtFirst + Segment.MOST_ROWS ? empty(keys, newer) : this;
     boolean fresh = index.keyCount() == 0;
-    Map<Segment, NarrowVector> kept = new IdentityHashMap<>();
+    IdentityHashMap<Segment, NarrowVector> kept = new IdentityHashMap<>();
     List<Segment> unnumbered = new ArrayList<>();
     for (Segment segment : newer.segments()) {
       NarrowVector known = index.numbers.get(segment);

@@ -107,7 +107,7 @@ final class Alignment {
         return false;
       }
       boolean same =
-          ours.field() == Field.VARCHAR && !ours.isNull(row)
+          (ours.field() == Field.VARCHAR && !ours.isNull(row))
               ? ours.text(row).equals(theirs.text(from))
               : ours.values()[row] == theirs.values()[from];
       if (!same) {

@@ -56,7 +56,7 @@ final class Bits {
       int next = at + widths[i];
       open |= value << at;
       target[at >>> 6] = open;
-      long staysOpen = (next >>> 6) - (at >>> 6) - 1;
+      long staysOpen = (next >>> 6) - (at >>> 6) - 1L;
       open = (open & staysOpen) | ((value >>> 1) >>> ~at);
       at = next;
     }

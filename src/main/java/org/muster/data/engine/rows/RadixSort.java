@@ -7,6 +7,7 @@ import java.util.Arrays;
  * batches are, and mispredict a branch for each row. Its room is used again, which keeps it in the
  * processor's cache.
  */
+@SuppressWarnings("ReferenceEquality") // The sort goes to and fro between two arrays.
 final class RadixSort {
   private static final int MOST_DIGIT_BITS = 11;
   private static final int LEAST_ROWS = 128;

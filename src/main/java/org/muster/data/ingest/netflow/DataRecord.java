@@ -10,11 +10,11 @@ import org.muster.data.ingest.Protocols;
 import org.muster.data.ingest.RecordSink;
 
 /** One record's values, and their meaning as rows. Reused from record to record. */
+@SuppressWarnings("EnumOrdinal") // An EnumMap would box every value of every record.
 final class DataRecord {
   private static final int ELEMENTS = Element.values().length;
   private static final int FLOW_DENIED = 3;
 
-  // By ordinal, since an EnumMap would box every value of every record.
   private final long[] values = new long[ELEMENTS];
   private final long[] highHalves = new long[ELEMENTS];
   private long present;

@@ -126,7 +126,7 @@ final class TextFunctions {
     List<String> pieces = Splitter.on("%s").splitToList(call.constantText(0));
     if (pieces.size() != call.size()
         || pieces.stream().anyMatch(piece -> piece.replace("%%", "").contains("%"))) {
-      throw new Rejection("format supports one %s for each argument, and %%");
+      throw new Rejection("format supports only the specifier s, once for each argument");
     }
     List<Term> parts = new ArrayList<>();
     for (int i = 0; i < pieces.size(); i++) {

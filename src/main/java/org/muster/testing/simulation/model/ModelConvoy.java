@@ -18,7 +18,7 @@ final class ModelConvoy {
   static List<Cargo> shrink(List<Cargo> cargoes) {
     long contributions =
         cargoes.stream().filter(cargo -> cargo.getBatch().getExchange() == 0).count();
-    double share = StrictMath.pow(Math.max(1, contributions), GROWTH - 1);
+    double share = StrictMath.pow((double) Math.max(1, contributions), GROWTH - 1);
     return cargoes.stream()
         .map(
             cargo -> {

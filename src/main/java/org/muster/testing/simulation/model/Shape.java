@@ -22,6 +22,7 @@ import org.muster.core.query.CoveredSite;
  * the attack load's, with sizes and times measured on the real engine. The rest exist to give the
  * dataflow other plans to get wrong.
  */
+@SuppressWarnings("ImmutableEnumChecker") // Its exchanges and readers never change.
 public enum Shape {
   FLAGSHIP(
       20,

@@ -1,5 +1,6 @@
 package org.muster.testing.simulation.pact;
 
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.muster.core.runtime.Cancellable;
@@ -60,7 +61,7 @@ public final class Churn {
     if (kind == Outage.values().length) {
       pact.admit();
     } else {
-      takeOut(Outage.values()[kind]);
+      takeOut(List.of(Outage.values()).get(kind));
     }
   }
 

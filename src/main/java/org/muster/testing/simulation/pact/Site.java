@@ -23,7 +23,7 @@ public final class Site {
   private static final long READY_POLL_MILLIS = 100;
   private static final long NEVER = Long.MAX_VALUE;
 
-  private record Process(Directory directory, ModelEngine engine, ProtocolStack stack) {}
+  private record Running(Directory directory, ModelEngine engine, ProtocolStack stack) {}
 
   private final Pact pact;
   private final Host host;
@@ -31,7 +31,7 @@ public final class Site {
   private final List<SiteRecords> admission;
   private final Health health;
   private final Health running;
-  private @Nullable Process process;
+  private @Nullable Running process;
   private Cancellable downtime;
   private long firstReadyAt = NEVER;
   private long diskHarmedAt = -1;
@@ -129,7 +129,7 @@ public final class Site {
               host.disk().folder("roster"), answersDisk(), host.disk().folder("recovery"), model);
       var stack =
           new ProtocolStack(host.loop(), host.transport(), directory, notary, engine, storage);
-      process = new Process(directory, engine, stack);
+      process = new Running(directory, engine, stack);
       stack.start(List.of());
     } catch (IOException e) {
       throw new UncheckedIOException(name() + " cannot start", e);
@@ -211,7 +211,7 @@ public final class Site {
     };
   }
 
-  private Process process() {
+  private Running process() {
     return requireNonNull(process, "The site has never started");
   }
 }

@@ -57,7 +57,7 @@ final class MixedFaults {
     while (random.nextInt(6) == 0) {
       terms.addRequireSites(trial.pact.anySite(random).name());
     }
-    Shape shape = Shape.values()[random.nextInt(Shape.values().length)];
+    Shape shape = List.of(Shape.values()).get(random.nextInt(Shape.values().length));
     trial
         .pact
         .anyServing(random)

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The scenarios, by name. */
+@SuppressWarnings("ImmutableEnumChecker") // Each script is a static method.
 public enum Scenario {
   MIXED(MixedFaults::run),
   FAN_IN_COLLAPSE(FanInCollapse::run),

@@ -111,7 +111,9 @@ final class Storm {
 
   private void outage(Site site) {
     if (!over) {
-      forAWhile(faults.strike(site, Outage.values()[random.nextInt(Outage.values().length)]));
+      forAWhile(
+          faults.strike(
+              site, List.of(Outage.values()).get(random.nextInt(Outage.values().length))));
     }
   }
 

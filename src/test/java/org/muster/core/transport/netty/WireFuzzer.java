@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import org.muster.core.identity.Notary;
 import org.muster.core.roster.Directory;
@@ -102,8 +103,8 @@ public final class WireFuzzer {
         if (kind == Chunks.HELLO) {
           new Credentials(NOTARY, new Directory(SELF, TamperedPact.PACT.roster()))
               .identify(Hello.parseFrom(chunk.nioBuffer()), ByteString.EMPTY);
-        } else if (reassembler.add(kind, chunk) instanceof Frame frame) {
-          frames.add(frame);
+        } else {
+          Optional.ofNullable(reassembler.add(kind, chunk)).ifPresent(frames::add);
         }
       }
       return frames;

@@ -42,7 +42,8 @@ public final class Postgres implements AutoCloseable {
       CREATE FUNCTION ip_in(address inet, holder inet) RETURNS boolean IMMUTABLE RETURN holder >>= address;
       CREATE FUNCTION time_bucket(width interval, instant timestamp) RETURNS timestamp IMMUTABLE
         RETURN date_bin(width, instant, 'epoch'::timestamp);
-      """;
+      """
+          .formatted(SampleLogs.AS_OF);
 
   private final Path folder;
   private final PostgresServer server;
@@ -59,7 +60,7 @@ public final class Postgres implements AutoCloseable {
     server.start();
     try (Connection connection = server.connect();
         Statement statement = connection.createStatement()) {
-      statement.execute(FUNCTIONS.formatted(SampleLogs.AS_OF));
+      statement.execute(FUNCTIONS);
     }
   }
 
