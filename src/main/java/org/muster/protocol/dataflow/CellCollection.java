@@ -51,6 +51,7 @@ final class CellCollection implements Turnout.Listener {
 
   private long lastRowsAfterMillis;
   private long rowsIn;
+  private int sitesMerged = -1;
   private boolean graceBegun;
   private boolean news = true;
   private boolean merging;
@@ -155,7 +156,6 @@ final class CellCollection implements Turnout.Listener {
     if (merging || !news || turnout.isCancelled()) {
       return;
     }
-    merging = true;
     news = false;
 
     Seal.Builder seal =
@@ -164,6 +164,13 @@ final class CellCollection implements Turnout.Listener {
         .missing()
         .forEach((site, reason) -> seal.addMissingBuilder().setSite(site).setReason(reason));
     seal.addAllEfforts(efforts);
+    if (covered.size() == sitesMerged) {
+      // Only a reason for being missing has changed.
+      onSeal.accept(seal, bundles.getFirst());
+      return;
+    }
+    merging = true;
+    sitesMerged = covered.size();
     List<Bundle> inputs = List.copyOf(bundles);
     bundles.clear();
     job.<Bundle>compute(
