@@ -24,6 +24,7 @@ packages without their layer. The present figures are in [bench/README.md](../be
 **The main job**
 - [main-job.md](main-job.md): the target, and what the arithmetic said beforehand
 - [attack-runs.md](attack-runs.md): following the bottleneck on real machines, up to 3,000 sites
+- [the-burst.md](the-burst.md): where the surge's misses are; a window that lost, and the run that met the target
 - [pier.md](pier.md): what comes from PIER, and what does not
 - [libraries.md](libraries.md): what is taken from libraries, and why no existing engine or DHT serves
 

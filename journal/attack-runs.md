@@ -150,7 +150,7 @@ Sealing a second later, to cover more sites, gave more refusals instead, and was
 So was starting to listen before the site had read its recent logs: we suspect it of adding 0.4 s to the median small
 question at 3,000 sites, where some site is always starting.
 
-### The last run at 3,000 sites
+### The last run at a third of a core
 
 At 5078f2e, which still had the two sets of threads, the steady p99 was 4.25 s. **The surge was missed
 again**: 200 of 1,511 questions, all but one of them large. After the first 30 s the pact gave 15 to 17
@@ -164,3 +164,5 @@ test. An answer moved 590 MB, against 450 when the pact is calm.
 
 Convoys shorten only the thin first hop. What would help next is fewer rows at the custodians, which is what
 [the filter pass](filter-pass.md) does, and fewer cells collected twice.
+
+The steps were logged later, and did not bear this out: see [the-burst.md](the-burst.md).

@@ -60,7 +60,9 @@ public record Fleet(
   /** The place in {@link #hosts} of the machine that runs a process. */
   public int machineOf(int process) {
     // Each round starts one host further on, or every fifth site's thin link could meet on a few.
-    return (process + process / hosts.size()) % hosts.size();
+    // With one host more than a multiple of five, that very step would bring them together.
+    int step = hosts.size() % 5 == 1 ? 0 : 1;
+    return (process + step * (process / hosts.size())) % hosts.size();
   }
 
   public String host(int site) {
