@@ -33,6 +33,7 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [tracks.md](tracks.md): making every hop direct
 - [failover.md](failover.md): twins, hedging, and who gets a role
 - [admission.md](admission.md): who gets a 429, and telling a surge from a flood
+- [needless-429s.md](needless-429s.md): cold peers, analysts who arrive one by one, and a query that was judged twice
 - [growth.md](growth.md): the tail from 300 to 10,000 sites: rounds that start ahead, and deputies
 - [hot-keys.md](hot-keys.md): a join whose rows crowd on a few keys
 - [keeping-answers.md](keeping-answers.md): IDs, keepers and repair
@@ -57,11 +58,13 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [analyst-tools.md](analyst-tools.md), [postgres-protocol.md](postgres-protocol.md): the clients
 - [peer-footprint.md](peer-footprint.md): what a peer's JVM costs
 - [many-peers-one-machine.md](many-peers-one-machine.md): the cost of a frame, an idle peer and a fault, with 3,000 peers on one machine
+- [after-a-fault.md](after-a-fault.md): what the slowest questions in `wide` wait for
 - [long-runs.md](long-runs.md): what grew in a long run, and what still does
 
 **Testing, and what it found**
 - [simulator.md](simulator.md), [simulator-findings.md](simulator-findings.md)
 - [synthetic-load.md](synthetic-load.md), [fault-runs.md](fault-runs.md), [builds-and-test-pacts.md](builds-and-test-pacts.md)
+- [overload-runs.md](overload-runs.md): the overload drill, with the cores and the speed that it really got
 - [outside-check.md](outside-check.md): the promises, checked from outside
 - [fresh-machine.md](fresh-machine.md): the README's commands, for a new user on two cores
 - [snapshot-race.md](snapshot-race.md): the one bug that gave wrong answers under load

@@ -43,9 +43,8 @@ at 13 answers a second. Waits reached 20 s, and admissions swung between 9 and 1
 
 Every site is asked to contribute to every query, so every peer already sees them all begin. Now the
 root also tells them all, through one member of each cell, when one has ended. Any peer then has the pact's exact queue and rate
-(`dataflow.Crowd`), and the asking peer can say no by itself, before planning. The median 429 fell from
-300-2,800 ms to about 10 ms. In a flood the chance of getting in falls from all to none as the wait goes from
-20% to 40% of the deadline, which holds it near 7 s.
+(`OpenQueries`), and the asking peer can say no by itself, before planning. The median 429 fell from
+300-2,800 ms to about 10 ms. In a flood the wait is held near 7 s.
 
 That costs one small frame for each site and query, so it is done only up to about 500 sites. **A larger
 pact still has only the root's rule**, which goes by its neighbours' reports of backlog and lets waits rise to 75% of
@@ -65,7 +64,8 @@ next change to the protocol hid this by shifting the seed, so the fix was tried 
 
 Now the queue must reach a clearly higher peak in each of four steps of 1.25 s. A fixed number of analysts
 cannot do that, however their answers bunch. The limit: analysts who arrive over more than about 3 s, faster
-than they are served, are a flood while they do so. They then stay one, as their retries keep the queue full.
+than they are served, are a flood while they do so. They then stayed one, as their retries kept the queue full.
+[needless-429s.md](needless-429s.md) removes most of that limit.
 
 A second false flood came from one query whose end a peer had not heard. It was 18 s old when the surge
 began, and passed for a long wait. The eighth oldest query is now taken instead.
@@ -107,6 +107,5 @@ once, each held to four cores, and then on the commit that took the change out.
 | without | 4 | 29.3 of 25.7, 37.6 of 34.2, 38.0 of 39.4, 29.2 of 27.2 | 0 |
 | without (b3c404b) | 4 | 24.2 of 23.5, 25.4 of 25.4, 30.8 of 31.0, **26.6 of 44.3** | **1**: under 80% of the best rate |
 
-**That last failure is not explained.** Its 429s were prompt. The same machine had had a best rate of 31 a few
-minutes earlier, so it may have been lent more CPU for a minute. But its speed was not sampled, and the cost
-of turning away 105 questions a second may be the cause. The drill should record the CPU that it really gets.
+That last failure had prompt 429s. The same machine had had a best rate of 31 a few minutes earlier.
+[overload-runs.md](overload-runs.md) follows it up, with every run since.

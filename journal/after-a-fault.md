@@ -1,0 +1,48 @@
+# What the slowest questions in `wide` wait for
+
+`wide`'s median is 1.5 s, and its p99 should be 3 s. Every slow question follows a fault, in which 50 sites come
+or go at once. We ran smaller copies on a shared machine, with a patched build that logged each root's steps and
+counted frames and dials by their cause, and with async-profiler in slices of 2 s.
+
+## A stall took 3 to 5 s to notice
+
+In 800 sites on 8 cores, six questions after a stall took 3.3 to 6.4 s, with three cores idle. Each waited for
+a few custodians to call one stalled site silent, which should take 1.1 s.
+
+A site is probed only when a call takes longer than its usual round trip, and only a probe measures that. So an
+estimate that a busy moment had raised, such as the cold start, was never corrected. It delayed both the first
+probe and the verdict. Now all that is above the path's own time fades with a half-life of 10 s (`RoundTrip`). In
+the next run the same stall was noticed after 1.03 to 1.06 s, and the worst question took 3.7 s.
+
+## Handshakes are most of a fault's CPU
+
+A crash of 25 sites cost about 4 core-seconds, for some 800 handshakes by their heirs and 1,400 dials that were
+refused. We had suspected the roll calls of restarting sites, and they did not show in the profile.
+
+- A refused dial built a TLS engine first. Now that waits for the connection.
+- After a join, both ends of each new pair dialled at once. Now each waits a random moment.
+- A handshake that dragged was spread as a doubt to every neighbour. Now only a silent *link* is.
+- An owner that has just come back gets no role for 15 s, if its heir is linked.
+
+The last three went in together. At 1,500 sites on 12 cores the p99 was 4.60 s before and 4.47 s after, with
+5 and 4 of 180 questions over 2.8 s. **That shows no gain.** Those runs ended before any restart could matter, so
+the last change rests on reasoning alone.
+
+At least a tenth of a handshake's cost, by the profile, is its post-quantum key exchange. We kept it. Resuming TLS
+sessions would not help, since a restarted process has none and an heir meets strangers.
+
+## A wrong turn
+
+At 800 sites a join filled the machine for 10 s, and we chased that first. It belongs to that size: a cell of 25
+has fewer fast members than there are tracks, so each newcomer takes one and moves others. With cells of 47, as
+at 1,500 and 3,000 sites, the same join took 5 s and left some room.
+
+## What is left
+
+A heavy question whose custodian is lost during its round takes 3 to 4.7 s even on an idle machine: 0.6 s to the
+first seals, up to 1 s to notice, 0.7 s to collect the cell again over a new link, 1.2 s for a round whose reducers
+must dial the heir, and 0.3 s to store. Each fault catches one or two such questions, and a p99 of 3 s allows two in the
+whole run. Standing links to heirs would save about a second, and [double the links](failover.md).
+
+On cold peers, or any that are behind, reports of backlogs and probes are nine tenths of the frames: 55,000 a
+second at 1,500 sites, where all else is 6,000. That is probably why a contended host hurts `wide` so much. It was not changed.
