@@ -26,6 +26,11 @@ final class Crowd {
   /** A wait like this is a flood even if it has crept up. */
   private static final double FULL_SHARE_OF_DEADLINE = 0.9;
 
+  /** A pact whose waits have lately been this long has shown that it is slow, and not just cold. */
+  private static final double STRAINED_SHARE_OF_DEADLINE = 0.7;
+
+  private static final long STRAIN_MEMORY_MILLIS = 60_000;
+
   private static final double SLOW_GROWTH = 0.03;
   private static final double FAST_GROWTH = 0.125;
 
@@ -37,6 +42,7 @@ final class Crowd {
   private final Loop loop;
   private final OpenQueries open;
   private long floodedUntil = Long.MIN_VALUE;
+  private long strainedUntil = Long.MIN_VALUE;
 
   Crowd(Loop loop) {
     this.loop = loop;
@@ -57,6 +63,11 @@ final class Crowd {
 
   /** Says whether it was open. */
   boolean ended(long key, boolean answered) {
+    open.forgetThePast();
+    if (open.size() >= LEAST_OPEN
+        && open.ageMillis(LEAST_OPEN) > STRAINED_SHARE_OF_DEADLINE * open.meanDeadlineMillis()) {
+      strainedUntil = loop.now() + STRAIN_MEMORY_MILLIS;
+    }
     return open.remove(key, answered);
   }
 
@@ -74,15 +85,16 @@ final class Crowd {
   }
 
   private boolean isTooLongFor(double deadlineMillis) {
-    return isOverUsual()
-        ? open.expectedMillis() > SHORT_SHARE_OF_DEADLINE * deadlineMillis
-        : open.expectedMillis() > LONG_SHARE_OF_DEADLINE * deadlineMillis && open.isRateKnown();
+    double share = isOverUsual() ? SHORT_SHARE_OF_DEADLINE : LONG_SHARE_OF_DEADLINE;
+    return open.expectedMillis() > share * deadlineMillis;
   }
 
   private boolean isSwelling() {
-    return isOverUsual()
-        ? open.keepsGrowing(SLOW_GROWTH)
-        : open.keepsGrowing(FAST_GROWTH) && !open.isSpeedingUp();
+    if (isOverUsual()) {
+      return open.keepsGrowing(SLOW_GROWTH);
+    }
+    boolean isSlow = loop.now() < strainedUntil || (open.isRateKnown() && !open.isSpeedingUp());
+    return isSlow && open.keepsGrowing(FAST_GROWTH);
   }
 
   /** Not by the very oldest: that may be a query whose end this peer did not hear of. */

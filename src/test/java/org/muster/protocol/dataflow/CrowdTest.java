@@ -99,6 +99,22 @@ class CrowdTest {
   }
 
   @Test
+  void aPactThatHasShownItselfSlowSeesAFloodBeforeAnyOfItHasEnded() {
+    for (int analyst = 0; analyst < 200; analyst++) {
+      world.schedule(analyst, this::ask);
+    }
+    for (int answer = 0; answer < 200; answer++) {
+      world.schedule(500 + 90L * answer, () -> end(1, () -> {}));
+    }
+    world.runFor(35_000);
+    assertThat(turnedAway).isZero();
+
+    flood(20);
+    world.runFor(10_000);
+    assertThat(queue).hasSizeLessThan(120);
+  }
+
+  @Test
   void aPactIsOpenAgainSoonAfterAFlood() {
     flood(45);
     serve(15, 1, () -> {});
