@@ -34,9 +34,18 @@ So a short queue can still be a flood, on three conditions: it grows fast, at le
 seven that are open, and the rate is no longer rising. We first had only two of them, and the third row is the
 result: a cold start passed for a flood, and the verdict was still in force when the analysts came.
 
-**The cost.** A real flood on a pact that serves under about 12 a second will mostly be seen only at 224 open
-queries, and some of those will be refused late. That was not measured; the slowest pact in the
-[drill](overload-runs.md) served 17.
+## What that broke
+
+The overload drill on two cores, where the pact serves 10 a second, then **failed** with 86 late refusals. The old
+build passes there. A real flood was seen only at 224 open queries, which is 22 s of work. And a flood that was
+already known let its queue fill again whenever the rate looked unknown.
+
+Now a known flood gets no benefit of the doubt. Nor does a pact whose waits have reached 70% of the deadline in the
+last minute: it is slow, and not just cold. [The drill passes again](overload-runs.md), and 18 full-size sites on 6
+cores gave no 429 to 150 cold questions or to 682 from arriving analysts.
+
+**The cost that remains.** A flood that meets a slow pact out of the blue is seen late, and some of its first 224
+questions are refused instead of being turned away.
 
 ## Getting out of a flood
 
