@@ -28,6 +28,7 @@ Ten restarts of 13 real processes on four cores of a shared machine, one run of 
 | --- | --- | --- |
 | 7fb57d9 | 3 | 1.11, 1.70, 3.06 s, of 631 |
 | 224978c | 0 | 0.69, 1.29, 1.61 s, of 641 |
+| a1b9929, with all of this page | 0 | 0.53, 0.86, 1.48 s, of 617 |
 
 ## A special case that was needed
 
