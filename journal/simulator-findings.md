@@ -140,3 +140,14 @@ runs, this covers the site, at a cost of about a second. `BadLinksTest` aims the
 Sweeping that scenario also showed a flaw in it. In seed 37 at 0add40b, a healed cut let the last query's
 frames into a rehearsal, which then listed a step that the question does not have. The run ended with
 "never came to". Blows now fall only on frames of the question that is being asked (74b7ad2).
+
+## A step that comes only by chance
+
+`fan-in-collapse --sites 100 --seed 3` failed at b4a3c16: a custodian "never came to" the step of sending a keeper's
+reply. No question had failed. In that seed's rehearsal the custodian happened to be one of the answer's keepers, so
+keeping became one of its steps, and the scenario gives each blow 50 questions to find its step. The eight blows at
+keeping took 9 to 62. With room for them, that build and seed strike at all of them, and every promise holds. The two
+steps of a keeper now get five tries for each site, and all others still 50.
+
+Reading the scenario also showed that [ordering by deadline](the-burst.md) had blunted it. It tells one query's frames from
+the last one's by their order, which had moved by 20 s. That is mended too.

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Precedence;
+import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.transport.Frame;
 import org.muster.testing.simulation.model.Shape;
@@ -35,6 +37,7 @@ final class FanInCollapse {
 
   private static final int LONGEST_PAUSE_MILLIS = 3_000;
   private static final int RECOVERY_MILLIS = 1_500;
+  private static final int MOST_TRIES = 50;
 
   /** A role, and the call that gives it. */
   private enum Role {
@@ -86,7 +89,7 @@ final class FanInCollapse {
         // Cells differ in size, so this query's victim may see fewer frames than the rehearsal's.
         Step target = step;
         for (int tries = 1; !ask(target, blow).struck; tries++) {
-          BrokenPromise.unless(tries < 50, NAME, "%s never came to %s", role, target);
+          BrokenPromise.unless(tries < mostTries(step), NAME, "%s never came to %s", role, target);
           target = new Step(target.kind(), Math.max(1, target.occurrence() * 9 / 10));
         }
       }
@@ -95,6 +98,14 @@ final class FanInCollapse {
     tally.report("%s of %s, %d steps".formatted(role, shape.label(), steps.size()));
     BrokenPromise.unless(
         tally.worstCoverage() == 1, NAME, "a healthy site was dropped %s", tally.worstAnswer());
+  }
+
+  /**
+   * A custodian is also one of an answer's 16 keepers only by chance, and then is struck as one.
+   */
+  private int mostTries(Step step) {
+    boolean byChance = step.kind().equals("gets keep") || step.kind().equals("has sent keep reply");
+    return byChance ? Math.max(MOST_TRIES, 5 * trial.pact.sites().size()) : MOST_TRIES;
   }
 
   private List<Step> rehearse() {
@@ -131,7 +142,7 @@ final class FanInCollapse {
     private final Step step;
     private final Blow blow;
     private final Multiset<String> seen = LinkedHashMultiset.create();
-    private final long askedAt;
+    private final long precedence;
     private final Set<Long> calls = new HashSet<>();
     private @Nullable Site victim;
     private String appointer = "";
@@ -139,7 +150,12 @@ final class FanInCollapse {
 
     Ambush(Site asker, Step step, Blow blow) {
       this.asker = asker;
-      this.askedAt = asker.host().loop().wallClock();
+      this.precedence =
+          Precedence.of(
+              Query.newBuilder()
+                  .setIssuedAtMillis(asker.host().loop().wallClock())
+                  .setTerms(Trial.TERMS)
+                  .build());
       this.step = step;
       this.blow = blow;
     }
@@ -165,7 +181,7 @@ final class FanInCollapse {
 
     /** A cut that has just healed lets through frames of the last query, which are no steps. */
     private boolean isOfThisQuery(Frame frame) {
-      if (frame.hasRequest() && frame.getRequest().getOrder() >= askedAt) {
+      if (frame.hasRequest() && frame.getRequest().getOrder() >= precedence) {
         calls.add(frame.getRequest().getCall());
         return true;
       }
