@@ -1,5 +1,7 @@
 package org.muster.testing.chaos;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.google.common.math.Quantiles;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -12,6 +14,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.Deflater;
 
 /**
  * Records how much of the machine a drill really gets, and how fast that machine is just then. Two
@@ -20,10 +23,11 @@ import java.util.concurrent.TimeUnit;
 final class MachineMeter implements AutoCloseable {
   private static final long GAP_MILLIS = 250;
 
-  /** Sorting them takes about half a millisecond, so the meter costs next to nothing. */
-  private static final long[] NUMBERS = new SplittableRandom(1).longs(8_192).toArray();
+  /** The fixed job compresses this. That is native code, which no compiler speeds up meanwhile. */
+  private static final byte[] TEXT =
+      Arrays.toString(new SplittableRandom(1).ints(1_500).toArray()).getBytes(US_ASCII);
 
-  private record Reading(long atMillis, long peersMillis, long clientMillis, long sortNanos) {}
+  private record Reading(long atMillis, long peersMillis, long clientMillis, long jobNanos) {}
 
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final List<ProcessHandle> peers = ProcessHandle.current().descendants().toList();
@@ -48,10 +52,10 @@ final class MachineMeter implements AutoCloseable {
     double millis = last.atMillis - first.atMillis;
     return String.format(
         Locale.ROOT,
-        "peers %.2f cores, client %.2f; a fixed sort took %.0f microseconds",
+        "peers %.2f cores, client %.2f; a fixed job took %.0f microseconds",
         (last.peersMillis - first.peersMillis) / millis,
         (last.clientMillis - first.clientMillis) / millis,
-        Quantiles.median().compute(within.stream().map(Reading::sortNanos).toList()) / 1e3);
+        Quantiles.median().compute(within.stream().map(Reading::jobNanos).toList()) / 1e3);
   }
 
   @Override
@@ -62,14 +66,18 @@ final class MachineMeter implements AutoCloseable {
   private void read() {
     // The thread's own time leaves out its waits for a core, and shows only the core's speed.
     long before = threads.getCurrentThreadCpuTime();
-    Arrays.sort(NUMBERS.clone());
-    long sortNanos = threads.getCurrentThreadCpuTime() - before;
+    try (Deflater deflater = new Deflater()) {
+      deflater.setInput(TEXT);
+      deflater.finish();
+      deflater.deflate(new byte[TEXT.length]);
+    }
+    long jobNanos = threads.getCurrentThreadCpuTime() - before;
     readings.add(
         new Reading(
             System.currentTimeMillis(),
             peers.stream().mapToLong(MachineMeter::cpuMillis).sum(),
             cpuMillis(ProcessHandle.current()),
-            sortNanos));
+            jobNanos));
   }
 
   private static long cpuMillis(ProcessHandle process) {
