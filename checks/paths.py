@@ -12,14 +12,14 @@ from pathlib import Path
 
 DATAFLOW, ENGINE = "org.muster.protocol.dataflow.", "org.muster.data.engine."
 COUNTED = {
-    "convoys handed over": DATAFLOW + "Carrier::handOver",
-    "convoys given up on": DATAFLOW + "Convoys$Journey::silent",
+    "convoys handed over": DATAFLOW + "custodian.Carrier::handOver",
+    "convoys given up on": DATAFLOW + "contributor.Convoys$Journey::silent",
     "totals": ENGINE + "memory.SlidingTotals::compute",
     "subtractions": ENGINE + "memory.Adder::subtract",
     "siftings for a HAVING": ENGINE + "run.Sifting::keep",
-    "siftings for a LIMIT": ENGINE + "rows.Sieve::leading",
+    "siftings for a LIMIT": ENGINE + "rows.operators.Sieve::leading",
 }
-ROUND = DATAFLOW + "Rounds::run"
+ROUND = DATAFLOW + "root.Rounds::run"
 CALLERS_OF_A_ROUND = {"rounds on promised seals": "startAhead", "deputies' rounds": "deputize"}
 METRICS = ("convoys", "convoyed_contributions", "rounds", "custodian_failovers", "root_failovers")
 REQUIRED = ("convoys", "convoys handed over", "rounds on promised seals", "deputies' rounds", "custodian_failovers",

@@ -66,6 +66,7 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [synthetic-load.md](synthetic-load.md), [fault-runs.md](fault-runs.md), [builds-and-test-pacts.md](builds-and-test-pacts.md)
 - [overload-runs.md](overload-runs.md): the overload drill, with the cores and the speed that it really got
 - [outside-check.md](outside-check.md): the promises, checked from outside
+- [packages.md](packages.md): folders that follow a query, and what they cost
 - [fresh-machine.md](fresh-machine.md): the README's commands, for a new user on two cores
 - [snapshot-race.md](snapshot-race.md): the one bug that gave wrong answers under load
 - [needless-refusals.md](needless-refusals.md): questions refused just after a restart, and a special case that was needed

@@ -139,7 +139,7 @@ Three things changed before the second try, so I cannot say how much each gave:
 - the links no longer abandon a handshake that is under way when the overlay dials again.
 
 ```
-./muster cluster up --dir /tmp/wide --sites 3000 --per-process 50
+./muster cluster up --dir /tmp/pact --sites 3000 --per-process 50
 ```
 
 was then ready in 77 s, with 25 s of CPU and 790 MB in each process. Half of that CPU is on the loops,

@@ -48,7 +48,7 @@ only slow, its round may still win.
 
 The starting design suggested sealing by 40% of the deadline. In a surge nearly all of a query's time
 is queueing at the sites, so that would leave out healthy sites at 8 s when the tail after a seal
-needs about 2. The ceilings are counted back from the deadline instead (`dataflow.Timetable`).
+needs about 2. The ceilings are counted back from the deadline instead (`Timetable`).
 
 ## Wrong guesses
 

@@ -16,10 +16,10 @@ import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.Loop;
 import org.muster.core.transport.Transport;
 import org.muster.protocol.answers.Answers;
-import org.muster.protocol.dataflow.Asking;
 import org.muster.protocol.dataflow.Dataflow;
-import org.muster.protocol.dataflow.Engine;
-import org.muster.protocol.dataflow.Question;
+import org.muster.protocol.dataflow.asking.Asking;
+import org.muster.protocol.dataflow.asking.PlannedQuestion;
+import org.muster.protocol.dataflow.seams.Engine;
 import org.muster.protocol.membership.Membership;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.recovery.OwnBatches;
@@ -91,7 +91,7 @@ public final class ProtocolStack {
     return dataflow.turnAway(remainingMillis);
   }
 
-  public Asking ask(Question question, long remainingMillis, Consumer<Outcome> done) {
+  public Asking ask(PlannedQuestion question, long remainingMillis, Consumer<Outcome> done) {
     return dataflow.ask(question, remainingMillis, done);
   }
 

@@ -17,7 +17,23 @@ import org.muster.core.query.Outcome;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
 import org.muster.core.query.Receipt;
-import org.muster.protocol.dataflow.Counters.Counter;
+import org.muster.protocol.dataflow.admission.Admission;
+import org.muster.protocol.dataflow.admission.Backlogs;
+import org.muster.protocol.dataflow.asking.Asking;
+import org.muster.protocol.dataflow.asking.PlannedQuestion;
+import org.muster.protocol.dataflow.context.Attestations;
+import org.muster.protocol.dataflow.context.Context;
+import org.muster.protocol.dataflow.context.Counters;
+import org.muster.protocol.dataflow.context.Counters.Counter;
+import org.muster.protocol.dataflow.context.QuerySignatures;
+import org.muster.protocol.dataflow.context.Stragglers;
+import org.muster.protocol.dataflow.contributor.Contributor;
+import org.muster.protocol.dataflow.custodian.Carrier;
+import org.muster.protocol.dataflow.custodian.Custody;
+import org.muster.protocol.dataflow.root.Root;
+import org.muster.protocol.dataflow.rules.Procedures;
+import org.muster.protocol.dataflow.seams.Archive;
+import org.muster.protocol.dataflow.seams.Engine;
 import org.muster.protocol.dataflow.wire.CollectReply;
 import org.muster.protocol.dataflow.wire.CollectRequest;
 import org.muster.protocol.dataflow.wire.ProgressRequest;
@@ -116,7 +132,7 @@ public final class Dataflow {
   }
 
   /** Gives an outcome within half a second of the remaining time, unless it is cancelled. */
-  public Asking ask(Question question, long remainingMillis, Consumer<Outcome> done) {
+  public Asking ask(PlannedQuestion question, long remainingMillis, Consumer<Outcome> done) {
     Asking asking = new Asking(context, question, remainingMillis, done);
     asking.start();
     return asking;

@@ -1,17 +1,18 @@
 /**
- * A query's way through the pact: seal, choose, ship.
+ * A query's way through the pact: seal, choose, ship. Each role has a package, and {@link
+ * org.muster.protocol.dataflow.Dataflow} puts them together at one peer.
  *
  * <ol>
- *   <li>{@link org.muster.protocol.dataflow.Asking} signs the query and puts it at its root.
+ *   <li>{@link org.muster.protocol.dataflow.asking.Asking} signs the query and puts it at its root.
  *   <li>{@code Root} has a custodian collect each cell ({@code CellSeat}).
  *   <li>The custodian's {@code Turnout} asks each site, where {@code Contributor} runs stage 0. Its
  *       {@code CellCollection} merges the contributions and seals them.
  *   <li>{@code Choice} makes the manifest of one seal from each cell, and the root starts a round.
  *   <li>Each custodian's {@code Reducer} takes a slice of every seal, and runs the later stages.
- *   <li>The root stores the answer in the {@link org.muster.protocol.dataflow.Archive}, and
+ *   <li>The root stores the answer in the {@link org.muster.protocol.dataflow.seams.Archive}, and
  *       replies.
  * </ol>
  *
- * <p>Rows are opaque here; the {@link org.muster.protocol.dataflow.Engine} computes on them.
+ * <p>Rows are opaque here; the {@link org.muster.protocol.dataflow.seams.Engine} computes on them.
  */
 package org.muster.protocol.dataflow;

@@ -25,7 +25,7 @@ import org.muster.data.engine.SiteProfile;
 import org.muster.data.store.SiteStore;
 import org.muster.data.store.StoreHistory;
 import org.muster.protocol.ProtocolStack;
-import org.muster.protocol.dataflow.Engine;
+import org.muster.protocol.dataflow.seams.Engine;
 import org.muster.site.access.Callers;
 import org.muster.site.access.ClientTls;
 import org.muster.site.access.TokenFile;

@@ -21,7 +21,8 @@ import org.muster.core.runtime.Loop;
 import org.muster.data.sql.InvalidQueryException;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.answers.AnswerCodec;
-import org.muster.protocol.dataflow.Asking;
+import org.muster.protocol.dataflow.asking.Asking;
+import org.muster.protocol.dataflow.asking.PlannedQuestion;
 import org.muster.site.api.Questions;
 import org.muster.site.api.Verdict;
 
@@ -146,7 +147,7 @@ final class PeerQuestions implements Questions {
       }
       isPut = true;
       var planned =
-          new org.muster.protocol.dataflow.Question(
+          new PlannedQuestion(
               question.sql(), plan, question.asOfMillis(), question.terms(), question.analyst());
       // Negative if planning ran over, so that its grace and the dataflow's do not add up.
       Asking asking = stack.ask(planned, deadline - loop.now(), this::conclude);

@@ -24,8 +24,8 @@ import org.muster.data.store.SiteStore;
 import org.muster.data.synthetic.Feeder;
 import org.muster.data.synthetic.Question;
 import org.muster.data.synthetic.Scenario;
-import org.muster.protocol.dataflow.Computed;
-import org.muster.protocol.dataflow.Engine;
+import org.muster.protocol.dataflow.seams.Computed;
+import org.muster.protocol.dataflow.seams.Engine;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

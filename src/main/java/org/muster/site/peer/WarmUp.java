@@ -9,7 +9,7 @@ import org.muster.core.runtime.Loop;
 import org.muster.data.sql.Planner;
 import org.muster.data.synthetic.Question;
 import org.muster.data.synthetic.Question.Flagship;
-import org.muster.protocol.dataflow.Engine;
+import org.muster.protocol.dataflow.seams.Engine;
 
 /**
  * Has a starting site answer the flagship question to itself, which loads the planner, the engine

@@ -5,8 +5,8 @@ import org.muster.core.query.Contribution;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
-import org.muster.protocol.dataflow.ContributionFilter;
-import org.muster.protocol.dataflow.Engine;
+import org.muster.protocol.dataflow.contributor.ContributionFilter;
+import org.muster.protocol.dataflow.seams.Engine;
 
 /**
  * An engine whose contributions obey the site's policy. Its other steps work on rows that other

@@ -14,9 +14,9 @@ import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
-import org.muster.data.engine.rows.Batches;
 import org.muster.data.engine.rows.Field;
 import org.muster.data.engine.rows.Rows;
+import org.muster.data.engine.rows.packing.Batches;
 
 /**
  * The site's own networks, whose addresses leave only as subnets, in whichever column they are.

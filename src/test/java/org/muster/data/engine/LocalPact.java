@@ -20,8 +20,8 @@ import org.muster.core.query.Query;
 import org.muster.core.runtime.netty.EventLoops;
 import org.muster.data.engine.rows.QueryException;
 import org.muster.data.store.SiteStore;
-import org.muster.protocol.dataflow.Computed;
-import org.muster.protocol.dataflow.Engine;
+import org.muster.protocol.dataflow.seams.Computed;
+import org.muster.protocol.dataflow.seams.Engine;
 
 /** Real stores and engines without a network: takes a plan through every step, in order. */
 public final class LocalPact implements AutoCloseable {

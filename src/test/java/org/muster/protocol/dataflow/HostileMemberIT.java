@@ -29,6 +29,7 @@ import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.Query;
 import org.muster.core.roster.Member;
+import org.muster.protocol.dataflow.rules.Procedures;
 import org.muster.protocol.dataflow.wire.CollectRequest;
 import org.muster.protocol.dataflow.wire.Seal;
 import org.muster.protocol.dataflow.wire.SignedQuery;

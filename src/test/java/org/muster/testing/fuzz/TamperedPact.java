@@ -25,9 +25,9 @@ import org.muster.core.runtime.Loop;
 import org.muster.core.transport.Frame;
 import org.muster.core.transport.Transport;
 import org.muster.protocol.ProtocolStack;
-import org.muster.protocol.dataflow.Computed;
-import org.muster.protocol.dataflow.Engine;
-import org.muster.protocol.dataflow.Question;
+import org.muster.protocol.dataflow.asking.PlannedQuestion;
+import org.muster.protocol.dataflow.seams.Computed;
+import org.muster.protocol.dataflow.seams.Engine;
 import org.muster.protocol.recovery.OwnBatches;
 import org.muster.testing.simulation.world.Host;
 import org.muster.testing.simulation.world.World;
@@ -87,7 +87,7 @@ public final class TamperedPact {
   }
 
   /** A rehash, then a gather. */
-  private static Question question() {
+  private static PlannedQuestion question() {
     Plan.Builder plan = Plan.newBuilder();
     plan.addStagesBuilder();
     plan.addStagesBuilder().addReads(0);
@@ -95,7 +95,7 @@ public final class TamperedPact {
     plan.addExchangesBuilder().addKeys(0);
     plan.addExchangesBuilder().setStage(1);
     Terms terms = Terms.newBuilder().setMinCoverage(0.5).setDeadlineMillis(3_000).build();
-    return new Question("SELECT 1", plan.build(), 0, terms, "analyst");
+    return new PlannedQuestion("SELECT 1", plan.build(), 0, terms, "analyst");
   }
 
   private record Tampered(Transport real, UnaryOperator<Frame> hand) implements Transport {

@@ -64,13 +64,7 @@ final class Link {
   Optional<LinkReport> report() {
     return Optional.ofNullable(writer)
         .map(Connection::greeted)
-        .map(
-            greeted ->
-                new LinkReport(
-                    site,
-                    !greeted.dialled(),
-                    greeted.clockAheadMillis(),
-                    new Traffic().add(traffic)));
+        .map(greeted -> new LinkReport(site, greeted.clockAheadMillis()));
   }
 
   boolean needsDial() {

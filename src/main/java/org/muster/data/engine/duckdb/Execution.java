@@ -9,11 +9,11 @@ import java.util.function.Supplier;
 import org.duckdb.DuckDBReadableVector;
 import org.jspecify.annotations.Nullable;
 import org.muster.data.engine.rows.Field;
-import org.muster.data.engine.rows.NetworkSet;
 import org.muster.data.engine.rows.QueryException;
 import org.muster.data.engine.rows.RowSink;
 import org.muster.data.engine.rows.RowSource;
 import org.muster.data.engine.rows.Rows;
+import org.muster.data.engine.rows.operators.NetworkSet;
 
 /**
  * One run of a statement, with the rows that it reads and the sinks that it fills.

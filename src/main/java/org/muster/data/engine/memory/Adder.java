@@ -2,10 +2,10 @@ package org.muster.data.engine.memory;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.muster.data.engine.rows.Combiner;
 import org.muster.data.engine.rows.NarrowVector;
 import org.muster.data.engine.rows.Rows;
-import org.muster.data.engine.rows.Totals;
+import org.muster.data.engine.rows.operators.Combiner;
+import org.muster.data.engine.rows.operators.Totals;
 
 /** Takes the rows of segments that pass some tests into totals, or out of them. */
 final class Adder {

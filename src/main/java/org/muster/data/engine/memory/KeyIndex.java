@@ -9,11 +9,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.muster.data.engine.rows.Field;
-import org.muster.data.engine.rows.Groups;
 import org.muster.data.engine.rows.NarrowVector;
 import org.muster.data.engine.rows.Rows;
-import org.muster.data.engine.rows.Totals;
 import org.muster.data.engine.rows.Vector;
+import org.muster.data.engine.rows.operators.Totals;
+import org.muster.data.engine.rows.ordering.Groups;
 
 /**
  * Gives every recent row the number of its group, once, for all the queries that group by the same

@@ -10,12 +10,12 @@ import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
 import org.muster.core.schema.Schema;
-import org.muster.data.engine.rows.Combiner;
 import org.muster.data.engine.rows.Field;
 import org.muster.data.engine.rows.HeldRows;
 import org.muster.data.engine.rows.RowSource;
 import org.muster.data.engine.rows.Rows;
-import org.muster.data.engine.rows.Totals;
+import org.muster.data.engine.rows.operators.Combiner;
+import org.muster.data.engine.rows.operators.Totals;
 
 /** An immutable copy of a table's later rows. Copies that follow one another share segments. */
 public final class RecentRows {

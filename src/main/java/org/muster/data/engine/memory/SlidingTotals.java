@@ -2,9 +2,9 @@ package org.muster.data.engine.memory;
 
 import com.google.common.collect.ImmutableList;
 import java.util.List;
-import org.muster.data.engine.rows.Combiner;
 import org.muster.data.engine.rows.Rows;
-import org.muster.data.engine.rows.Totals;
+import org.muster.data.engine.rows.operators.Combiner;
+import org.muster.data.engine.rows.operators.Totals;
 
 /**
  * One query's aggregate over a {@link KeyIndex}. It starts from the totals of the last query that

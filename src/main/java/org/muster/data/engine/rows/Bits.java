@@ -10,7 +10,7 @@ import java.nio.LongBuffer;
 /**
  * A run of bits, low ones first, that is written or read from the start. Its room is used again.
  */
-final class Bits {
+public final class Bits {
   private long[] words = {};
   private byte[] bytes = {};
   private LongBuffer bytesAsWords = LongBuffer.allocate(0);
@@ -18,7 +18,7 @@ final class Bits {
   private int end;
 
   /** The caller may then write this many bits unchecked. */
-  void start(int mostBits) {
+  public void start(int mostBits) {
     int length = mostBits / Long.SIZE + 3;
     if (words.length < length) {
       words = new long[length];
@@ -30,16 +30,16 @@ final class Bits {
   }
 
   /** How many bits have been written. */
-  int length() {
+  public int length() {
     return position;
   }
 
-  static int length(long unsigned) {
+  public static int length(long unsigned) {
     return Long.SIZE - Long.numberOfLeadingZeros(unsigned);
   }
 
   /** The value must fit in the width. */
-  void write(long value, int width) {
+  public void write(long value, int width) {
     int word = position >>> 6;
     words[word] |= value << position;
     words[word + 1] = (value >>> 1) >>> ~position;
@@ -47,7 +47,7 @@ final class Bits {
   }
 
   /** The same for many, with the open word kept in a register and no branch to mispredict. */
-  void write(long[] values, int[] widths, int count) {
+  public void write(long[] values, int[] widths, int count) {
     long[] target = words;
     int at = position;
     long open = target[at >>> 6];
@@ -65,7 +65,7 @@ final class Bits {
   }
 
   /** Each number, which must be below 64, as that many zeros and a one. */
-  void writeUnary(int[] numbers, int count) {
+  public void writeUnary(int[] numbers, int count) {
     long[] target = words;
     int word = position >>> 6;
     int at = position & 63;
@@ -84,13 +84,13 @@ final class Bits {
     position = word * Long.SIZE + at;
   }
 
-  void send(CodedOutputStream out) throws IOException {
+  public void send(CodedOutputStream out) throws IOException {
     bytesAsWords.put(0, words, 0, Math.ceilDiv(position, Long.SIZE));
     out.writeRawBytes(bytes, 0, Math.ceilDiv(position, Byte.SIZE));
   }
 
   /** The caller may read up to {@code slack} bits between checks that it is within the end. */
-  void receive(CodedInputStream in, int length, int slack) throws IOException {
+  public void receive(CodedInputStream in, int length, int slack) throws IOException {
     start(length + slack);
     end = length;
     byte[] received = in.readRawBytes(Math.ceilDiv(end, Byte.SIZE));
@@ -98,14 +98,14 @@ final class Bits {
     bytesAsWords.get(0, words, 0, Math.ceilDiv(end, Long.SIZE));
   }
 
-  long read(int width) {
+  public long read(int width) {
     long value = width == 0 ? 0 : peek(words, position) & (-1L >>> -width);
     position += width;
     return value;
   }
 
   /** The width must not be zero. */
-  void read(long[] values, int from, int to, int width) {
+  public void read(long[] values, int from, int to, int width) {
     long[] source = words;
     long mask = -1L >>> -width;
     int at = position;
@@ -116,7 +116,7 @@ final class Bits {
     position = at;
   }
 
-  void readUnary(int[] numbers, int count, int most) {
+  public void readUnary(int[] numbers, int count, int most) {
     long[] source = words;
     int at = position;
     int word = at >>> 6;
@@ -138,7 +138,7 @@ final class Bits {
   }
 
   /** Numbers of the usual width, or so many bits longer and then without their leading one. */
-  void readCoded(long[] values, int from, int to, int usual, int[] extras) {
+  public void readCoded(long[] values, int from, int to, int usual, int[] extras) {
     long[] source = words;
     int at = position;
     for (int i = from; i < to; i++) {
@@ -152,11 +152,11 @@ final class Bits {
   }
 
   /** What lies beyond the end is left from an earlier use, and must not have been read. */
-  void checkWithinEnd() {
+  public void checkWithinEnd() {
     check(position <= end);
   }
 
-  void checkAllRead() {
+  public void checkAllRead() {
     check(position == end);
   }
 

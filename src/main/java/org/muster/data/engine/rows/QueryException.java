@@ -19,7 +19,7 @@ public final class QueryException extends RuntimeException {
     return new QueryException("the plan is not valid: " + problem);
   }
 
-  static QueryException damagedBatch() {
+  public static QueryException damagedBatch() {
     return new QueryException("a peer sent rows that cannot be read");
   }
 }

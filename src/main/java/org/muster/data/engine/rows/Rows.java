@@ -62,7 +62,7 @@ public record Rows(List<Vector> vectors) {
     append(source, 0, source.size());
   }
 
-  void append(Rows source, int from, int to) {
+  public void append(Rows source, int from, int to) {
     for (int i = 0; i < vectors.size(); i++) {
       vectors.get(i).append(source.vector(i), from, to);
     }

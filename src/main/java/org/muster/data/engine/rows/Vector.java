@@ -51,12 +51,12 @@ public final class Vector {
     return values;
   }
 
-  long value(int row) {
+  public long value(int row) {
     return repeats ? repeated : values[row];
   }
 
   /** Whether the vector is known to hold one number, without looking at its rows. */
-  boolean repeats() {
+  public boolean repeats() {
     return repeats;
   }
 
@@ -175,7 +175,7 @@ public final class Vector {
   }
 
   /** Forgets the room for NULLs or carries if there are none, as after picking the other rows. */
-  void dropUnusedMarks() {
+  public void dropUnusedMarks() {
     boolean anyNull = false;
     for (int row = 0; nulls != null && row < size; row++) {
       anyNull |= nulls[row];
@@ -199,11 +199,11 @@ public final class Vector {
   }
 
   /** Whether all the numbers in {@link #values} are one. The JDK compares arrays very fast. */
-  boolean isConstant() {
+  public boolean isConstant() {
     return repeats || size < 2 || Arrays.mismatch(values, 0, size - 1, values, 1, size) < 0;
   }
 
-  void append(Vector source, int from, int to) {
+  public void append(Vector source, int from, int to) {
     if (source.repeats) {
       repeat(source.repeated, to - from);
       return;
@@ -223,7 +223,7 @@ public final class Vector {
   }
 
   /** Appends the rows of {@code source} that {@code picks[from..to)} name. */
-  void append(Vector source, int[] picks, int from, int to) {
+  public void append(Vector source, int[] picks, int from, int to) {
     if (source.repeats) {
       repeat(source.repeated, to - from);
       return;
@@ -257,7 +257,7 @@ public final class Vector {
     return carries;
   }
 
-  boolean[] allNulls() {
+  public boolean[] allNulls() {
     if (nulls == null) {
       nulls = new boolean[values().length];
     }

@@ -15,9 +15,9 @@ import org.muster.core.plan.RelationTrees;
 import org.muster.core.plan.Type;
 import org.muster.data.engine.duckdb.Interruption;
 import org.muster.data.engine.duckdb.Workspace;
-import org.muster.data.engine.rows.Batches;
-import org.muster.data.engine.rows.Combiner;
 import org.muster.data.engine.rows.HeldRows;
+import org.muster.data.engine.rows.operators.Combiner;
+import org.muster.data.engine.rows.packing.Batches;
 
 /** A merge or a later stage. The rows are other sites', so nothing is kept for later queries. */
 final class AfterExchange implements Place {

@@ -14,8 +14,8 @@ import org.muster.data.engine.memory.RecentRows;
 import org.muster.data.engine.memory.Selection;
 import org.muster.data.engine.memory.SlidingTotals;
 import org.muster.data.engine.memory.TableCopy;
-import org.muster.data.engine.rows.Combiner;
 import org.muster.data.engine.rows.HeldRows;
+import org.muster.data.engine.rows.operators.Combiner;
 import org.muster.data.engine.sql.Home;
 import org.muster.data.store.SiteStore;
 

@@ -7,9 +7,9 @@ import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Layout;
-import org.muster.data.engine.rows.Batches;
-import org.muster.data.engine.rows.Dealer;
 import org.muster.data.engine.rows.QueryException;
+import org.muster.data.engine.rows.packing.Batches;
+import org.muster.data.engine.rows.packing.Dealer;
 
 /**
  * Deals a large merge before the number of partitions is known. It is usually a power of two, and

@@ -25,13 +25,13 @@ import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.data.engine.duckdb.Interruption;
 import org.muster.data.engine.duckdb.Workspace;
-import org.muster.data.engine.rows.Batches;
-import org.muster.data.engine.rows.Combiner;
-import org.muster.data.engine.rows.Dealer;
 import org.muster.data.engine.rows.Field;
 import org.muster.data.engine.rows.JsonRows;
-import org.muster.data.engine.rows.Packer;
 import org.muster.data.engine.rows.RowSink;
+import org.muster.data.engine.rows.operators.Combiner;
+import org.muster.data.engine.rows.packing.Batches;
+import org.muster.data.engine.rows.packing.Dealer;
+import org.muster.data.engine.rows.packing.Packer;
 
 /** The engine's five steps, each run to its end on a worker's thread. */
 public final class Computation {

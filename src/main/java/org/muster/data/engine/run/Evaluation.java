@@ -15,7 +15,7 @@ import org.muster.core.plan.Join;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.RelationTrees;
 import org.muster.core.plan.Type;
-import org.muster.data.engine.rows.NetworkSet;
+import org.muster.data.engine.rows.operators.NetworkSet;
 import org.muster.data.engine.sql.Statements;
 
 /** Computes some relations of one stage, in one statement and whatever must come before it. */

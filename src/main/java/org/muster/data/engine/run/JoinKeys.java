@@ -8,7 +8,7 @@ import org.muster.core.plan.Join;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Type;
 import org.muster.data.engine.rows.Field;
-import org.muster.data.engine.rows.Sieve;
+import org.muster.data.engine.rows.operators.Sieve;
 
 /**
  * Says that a join above will drop every row whose column is not among the keys of its other side.

@@ -11,9 +11,9 @@ import org.muster.core.plan.Relation;
 import org.muster.core.plan.Type;
 import org.muster.data.engine.rows.Field;
 import org.muster.data.engine.rows.HeldRows;
-import org.muster.data.engine.rows.NetworkSet;
 import org.muster.data.engine.rows.Rows;
 import org.muster.data.engine.rows.Vector;
+import org.muster.data.engine.rows.operators.NetworkSet;
 
 /**
  * Picks columns or rows of an input that is on the heap already. Copying it into DuckDB and out

@@ -11,7 +11,7 @@ import org.muster.core.plan.Relation;
 import org.muster.core.plan.Table;
 import org.muster.data.engine.memory.Key;
 import org.muster.data.engine.memory.Selection;
-import org.muster.data.engine.rows.Combiner;
+import org.muster.data.engine.rows.operators.Combiner;
 
 /**
  * An aggregate that an index of a site's logs can answer: a simple one, of stored columns, by

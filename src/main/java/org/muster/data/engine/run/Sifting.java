@@ -17,7 +17,7 @@ import org.muster.core.plan.SortKey;
 import org.muster.core.plan.Type;
 import org.muster.data.engine.rows.Field;
 import org.muster.data.engine.rows.HeldRows;
-import org.muster.data.engine.rows.Sieve;
+import org.muster.data.engine.rows.operators.Sieve;
 
 /**
  * Keeps from DuckDB the groups that a HAVING or a LIMIT is sure to drop. They are nearly all of a

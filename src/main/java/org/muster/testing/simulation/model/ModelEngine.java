@@ -18,8 +18,8 @@ import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
-import org.muster.protocol.dataflow.Computed;
-import org.muster.protocol.dataflow.Engine;
+import org.muster.protocol.dataflow.seams.Computed;
+import org.muster.protocol.dataflow.seams.Engine;
 
 /** An engine that computes {@link Provenance} in the time that DuckDB would take over the rows. */
 public final class ModelEngine implements Engine {

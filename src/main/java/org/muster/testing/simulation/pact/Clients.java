@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Terms;
 import org.muster.protocol.answers.AnswerCodec;
+import org.muster.protocol.dataflow.asking.PlannedQuestion;
 import org.muster.testing.simulation.model.Shape;
 import org.muster.testing.simulation.world.World;
 
@@ -57,7 +58,7 @@ public final class Clients {
     asker
         .stack()
         .ask(
-            new org.muster.protocol.dataflow.Question(
+            new PlannedQuestion(
                 question.sql(), shape.plan(), asker.host().loop().wallClock(), terms, "analyst"),
             terms.getDeadlineMillis(),
             outcome -> ending.accept(read(outcome)));

@@ -10,9 +10,9 @@ import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Type;
 import org.muster.core.query.Layout;
-import org.muster.data.engine.rows.Dealer;
 import org.muster.data.engine.rows.Field;
 import org.muster.data.engine.rows.Rows;
+import org.muster.data.engine.rows.packing.Dealer;
 
 /** Sites upgrade one by one, and only the version keeps an older peer from misreading rows. */
 class WireVersionTest {

@@ -45,57 +45,60 @@ class DeliberateBugsTest {
         Bug.of(
                 "a seal is offered twice, and there is no disjointness check",
                 "counted once",
-                "dataflow/Root.java",
+                "dataflow/root/Root.java",
                 "step < seats.size()",
                 "step <= seats.size()")
-            .and("dataflow/Choice.java", "covered.containsKey(site.getSite())))", "false))"),
+            .and("dataflow/rules/Choice.java", "covered.containsKey(site.getSite())))", "false))"),
         Bug.of(
             "a custodian merges contributions twice",
             "counted once",
-            "dataflow/CellCollection.java",
+            "dataflow/custodian/CellCollection.java",
             "bundles.clear();",
             ""),
         Bug.of(
             "a stale seal's rows are served for a later one",
             "counted once",
-            "dataflow/Custody.java",
+            "dataflow/custodian/Custody.java",
             "mergedByVersion.get(slicing.version())",
             "mergedByVersion.getFirst()"),
         Bug.of(
             "each reducer's slice comes from another execution",
             "exact over the manifest",
-            "dataflow/Custody.java",
+            "dataflow/custodian/Custody.java",
             "slices.put(slicing, split);",
             ""),
         Bug.of(
             "rounds share their stages' outputs",
             "counted once|exact over the manifest|site-\\d+ threw",
-            "dataflow/Reducer.java",
+            "dataflow/custodian/Reducer.java",
             "new Output(round, stage, partition)",
             "new Output(0, stage, partition)"),
         Bug.of(
             "a deputy's two partitions are taken for one",
             "counted once|exact over the manifest|site-\\d+ threw",
-            "dataflow/Reducer.java",
+            "dataflow/custodian/Reducer.java",
             "new Output(round, stage, partition)",
             "new Output(round, stage, 0)"),
         Bug.of(
                 "a promised seal is left out of the manifest",
                 "counted once",
-                "dataflow/Rounds.java",
+                "dataflow/root/Rounds.java",
                 "if (!lineup.isSealed())",
                 "if (false)")
-            .and("dataflow/Rounds.java", "choice.seals().size() < lineup.parts.size()", "false"),
+            .and(
+                "dataflow/root/Rounds.java",
+                "choice.seals().size() < lineup.parts.size()",
+                "false"),
         Bug.of(
             "a cell that is cut off is left out of the members",
             "complete manifest|refused below coverage",
-            "dataflow/Choice.java",
+            "dataflow/rules/Choice.java",
             "if (!covered.containsKey(member.site()))",
             "if (false)"),
         Bug.of(
             "required sites are ignored",
             "refused below coverage",
-            "dataflow/Choice.java",
+            "dataflow/rules/Choice.java",
             "new ArrayList<>(terms.getRequireSitesList())",
             "new ArrayList<>()"),
         Bug.of(
@@ -125,7 +128,7 @@ class DeliberateBugsTest {
         Bug.of(
             "a custody is never forgotten",
             "progress",
-            "dataflow/Custody.java",
+            "dataflow/custodian/Custody.java",
             "onEnd.run();",
             ""),
         Bug.of(
@@ -138,7 +141,7 @@ class DeliberateBugsTest {
         Bug.of(
                 "hot keys are not spread",
                 "join key skew",
-                "dataflow/Layouts.java",
+                "dataflow/root/Layouts.java",
                 "layouts.addHotKeys(exchange, layout);",
                 "")
             .under(Scenario.JOIN_KEY_SKEW));

@@ -1,0 +1,96 @@
+package org.muster.data.engine.rows.packing;
+
+import com.google.common.collect.Iterators;
+import java.util.Iterator;
+import java.util.List;
+import org.muster.core.plan.Type;
+import org.muster.core.query.Batch;
+import org.muster.core.query.Bundle;
+import org.muster.data.engine.rows.Field;
+import org.muster.data.engine.rows.RowSink;
+import org.muster.data.engine.rows.RowSource;
+import org.muster.data.engine.rows.Rows;
+import org.muster.data.engine.rows.ordering.FirstColumn;
+
+/** All that some bundles hold of one exchange. Rows are unpacked only as they are read. */
+public final class Batches implements RowSource {
+  private final List<Field> fields;
+  private final List<Batch> batches;
+
+  public Batches(List<Field> fields, List<Batch> batches) {
+    this.fields = fields;
+    this.batches = batches;
+  }
+
+  public static Batches of(int exchange, List<Field> fields, List<Bundle> bundles) {
+    return new Batches(
+        fields,
+        bundles.stream()
+            .flatMap(bundle -> bundle.getBatchesList().stream())
+            .filter(batch -> batch.getExchange() == exchange)
+            .toList());
+  }
+
+  /** Fails the query if the bundle would be too large to send. */
+  public static Bundle bundle(List<Batch> batches) {
+    Bundle bundle = Bundle.newBuilder().addAllBatches(batches).build();
+    BatchWriter.checkSize(bundle.getSerializedSize());
+    return bundle;
+  }
+
+  @Override
+  public long count() {
+    return batches.stream().mapToLong(Batch::getRows).sum();
+  }
+
+  @Override
+  public Iterator<Rows> read() {
+    Rows page = Rows.empty(fields);
+    NumberPacking packing = new NumberPacking();
+    return Iterators.concat(
+        Iterators.transform(batches.iterator(), batch -> new BatchReader(page, packing, batch)));
+  }
+
+  public boolean areSorted() {
+    return batches.stream().allMatch(Batch::getSorted);
+  }
+
+  /** Whether a {@link Dealer} has dealt all the rows into buckets. */
+  public boolean areInBuckets() {
+    return batches.stream().allMatch(Batch::hasBucket);
+  }
+
+  public List<Batch> list() {
+    return batches;
+  }
+
+  /** Only if they are sorted. */
+  public Iterator<Rows> ranges(FirstColumn column) {
+    NumberPacking packing = new NumberPacking();
+    return new KeyRanges(
+        batches.stream()
+            .<Iterator<Rows>>map(batch -> new BatchReader(Rows.empty(fields), packing, batch))
+            .toList(),
+        fields,
+        column);
+  }
+
+  /** Only if they are sorted. Hands over the rows in runs that follow one another in that order. */
+  public void copyInOrder(List<Type> types, RowSink sink) {
+    ranges(FirstColumn.of(types)).forEachRemaining(sink::accept);
+  }
+
+  /** Hands over the rows in runs of about this many bytes. */
+  public void copyTo(RowSink sink, long runBytes) {
+    int capacity =
+        (int) Math.clamp(count(), 0, runBytes / Long.BYTES / fields.size() + BatchWriter.PAGE_ROWS);
+    for (Iterator<Rows> pages = read(); pages.hasNext(); ) {
+      Rows run = Rows.empty(fields);
+      run.vectors().forEach(vector -> vector.reserve(capacity));
+      do {
+        run.append(pages.next());
+      } while (pages.hasNext() && run.size() + BatchWriter.PAGE_ROWS <= capacity);
+      sink.accept(run);
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package org.muster.protocol.dataflow.asking;
+
+import org.muster.protocol.dataflow.context.Context;
+import org.muster.protocol.overlay.Cells;
+
+/**
+ * Draws a query's key so that its root is the track's own owner, and fit for the role. A stand-in
+ * would have to dial every cell, and find out for itself which of their owners are gone.
+ */
+final class Keys {
+  private static final int MOST_DRAWS = 8;
+
+  /** Until then an owner may still be dialling its track, and runs cold code. */
+  private static final long NEWCOMER_MILLIS = 20_000;
+
+  private Keys() {}
+
+  static long draw(Context context, Cells cells) {
+    int home = cells.cellOf(context.overlay().self());
+    for (int draws = 1; ; draws++) {
+      long key = context.loop().random().nextLong();
+      if (draws == MOST_DRAWS
+          || cells
+              .owner(cells.trackOf(key), home, _ -> true)
+              .filter(owner -> isFit(context, owner.site()))
+              .isPresent()) {
+        return key;
+      }
+    }
+  }
+
+  private static boolean isFit(Context context, String site) {
+    var links = context.overlay().links();
+    return (links.isLinked(site) || site.equals(context.overlay().self()))
+        && !links.hasJustArrived(site, NEWCOMER_MILLIS)
+        && !context.stragglers().isMute(site)
+        && !context.sparing().isBehindOthers(site);
+  }
+}

@@ -1,0 +1,34 @@
+package org.muster.protocol.dataflow.context;
+
+import java.util.Set;
+import org.muster.core.runtime.Loop;
+import org.muster.protocol.dataflow.admission.Admission;
+import org.muster.protocol.dataflow.admission.Backlogs;
+import org.muster.protocol.dataflow.admission.Sparing;
+import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.overlay.Calls;
+import org.muster.protocol.overlay.Overlay;
+
+/** What every role at one peer works with. */
+public record Context(
+    Overlay overlay,
+    Engine engine,
+    QuerySignatures signatures,
+    Attestations attestations,
+    Backlogs backlogs,
+    Admission admission,
+    Stragglers stragglers,
+    Counters counters,
+    Set<Long> keysAwaitingEcho) {
+  public Loop loop() {
+    return overlay.loop();
+  }
+
+  public Sparing sparing() {
+    return new Sparing(backlogs);
+  }
+
+  public Calls calls() {
+    return overlay.calls();
+  }
+}

@@ -1,0 +1,63 @@
+package org.muster.protocol.dataflow.contributor;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Consumer;
+import org.muster.core.query.Batch;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Cargo;
+import org.muster.core.query.Layout;
+import org.muster.core.query.Query;
+import org.muster.core.runtime.Cancellable;
+import org.muster.protocol.dataflow.seams.Computed;
+import org.muster.protocol.dataflow.seams.Engine;
+
+/** An engine that has its own say over this site's contributions, and passes on all other work. */
+public abstract class ContributionFilter implements Engine {
+  protected final Engine engine;
+
+  protected ContributionFilter(Engine engine) {
+    this.engine = engine;
+  }
+
+  @Override
+  public Cancellable merge(Query query, List<Bundle> bundles, Consumer<Computed<Bundle>> done) {
+    return engine.merge(query, bundles, done);
+  }
+
+  @Override
+  public Cancellable split(
+      Query query, Bundle merged, Layout layout, Consumer<Computed<List<Bundle>>> done) {
+    return engine.split(query, merged, layout, done);
+  }
+
+  @Override
+  public Cancellable reduce(
+      Query query,
+      int stage,
+      List<Bundle> slices,
+      Layout layout,
+      Consumer<Computed<List<Bundle>>> done) {
+    return engine.reduce(query, stage, slices, layout, done);
+  }
+
+  @Override
+  public Cancellable finish(Query query, List<Bundle> slices, Consumer<Computed<ByteString>> done) {
+    return engine.finish(query, slices, done);
+  }
+
+  @Override
+  public Cancellable shrink(List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done) {
+    return engine.shrink(cargoes, done);
+  }
+
+  @Override
+  public Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
+    return engine.restore(cargoes, done);
+  }
+
+  @Override
+  public long backlogMillis() {
+    return engine.backlogMillis();
+  }
+}

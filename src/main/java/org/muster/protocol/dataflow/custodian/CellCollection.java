@@ -1,0 +1,192 @@
+package org.muster.protocol.dataflow.custodian;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Contribution;
+import org.muster.core.query.Receipt;
+import org.muster.protocol.dataflow.context.Stragglers;
+import org.muster.protocol.dataflow.rules.Analysis;
+import org.muster.protocol.dataflow.rules.Timetable;
+import org.muster.protocol.dataflow.wire.CollectRequest;
+import org.muster.protocol.dataflow.wire.ContributeReply;
+import org.muster.protocol.dataflow.wire.ContributeRequest;
+import org.muster.protocol.dataflow.wire.Effort;
+import org.muster.protocol.dataflow.wire.Seal;
+
+/**
+ * Merges the contributions of the custodian's cell, and seals them.
+ *
+ * <p>It seals when nobody is awaited, or soon after only {@link Stragglers} are, or when time is
+ * up. The calls stay open after that, and what comes late goes into a wider seal that replaces the
+ * last.
+ */
+final class CellCollection implements Turnout.Listener {
+  /** Once time is up, latecomers are gathered for this long rather than sealed one by one. */
+  private static final long RESEAL_GAP_MILLIS = 500;
+
+  /** A custodian appointed after the ceiling still has to give its sites a moment. */
+  private static final long SHORTEST_COLLECTION_MILLIS = 600;
+
+  /** How much longer than its cell-mates a straggler may take; or half as long again, if more. */
+  private static final long GRACE_MILLIS = 600;
+
+  /** From this many rows on, the custodian has real work, and every cell will have a reducer. */
+  private static final long HEAVY_ROWS = 64_000;
+
+  private final Job job;
+  private final Runnable onHeavy;
+  private final BiConsumer<Seal.Builder, Bundle> onSeal;
+  private final ContributeRequest request;
+  private final long startedAt;
+  private final long allowedMillis;
+  private final Turnout turnout;
+  private final List<Receipt> covered = new ArrayList<>();
+  private final SortedSet<String> otherMembers = new TreeSet<>();
+  private final List<Effort> efforts = new ArrayList<>();
+
+  /** The rows of all in {@link #covered}, but for those that are being merged just now. */
+  private final List<Bundle> bundles = new ArrayList<>();
+
+  private long lastRowsAfterMillis;
+  private long rowsIn;
+  private int sitesMerged = -1;
+  private boolean graceBegun;
+  private boolean news = true;
+  private boolean merging;
+
+  CellCollection(
+      Job job, CollectRequest order, Runnable onHeavy, BiConsumer<Seal.Builder, Bundle> onSeal) {
+    this.job = job;
+    this.onHeavy = onHeavy;
+    this.onSeal = onSeal;
+    this.request =
+        ContributeRequest.newBuilder()
+            .setQuery(order.getQuery())
+            .addAllRosterSummary(order.getRosterSummaryList())
+            .build();
+    this.startedAt = job.context().loop().now();
+    this.allowedMillis =
+        Math.clamp(
+            order.getSealWithinMillis(), SHORTEST_COLLECTION_MILLIS, Timetable.LONGEST_MILLIS);
+    this.turnout = new Turnout(job, request, startedAt + allowedMillis, this);
+  }
+
+  void start() {
+    turnout.start();
+    job.schedule(allowedMillis, this::runOutOfTime);
+  }
+
+  /**
+   * Past the ceiling there is no time for a wider manifest. Waiting on would only have a site that
+   * is behind spend its link on this query rather than the next, and this peer merge it all again.
+   */
+  void roundHasBegun() {
+    // Or a site that gets ready in a surge would start with every open query, and stay behind.
+    turnout.stopAskingAgain();
+    if (takenMillis() >= allowedMillis) {
+      turnout.cancel();
+    }
+  }
+
+  @Override
+  public boolean contributed(String site, ContributeReply reply) {
+    Contribution.Rows rows = reply.getContribution().getRows();
+    Optional<Receipt> receipt = job.context().attestations().receiptFor(job.query(), site, rows);
+    if (receipt.isEmpty()) {
+      return false;
+    }
+    lastRowsAfterMillis = takenMillis();
+    covered.add(receipt.get());
+    bundles.add(rows.getBundle());
+    long before = rowsIn;
+    rows.getBundle().getBatchesList().forEach(batch -> rowsIn += batch.getRows());
+    if (before < HEAVY_ROWS && rowsIn >= HEAVY_ROWS) {
+      onHeavy.run();
+    }
+    otherMembers.addAll(reply.getOtherMembersList());
+    if (Analysis.isWanted(job.query().getPlan())) {
+      efforts.add(Analysis.effort(0, site, takenMillis(), List.of(), List.of(rows.getBundle())));
+    }
+    job.rowsCameFrom(site);
+    return true;
+  }
+
+  @Override
+  public void changed(boolean worthSealing) {
+    news |= worthSealing;
+    if (turnout.awaited().isEmpty()) {
+      seal();
+    } else if (!graceBegun && awaitsOnlyStragglers()) {
+      graceBegun = true;
+      job.schedule(Math.max(GRACE_MILLIS, takenMillis() / 2), this::endGrace);
+    }
+  }
+
+  private void endGrace() {
+    graceBegun = false;
+    if (awaitsOnlyStragglers()) {
+      turnout
+          .awaited()
+          .forEach(site -> job.context().stragglers().keepOnTrial(site, request, allowedMillis));
+      seal();
+    }
+  }
+
+  private boolean awaitsOnlyStragglers() {
+    return job.context().stragglers().areAll(turnout.awaited(), turnout::members, allowedMillis);
+  }
+
+  /** When the others were slow too, or many are late, it is the pact or this peer that is busy. */
+  private void runOutOfTime() {
+    List<String> late = turnout.awaited();
+    if (3 * lastRowsAfterMillis < allowedMillis && late.size() <= Math.ceilDiv(covered.size(), 8)) {
+      late.forEach(site -> job.context().stragglers().missed(site, allowedMillis));
+    }
+    sealFromNowOn();
+  }
+
+  private void sealFromNowOn() {
+    seal();
+    job.schedule(RESEAL_GAP_MILLIS, this::sealFromNowOn);
+  }
+
+  private void seal() {
+    if (merging || !news || turnout.isCancelled()) {
+      return;
+    }
+    news = false;
+
+    Seal.Builder seal =
+        job.context().attestations().seal(job.query(), covered).addAllOtherMembers(otherMembers);
+    turnout
+        .missing()
+        .forEach((site, reason) -> seal.addMissingBuilder().setSite(site).setReason(reason));
+    seal.addAllEfforts(efforts);
+    if (covered.size() == sitesMerged) {
+      // Only a reason for being missing has changed.
+      onSeal.accept(seal, bundles.getFirst());
+      return;
+    }
+    merging = true;
+    sitesMerged = covered.size();
+    List<Bundle> inputs = List.copyOf(bundles);
+    bundles.clear();
+    job.<Bundle>compute(
+        done -> job.context().engine().merge(job.query(), inputs, done),
+        merged -> {
+          merging = false;
+          bundles.add(merged);
+          onSeal.accept(seal, merged);
+          changed(false);
+        });
+  }
+
+  private long takenMillis() {
+    return job.context().loop().now() - startedAt;
+  }
+}

@@ -1,0 +1,2 @@
+/** A custodian: it collects and seals one cell's contributions, and then reduces one partition. */
+package org.muster.protocol.dataflow.custodian;
