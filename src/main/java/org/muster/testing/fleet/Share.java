@@ -187,11 +187,11 @@ public final class Share {
   }
 
   synchronized void pause(int process) throws IOException {
-    files(process).pause();
+    SiteProcess.signal("STOP", handle(process).stream().toList());
   }
 
   synchronized void resume(int process) throws IOException {
-    files(process).resume();
+    SiteProcess.signal("CONT", handle(process).stream().toList());
   }
 
   private Optional<ProcessHandle> handle(int process) throws IOException {

@@ -88,7 +88,8 @@ public record SiteProcess(List<String> command, Path pidFile, Path logFile) {
     awaitEnd(processes);
   }
 
-  private static void signal(String name, Collection<ProcessHandle> processes) throws IOException {
+  /** Sends a signal, named as {@code kill} names it. */
+  public static void signal(String name, Collection<ProcessHandle> processes) throws IOException {
     List<String> words = new ArrayList<>(List.of("sh", "-c", "kill -" + name + " \"$@\"", "kill"));
     processes.forEach(process -> words.add(Long.toString(process.pid())));
     Children.awaitExit(new ProcessBuilder(words).redirectError(Redirect.DISCARD).start());
