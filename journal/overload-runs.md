@@ -1,0 +1,40 @@
+# The overload drill, with the machine measured
+
+`chaos overload` [once failed](admission.md#two-sets-of-engine-threads) with 26.6 of 44.3 answers a second. Either
+the machine had changed its speed between the two measurements, or turning away 105 questions a second cost that much.
+
+The drill now prints, for each spell of load, the cores that the peers and the client really used, and the CPU time of
+a fixed job (`MachineMeter`). It judges none of that. Its limits, timing and load are as before.
+
+## A 429 is cheap
+
+In a flood of 86 questions a second, async-profiler put 2.7% of two peers' samples on the HTTP thread, which also takes
+the batches and sends the answers. The client used 0.23 of a core, against 0.16 before the flood, and over a third of that was its
+compiler. Together that is at most a twentieth of four cores, and the failed run lost two fifths. So we changed nothing there.
+
+Nor did the short window flatter the best rate. With 192 analysts it gave 0.70 to 1.07 times the rate of the whole spell, in seven runs.
+
+## Every run
+
+All were on one shared machine, with other work on its other cores. "Best" is the rate that the drill went by, and "before"
+is the best of its three spells before any flood. The drill floods again when a flood beats the best by 15%.
+
+| build | cores | before | last flood, of the best | peers' cores, before and in the flood | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 06d821b, the old admission | 4 | 28.7 | 28.0 of 28.7 | 3.80, 3.76 | passed |
+| the same | 4 | 29.0 | 31.6 of 29.0 | 3.84, 3.76 | passed |
+| the same | 2 | 7.8 | 11.2 of 10.2 | 1.88, 1.86 | passed |
+| 1e5babb | 4 | 28.2 | 32.4 of 32.9 | 3.83, 3.86 | passed |
+| edd9dd0 | 4 | 26.3 | 34.5 of 32.3 | 3.78, 3.86 | passed |
+| the same | 8 | 79.7 | 76.0 of 79.7 | 7.55, 7.57 | passed |
+| the same | 3 | 17.2 | 18.8 of 17.2 | 2.86, 2.82 | passed |
+| 7f18d8e | 4 | 29.6 | 27.4 of 29.6 | 3.82, 3.74 | passed |
+| the same | 2 | 6.0 | 9.7 of 10.9 | 1.86, 1.88 | **failed**: 86 misses were late refusals. [Found and fixed](needless-429s.md#what-that-broke) |
+| 99707f1, with that fix | 2 | 8.3 | 11.0 of 11.0 | 1.89, 1.87 | passed |
+| the same | 2 | 5.1 | 9.7 of 10.5 | 1.86, 1.86 | passed |
+
+## A wrong turn
+
+The fixed job was at first a sort in Java. It took 125 to 199 microseconds, which seemed to show that the machine's
+speed varies by as much as the failure needed. But it was nearly always slow early and fast late, so it probably measured the
+compiler. It is now zlib, which is native.
