@@ -69,8 +69,8 @@ with constants are applied before the rows reach DuckDB. The text is then the sa
 queries, and each worker keeps 40 prepared statements.
 
 A prepared statement holds on to its last hash table: 0.3 MB here, and 4 MB after 300,000 rows. Those are
-other sites' rows, too. So statements over large inputs are not kept, and the others are closed after a
-minute without use.
+other sites' rows, too. So statements over large inputs are not kept, and the others are closed after
+five seconds without use. It was a minute, which [held 60 MB](long-runs.md#kept-statements-were-most-of-the-noise).
 
 **What failed.** The profile of a small aggregate showed DuckDB clearing a large hash table. We guessed
 that it would pick a smaller one if told that it had three threads (all of them the caller's). A small

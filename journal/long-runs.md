@@ -72,14 +72,97 @@ long: in a trial from a smaller heap, resident memory rose by 67 MB in 16 minute
 2 s for each megabyte of heap (`8f74ca7`). The heaps of four peers then stayed at 102 to 104 MB for the 14
 minutes that I watched.
 
+### That cure was a ratchet
+
+Fourteen minutes were too few. The second hour still grew, so I ran that code for another hour and read each
+watched peer's memory map twice a minute. Means of four peers, in MB:
+
+| minutes | 0-20 | 20-40 | 40-60 |
+| --- | --- | --- | --- |
+| the heap's pages | 102.8 | 105.9 | 111.8 |
+| the same, at the one peer on a thin link | 103.8 | 110.6 | 126.0 |
+| malloc | 35.5 | 39.0 | 40.4 |
+| compiled code | 13.7 | 15.5 | 15.9 |
+| DuckDB's allocator, with the store | 78.5 | 85.5 | 90.1 |
+| mapped files, stacks and the rest | 128.7 | 128.8 | 128.9 |
+
+The store accounts for most of DuckDB's rise. My first suspect had been its allocator, but a store alone, given 5,600
+batches in 30 s, held nothing lasting beyond what it reports.
+
+The log of collections showed the cause. `OldGarbage` waited until the heap *had* grown, and the serial collector
+gives nothing back until 70% is free. So each round left the old generation larger, and a larger heap was allowed
+a longer wait, in which it grew again: 72, 73, 74, 78, 83, 90, 94 MB, around 35 to 41 MB alive.
+
+| option | |
+| --- | --- |
+| Have the JVM shrink the heap after each collection | A busy peer would fault its pages in again each time, which [once cost a quarter of its CPU](peer-footprint.md#full-size-test-peers). Not tried |
+| Space collections by their measured pause | Large heaps would pause far more often, and a query waits for its slowest site. Not tried |
+| **Collect when the old generation is 85% full** | Chosen (`81d952f`), with a wait of 1 s for each megabyte. In two hours on that code, all eight heaps stayed at 102.0 MB |
+
+The price is a pause of 0.1 to 0.2 s about twice as often: every 100 to 190 s at the thin link.
+
+## Kept statements were most of the noise
+
+DuckDB's allocator swung by 30 MB from minute to minute, which could pass or fail the rule by itself. Its own
+statistics showed 100 to 112 MB in use at peers that were custodians, and 14 MB at the one that never was. That was
+not fragmentation. Each worker kept up to 40 statements for a minute, each with its last hash tables.
+
+They are now kept for 5 s (`cfb75e0`). One that matters is used more often than that, and planning another again
+takes about a millisecond. A worker's database is also replaced after three minutes, since a calm site is slow to reach
+4,000 statements. The allocator of a custodian then held 29 to 35 MB in the first 20 minutes, where it had held
+80 to 100. I did not measure the two changes apart, nor their cost in CPU.
+
+## The names of answers
+
+Answers never expire, and a peer kept the name of each copy in memory. In a pact of 16 or fewer, where every peer holds
+every answer, 7 questions a second would have taken 70 MB a day.
+
+| option | |
+| --- | --- |
+| Pack the names more tightly | Still without a bound. Not built |
+| Keep one flat folder, and scan it when repair wants a shelf | No change on disk, but each listing would read every name, several times a minute. Not built |
+| **A folder for each shelf** | Chosen (`9aa18e1`). Memory holds a count and a digest for each of 4,096 shelves, and up to 100,000 names of damaged copies |
+
+| | before | after |
+| --- | --- | --- |
+| heap for 300,000 copies | 33.9 MB | 0.3 MB |
+| starting with them | 1.9 s | 0.9 s; 10.5 s the first time, to move the files |
+| a synced write, median of 400 | 0.78 ms | 0.79 ms; 1.07 if it makes the folder |
+
+The names had also been how a peer noticed a file that had vanished. Now the scrub counts each shelf again from
+its folder. `simulate durability` gave the same figures before and after: all 440 answers fetched, 10 copies at the
+least, and 7 after the loss of 30%. Three real peers that were killed on the old build, and started on the new, each
+gave the same bytes for all 50 answers.
+
+## Connections that were never idle
+
+A peer closed an idle HTTP connection after two minutes, so I was wrong to look for a missing timeout. The JDK's
+client uses its pooled connections in turn, and those that one slow moment made it open stay in use for good. Now the
+first reply after a minute ends a connection, and says so (`c82eeb1`). Side by side on the same cores, the old code
+stepped from 83 descriptors to 88 and stayed there, and the new stayed at 82 or 83.
+
+## The peer that did not hang
+
+In the second hour the drill took 153 s to start again a peer that had been told to leave. We suspected the peer:
+DuckDB, Netty, or the writing of a class archive. But a leaving peer halts after 8 s whatever happens.
+
+The drill waited with `Process.onExit()`. For a child that has already ended, the JDK looks its number up, and if
+anything has that number, polls until it is gone. The machine had 32,768 numbers, and threads take them too. The
+polling sleeps 300 ms, and 30 ms more each time. **92 such sleeps come to 153,180 ms, and the step was 153,212 ms
+late.** To confirm it, I started threads until one had a dead child's number, which took 30,456, and kept that one
+for 20 s. `onExit` took 20.9 s, and `waitFor` no time.
+
+All waits now use `waitFor` (`25fd1c5`), and `ArchitectureTest` forbids the other. The drill's schedule and limits
+are as they were. The peer's halt had no test, and ran on a shared pool. It now has its own thread, and `LeavingIT`
+blocks a peer's log, tells it to leave, and finds its last batch afterwards.
+
 ## What still grows
 
 - A peer remembers each question for an hour, to keep [budgets and to tell replays](site-rules.md). That is
   capped at 200,000.
-- It keeps the name of each answer that it holds in memory, about 130 bytes by the objects' sizes. Answers
-  never expire, so **this has no bound**. At 3,000 sites and 7 questions a second, day and night, it is
-  150 MB a year. In a pact of 16 or fewer every peer holds every answer, and that rate would take 80 MB a
-  day. The cure is a folder for each shelf, so that repair can list one from disk. It was not built.
+- Compiled code and malloc still gain 1 to 2 MB together from the middle third to the last, which is less than
+  from the first to the middle. No run has been longer than an hour.
+- The folder of answers. A peer lists it when it starts, and the scrub lists a shelf at a time.
 
 ## The check
 
@@ -108,10 +191,31 @@ With the third cure, a run of 990 s at `8f74ca7` passed all 15 checks: resident 
 **A second full hour, at 7ab4f80, failed 4 of 15.** It had four cores of a busy machine. All 20,663 answers were exact,
 and threads, descriptors, files and the live heap were flat.
 
-- Resident memory rose from 379 to 392 MB, where the rule allows 389. The cause is not known.
+- Resident memory rose from 379 to 392 MB, where the rule allows 389. That was [the ratchet](#that-cure-was-a-ratchet).
 - The drill took 153 s to start again a peer that had been told to leave, and 17 of its steps ran late. That fits the
   other three failures: sites were down, or up, when the schedule said otherwise, and all 20 refusals came in the minute
-  when it caught up. **We do not know what held it.** If the leaving peer did not exit, that is a bug in the peer.
+  when it caught up. The fault was [the drill's own](#the-peer-that-did-not-hang).
+
+Four more runs followed, and these are all of them. They overlapped on six cores of a busy machine, beside builds and
+tests, and their peers were read from outside.
+
+| code | seconds | checks failed | resident, MB | descriptors | live heap, MB |
+| --- | --- | --- | --- | --- | --- |
+| `7fb57d9`, with none of the later cures | 3,600 | 0 of 15 | 377.7, then 386.9 | 88, then 88 | 29.4, then 31.6 |
+| those cures, just before they were committed | 3,600 | **1 of 15** | 320.3, then 322.3 | 82, then 83 | 28.7, then 30.1 |
+| `9aa18e1` | 3,600 | 0 of 15 | 319.7, then 322.1 | 81, then 82 | 28.6, then 30.0 |
+| `c7fd078` | 840 | 0 of 15 | 312.6, then 316.3 | 82, then 81 | 26.8, then 27.2 |
+
+**The first of these passed without a fix**, by 0.7 MB, and its heap grew as in the hour that failed. It was run to
+find the cause, with the JVM's accounting on, and is no evidence for that code.
+
+**The second failed the check that faults bite**: one answer covered a site during its stall. The schedule stalls that
+site 1.7 s after a restart. The drill found a process by its pid file, this start was too slow to have written one, and so
+no signal was sent: the site's log shows it joining in mid-stall. The drill now signals the child that it started
+(`945fc9c`), and `ShareIT` fails without that. The two runs after it in the table were already under way, and passed
+without that fix. None of the four has it.
 
 An hour is also a blunt instrument. **It would most likely have passed the first two faults**, which come to a few
-megabytes in 20 minutes at its load. The store's is guarded by `RetentionTest`; the other has no test.
+megabytes in 20 minutes at its load. So each cure has a quick test too: `RetentionTest`, `WorkspaceTest`,
+`OldGarbageTest`, `ShelvesTest` and `HttpServerTest`. `WorkspaceTest` sees that the database is replaced, not the bytes
+that this frees, and `OldGarbageTest` runs on a model of the heap.

@@ -25,5 +25,6 @@ The machine was shared.
 - **A lost note.** A note sent without a reply could stay lost for a minute if no batch followed. It is now
   confirmed after 20 s. Confirming after 10 s doubled the replies at a site whose batches drift.
 - **A light round that began on a promise** stopped watching its custodians once their seals proved small,
-  though it still had to fetch from them. This was found by reading, and no test reaches it.
+  though it still had to fetch from them. This was found by reading, and no simulated fault reaches it.
+  `RoundsTest` now plays the custodians by hand, and fails without the fix.
 - **The packing had changed** under an unchanged version of the links. `WireVersionTest` now ties the two.
