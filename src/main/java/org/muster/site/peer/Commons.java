@@ -43,6 +43,7 @@ final class Commons implements Closeable {
   final Tls tls;
   final EventLoops loops;
   final EventLoopGroup httpThreads;
+  final Pulse pulse;
   final Workers workers;
 
   /** Plans questions. Throws when too much is waiting, as the next two do. */
@@ -67,6 +68,7 @@ final class Commons implements Closeable {
     httpThreads =
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
+    pulse = new Pulse(httpThreads);
     questionThreads = pool("question", 2);
     answerThreads = pool("answer", 2);
     ingestThreads = pool("ingest", Math.min(peers, 8));

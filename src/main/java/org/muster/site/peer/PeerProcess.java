@@ -67,12 +67,14 @@ public final class PeerProcess implements Closeable {
             .name("rehearsal")
             .daemon()
             .start(() -> Rehearsal.run(commons, scratchFolder, REHEARSAL_TIME));
-    boolean isMissed = stores.stream().anyMatch(store -> store.head().sequence() > 0);
+    boolean isMissed =
+        stores.stream().anyMatch(store -> store.head().sequence() > 0)
+            || sites.stream().anyMatch(site -> site.identity().admission() != null);
     // The slow part comes before any peer dials, so that none keeps dialling those still loading.
     for (int index = 0; index < sites.size(); index++) {
       feedSyntheticLogs(sites.get(index), stores.get(index));
     }
-    // On a busy machine a rehearsal takes long, and a site with logs is wanted back soon.
+    // On a busy machine a rehearsal takes long, and a running pact wants this site soon.
     if (isMissed) {
       Uninterruptibles.joinUninterruptibly(rehearsal, REHEARSAL_TIME.dividedBy(2));
     } else {

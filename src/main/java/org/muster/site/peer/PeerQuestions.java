@@ -34,6 +34,9 @@ final class PeerQuestions implements Questions {
   /** After the loop should have had an outcome. A reply may be a second late; the rest is slack. */
   private static final long BACKSTOP_MILLIS = 100;
 
+  /** The most that a question is taken to have waited before it was read. */
+  private static final long MOST_WAITED_MILLIS = 1_000;
+
   private final Loop loop;
   private final ProtocolStack stack;
   private final Commons commons;
@@ -92,7 +95,11 @@ final class PeerQuestions implements Questions {
     Inquiry(Question question, @Nullable Consumer<Progress> watcher) {
       this.question = question;
       this.watcher = watcher;
-      this.deadline = loop.now() + question.terms().getDeadlineMillis();
+      long allowed = question.terms().getDeadlineMillis();
+      // It may as well have come at the standstill's end, so it keeps most of its time.
+      long waited =
+          Math.min(commons.pulse.standstillMillis(), Math.min(allowed / 2, MOST_WAITED_MILLIS));
+      this.deadline = loop.now() + allowed - waited;
     }
 
     CompletableFuture<Verdict> start() {
@@ -105,7 +112,7 @@ final class PeerQuestions implements Questions {
       Future<?> backstop =
           commons.httpThreads.schedule(
               this::runOutOfTime,
-              Asking.longestMillis(question.terms().getDeadlineMillis()) + BACKSTOP_MILLIS,
+              Asking.longestMillis(deadline - loop.now()) + BACKSTOP_MILLIS,
               TimeUnit.MILLISECONDS);
       var _ =
           verdict.whenComplete(

@@ -2,11 +2,17 @@ package org.muster.site.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +56,42 @@ class PeerQuestionsTest {
                       || (verdict instanceof Verdict.Refused(Outcome.Refusal refusal)
                           && refusal.getMissingCount() == MEMBERS));
       release.complete(true);
+    }
+  }
+
+  @Test
+  void timeSpentUnreadCountsTowardsTheDeadline(@TempDir Path folder) throws Exception {
+    try (Commons commons = new Commons(1, folder)) {
+      PeerQuestions questions = new PeerQuestions(commons.loops.newLoop(), frozenStack(), commons);
+      Question question =
+          new Question("analyst", SQL, 0, Terms.newBuilder().setDeadlineMillis(2_000).build());
+      List<String> order = new CopyOnWriteArrayList<>();
+      CountDownLatch both = new CountDownLatch(2);
+
+      commons.httpThreads.execute(
+          () -> {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1_500));
+            var _ =
+                questions
+                    .ask(question)
+                    .thenRun(
+                        () -> {
+                          order.add("reply");
+                          both.countDown();
+                        });
+            // Timers of one thread keep their order, however slow the machine.
+            var _ =
+                commons.httpThreads.schedule(
+                    () -> {
+                      order.add("1.7 s after reading");
+                      both.countDown();
+                    },
+                    1_700,
+                    TimeUnit.MILLISECONDS);
+          });
+      both.await();
+
+      assertThat(order).containsExactly("reply", "1.7 s after reading");
     }
   }
 
