@@ -29,8 +29,19 @@ The machine was shared, at loads of 30 to 100. During seeds 8 and 9 the load fel
 | 13 | 67f5450 | 2,222 | passed |
 | 10 | f53fd96, an old build with known faults, as a control | 2,429 | **failed**, as it should: 12 needless refusals, and 19 of 16,290 healthy sites left out |
 | 14 | c3a52cb | 2,246 | passed |
+| 15 | fe71684 | 2,145 | passed |
+| 16 | c7fd078 | 2,202 | passed |
+| 17 | b4a3c16 | 2,393 | passed |
+| 10 | 1e1fd68 | 2,344 | passed |
+| 19, heavy | 6b36256, on six cores | 1,552 | passed |
+| 10 | 6b36256 | 2,366 | **failed**: one refusal [1.002 s after its deadline](#late-again). All answers exact |
+| 18 | 6b36256 | 2,244 | passed |
+| 10 | e02778a, with the pulse | 2,225 | **failed**: one 429 [1.86 s after its deadline](#late-again). All answers exact. **Not fixed** |
+| 20 | e02778a | 2,260 | passed |
+| 21, heavy | e02778a, on twelve cores | 1,421 | passed |
 
-From seed 11 on, a run had four cores, of which about a sixth was idle. Seeds 1 and 2 starved the peers only by confining them to two cores. Seeds 3 and 4 added twelve busy
+From seed 11 on, a run had four cores unless the table says otherwise, and about a sixth of four was idle.
+Seeds 1 and 2 starved the peers only by confining them to two cores. Seeds 3 and 4 added twelve busy
 loops on those cores.
 
 ## Can it fail?
@@ -124,6 +135,7 @@ earlier passed the check. It now fails with 12 refusals:
 - Nine gave up on sites that had just restarted, seven of them after every peer had. That is seed 10's situation,
   though these gave up early, and seed 10's waited out its time.
 - Three were new to me. For 6.5 s after a partition had healed, two sites went on calling each other unreachable.
+  That fault was still in the newest code, and [is fixed](needless-refusals.md#after-a-partition) in c7fd078.
 
 **It excused one real fault.** In seed 10 on 7fb57d9 a question hung for 3 s in a whole pact, and then a pause
 began, which the rule takes as an excuse. Read by hand, it led to a bug: a root that had once had too few sites
@@ -131,14 +143,15 @@ waited for every missing one, even a stale one. Fixed in 224978c.
 
 **What stays within the limit.** For up to 2 s after a partition heals, some answers lack a site on the asker's own side.
 My guess is that their custodian is on the other side, and has its link to the root back before the one to that site.
-That is most of the 1 to 8 sites left out in a run, of 7,000 to 17,000.
+A run leaves out 0 to 8 healthy sites of 7,000 to 17,000, and these are among them. Most of
+the others were left out by questions that met a fault while they ran.
 
 ## The small print, and SQL
 
 `checks/contract` was written from the contract and [api.md](../docs/api.md). All 191 expectations held at the first
 try, on 7fb57d9. `checks/sql` asks 136 questions chosen to trip a distributed plan: NULLs in `NOT IN`, outer joins on
 `site`, overlapping networks, an empty site. All agreed with PostgreSQL at the first try, on 67f5450. Two more were
-[documented differences](../docs/sql.md#differences-from-postgresql), and it reported both.
+[documented differences](../docs/sql.md#differences-from-postgresql), and it reported both. Both checks passed again on 6b36256.
 
 ## Late replies under starvation
 
@@ -160,6 +173,27 @@ after the loop should have. `PeerQuestionsTest` stops the loop for good, and sti
 the loop was what stalled in seed 3 is not known. A collection, or a process that gets no processor at all,
 still delays the reply.
 
+### Late again
+
+Seed 10 failed on 6b36256, while the peers were starved. A refusal came 1.002 s after a deadline of 1.5 s. This time the
+record had the site's status four times a second, and it shows more. The peer served nobody for 1.39 s, while the others
+did. The question arrived 0.14 s into that, and was refused 1.25 s after the peer woke. So the deadline had counted from when
+the request was read, and not from when it came. Seed 3 may have been the same.
+In the runs that passed since seed 11, the latest reply was 0.48 to 0.90 s after its deadline, always during starvation.
+
+Since e02778a the thread that reads requests has a pulse (`Pulse`). A question that is read just after a standstill loses
+that much of its time, but no more than half of it, nor more than a second. That would have taken 0.75 s off this reply.
+It narrows the gap and does not close it.
+
+**Seed 10 then failed on e02778a too, and that stands.** Another peer stood still for 1.77 s, and a question with a deadline of
+40 ms got its 429 after 1.90 s. No counting of time can mend that; only a shorter standstill can.
+
+The sixteen records since seed 11 have ten standstills of over a second during starvation, each of 1.3 to 1.8 s. Seven were in
+plain runs, and six of those at a site with many rows, 79 to 87 s after its start. They are on 7fb57d9 and f53fd96 too, where no
+short deadline happened to fall into one. Seed 10 starves the peers at just that age. That fits a full collection of about 0.12 s on a
+thirteenth of a core, perhaps one that `OldGarbage` asks for. **It is a guess**: these runs kept no log of the JVM's pauses. The next
+step is seed 10 with `-Xlog:gc,safepoint`. Outside starvation, no reply was more than 0.45 s after its deadline.
+
 ## A review of changed tests
 
 | change | verdict | done |
@@ -180,3 +214,20 @@ The real overload drill was then run once, on ee0b7f4, niced, on four cores that
 **It failed**: 25.4 of 33.1 answers a second went on, and 384 of 4,341 misses were not a prompt 429.
 There was one flood, so the drill would have failed without the change too. All 2,833 answers were
 exact. The causes and the fix are in [admission.md](admission.md).
+
+## A second review
+
+Every change to a test, a drill or the simulator from 7fb57d9 to e02778a was read by someone who wrote none of them. No
+test or assertion was removed. Most are renames, moves and new cases. These are the rest.
+
+| change | verdict |
+| --- | --- |
+| `FanInCollapse` gives a keeper's two steps five tries for each site, not 50, after it failed on seed 3 (4048cad) | A limit was raised, but on the search for a place to strike, and not on the system. Every blow must still land, and every extra question must be answered over all healthy sites. As strict. At 100 sites, seeds 1 and 3 struck 86 steps each on 7fb57d9, and 86 and 88 on 6b36256 |
+| It tells frames apart by precedence (4048cad) | Needed, since the order of queues changed. The counts above show that no step was lost |
+| The simulator's queues go by precedence | Fair: the real engine and links use the same function. No cost changed |
+| Simulated TCP backs off without a cap (c7fd078) | Stricter |
+| Top talkers are back in `LostCustodianTest`, with 300 ms added to each job (0c759fa) | The assertions are those of the other cases, which are unchanged. The delay makes a deputy necessary. Top talkers without it are still not tested there |
+| The injector waits for a child with `waitFor` (25fd1c5), and can stall one that has no pid file yet (945fc9c) | As strict, and stricter: a stall that was skipped now lands. No schedule, seed or limit changed |
+| The overload drill prints what CPU it got | It judges as before |
+| Thin links are dealt evenly to 6, 11, 16 … machines (b4a3c16) | That is kinder for those counts, but it is what was meant, and the affected runs are named. Other counts are unchanged |
+| `DeliberateBugsTest` and `checks/paths.py` follow moved classes | The same bugs and the same methods |
