@@ -41,6 +41,7 @@ public record ChurnDrill(Churn churn, int analysts) implements Drill {
   public List<Finding> run(LocalFleet pact, Clients clients)
       throws IOException, InterruptedException {
     List<Finding> findings = new ArrayList<>();
+    pact.prepareJoiners(churn.schedule(pact.fleet(), 0));
     List<Fault> faults = churn.schedule(pact.fleet(), System.currentTimeMillis());
     if (churn.kinds().contains(Kind.CUT) && !pact.raiseFirewall()) {
       faults = faults.stream().filter(fault -> fault.kind() != Kind.CUT).toList();

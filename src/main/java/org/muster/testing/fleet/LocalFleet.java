@@ -57,6 +57,15 @@ public final class LocalFleet implements AutoCloseable {
     return new Injector(share, firewall);
   }
 
+  /** From now on the schedule's joiners count as members, so it must then be carried out. */
+  public void prepareJoiners(List<Fault> schedule) throws IOException {
+    for (Fault fault : schedule) {
+      if (fault.kind() == Fault.Kind.JOIN) {
+        share.prepare(fault.process());
+      }
+    }
+  }
+
   /** Returns at once. */
   public void inject(List<Fault> schedule) {
     injection =

@@ -162,6 +162,11 @@ public final class Share {
     return fleet.hosts().get(fleet.machineOf(process));
   }
 
+  /** Writes a joiner's keys and files, which under load would make its start seconds late. */
+  synchronized void prepare(int process) throws IOException {
+    files(process);
+  }
+
   synchronized void start(int process) throws IOException {
     if (handle(process).isEmpty()) {
       started.put(process, files(process).start());
