@@ -83,6 +83,25 @@ a destroyed machine, and clocks ten minutes ahead and behind. All six checks hel
 A third run, at 5078f2e, had one clock ten minutes ahead and the other faults as before, with a loss of
 power on all machines at once. All six checks held, over 4,688 answers and 11,505 batches.
 
+A fourth, at 6b36256, was like the third. All six checks held, over 3,469 answers and 14,414 batches. During the partition
+the large side answered all 42 of its questions. The small side refused 13, and answered 3 that were still open at the healing.
+
 A different run on such machines found a plain bug. Test pacts took their ports from below 32,768,
 assuming Linux's usual range for outgoing connections. These machines' range began at 16,384, and peers
 found their ports taken. `Ports` now reads the range.
+
+## A joiner that was late
+
+`chaos holes --churn 20` **failed** at 6b36256, with 60 peers on 8 saturated cores. Every answer was exact, but 19 named a new
+site as `recovering` after the 15 s that the drill allows it. These are all the runs, on one machine and seed:
+
+| | the drill started it late by | from its start until it listened | until it had joined | verdict |
+| --- | --- | --- | --- | --- |
+| 6b36256 | 3.2 s | 10.8 s | 14.0 s | **failed** |
+| a joiner waits 2.5 s at most for its rehearsal (e02778a) | 2.0 s | 10.1 s | 13.0 s | passed, by 0.04 s |
+| the drill writes the joiner's files beforehand | 0.04 s | 10.3 s | 13.4 s | passed |
+
+**We blamed the rehearsal, and that was mostly wrong**: the second run passed chiefly because the drill was less late. The
+allowance counts from the schedule, and the drill spent up to 3.2 s of it on writing keys and files in a starved JVM. It now does
+that before its clock starts. No limit, load or seed changed. The peer still needs 13 of its 15 s on such a machine, and we did not
+find out where they go.

@@ -33,6 +33,17 @@ is the best of its three spells before any flood. The drill floods again when a 
 | 99707f1, with that fix | 2 | 8.3 | 11.0 of 11.0 | 1.89, 1.87 | passed |
 | the same | 2 | 5.1 | 9.7 of 10.5 | 1.86, 1.86 | passed |
 
+Six more runs each had four cores of an idle machine. All passed.
+
+| build | last flood, of the best |
+| --- | --- |
+| 6b36256 | 27.3 of 33.3, 33.5 of 30.7, 27.6 of 27.6, 22.8 of 20.0, 34.5 of 32.5 |
+| e02778a | 35.0 of 35.3 |
+
+**The first passed narrowly, at 82%.** Its best was its own first flood, the peers had the same cores in both, and the fixed job
+was only 6% slower in the second. So two floods of one build can differ by 18% with little change in the machine, and
+the old failure is still not explained. It has not come back in the 17 runs on this page.
+
 ## A wrong turn
 
 The fixed job was at first a sort in Java. It took 125 to 199 microseconds, which seemed to show that the machine's
