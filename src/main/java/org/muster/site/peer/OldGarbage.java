@@ -6,6 +6,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 
 /**
@@ -25,6 +26,15 @@ final class OldGarbage implements Runnable {
   /** A larger heap takes longer to collect, so it may creep for longer. */
   private static final Duration GAP_PER_MEGABYTE = Duration.ofSeconds(1);
 
+  /**
+   * A collection stops the peer for about a quarter of a second of processor time, and a reply may
+   * be a second late. So on a machine that is slower than this, memory gives way, up to a point.
+   */
+  private static final double STARVED_SLOWDOWN = 3;
+
+  private static final long MOST_PUT_OFF_BYTES = 128 << 20;
+  private static final long NOT_PUT_OFF = Long.MAX_VALUE;
+
   /** The JVM's, or a model of it. */
   interface Heap {
     MemoryUsage whole();
@@ -32,6 +42,9 @@ final class OldGarbage implements Runnable {
     MemoryUsage old();
 
     void collect();
+
+    /** How many times longer than on an idle machine a collection would take just now. */
+    double slowdown();
   }
 
   private final Heap heap;
@@ -42,6 +55,7 @@ final class OldGarbage implements Runnable {
   private final Stopwatch sinceCollection;
   private MemoryUsage afterCollection;
   private long aliveBytes;
+  private long usedWhenPutOff = NOT_PUT_OFF;
 
   OldGarbage() {
     this(new RealHeap(), Ticker.systemTicker());
@@ -59,10 +73,16 @@ final class OldGarbage implements Runnable {
   public void run() {
     Duration gap = GAP_PER_MEGABYTE.multipliedBy(afterCollection.getCommitted() >> 20);
     boolean isDue = sinceCollection.elapsed().compareTo(gap) > 0 && isAboutToGrow(heap.old());
-    if (isDue || heap.whole().getUsed() > slackBytes + 2 * aliveBytes) {
+    long used = heap.whole().getUsed();
+    if (!isDue && used <= slackBytes + 2 * aliveBytes) {
+      return;
+    }
+    usedWhenPutOff = Math.min(usedWhenPutOff, used);
+    if (used - usedWhenPutOff > MOST_PUT_OFF_BYTES || heap.slowdown() < STARVED_SLOWDOWN) {
       heap.collect();
       afterCollection = heap.whole();
       aliveBytes = afterCollection.getUsed();
+      usedWhenPutOff = NOT_PUT_OFF;
       sinceCollection.reset().start();
     }
   }
@@ -72,6 +92,8 @@ final class OldGarbage implements Runnable {
   }
 
   private static final class RealHeap implements Heap {
+    private static final long TRIAL_NANOS = 40_000_000;
+
     /** Of a heap's pools, only the old one takes a threshold. */
     private final MemoryPoolMXBean old =
         ManagementFactory.getMemoryPoolMXBeans().stream()
@@ -92,6 +114,21 @@ final class OldGarbage implements Runnable {
     @Override
     public void collect() {
       ManagementFactory.getMemoryMXBean().gc();
+    }
+
+    /** It spins for longer than the head start that the kernel gives a thread which has slept. */
+    @Override
+    public double slowdown() {
+      ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+      if (threads.getCurrentThreadCpuTime() < 0) {
+        return 1;
+      }
+      long until = threads.getCurrentThreadCpuTime() + TRIAL_NANOS;
+      Stopwatch watch = Stopwatch.createStarted();
+      while (threads.getCurrentThreadCpuTime() < until) {
+        Thread.onSpinWait();
+      }
+      return (double) watch.elapsed().toNanos() / TRIAL_NANOS;
     }
   }
 }

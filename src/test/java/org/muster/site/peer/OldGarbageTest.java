@@ -33,6 +33,15 @@ class OldGarbageTest {
     assertThat(heap.collections).isZero();
   }
 
+  @Test
+  void aStarvedPeerPutsCollectionsOffButNotForEver() {
+    SerialHeap heap = new SerialHeap(68, 8_000);
+    heap.slowdown = 7;
+    heap.runForAnHour(1.5);
+    assertThat(heap.collections).isBetween(1, 4);
+    assertThat(heap.committed).isLessThan(500 * MEGABYTE);
+  }
+
   /** An old generation that grows by what does not fit, and never shrinks. */
   private static final class SerialHeap extends Ticker implements OldGarbage.Heap {
     private static final long ALIVE = 35 * MEGABYTE;
@@ -43,6 +52,7 @@ class OldGarbageTest {
     private long used = ALIVE;
     private long seconds;
     private int collections;
+    private double slowdown = 1;
 
     SerialHeap(long megabytes, long maxMegabytes) {
       committed = megabytes * MEGABYTE;
@@ -77,6 +87,11 @@ class OldGarbageTest {
     public void collect() {
       used = ALIVE;
       collections++;
+    }
+
+    @Override
+    public double slowdown() {
+      return slowdown;
     }
   }
 }
