@@ -46,3 +46,22 @@ whole run. Standing links to heirs would save about a second, and [double the li
 
 On cold peers, or any that are behind, reports of backlogs and probes are nine tenths of the frames: 55,000 a
 second at 1,500 sites, where all else is 6,000. That is probably why a contended host hurts `wide` so much. It was not changed.
+
+## At full size
+
+[bench/README.md](../bench/README.md#wide-old-against-new) has three whole runs each of 7fb57d9 and 6b36256. The p99 was 16.3,
+7.5 and 7.5 s before, and 4.6, 9.9 and 4.1 s after. The host was busier in the old runs, so the gain is likely but not
+shown. Within each commit, the worst run was the one whose cores waited longest for the host.
+
+That also bears on an old worry, that b3c404b had made `wide` worse. 7fb57d9 has that code, and its two better runs are near
+ce9f37f's. Here are the earlier runs, all of 3,000 sites on 32 cores. Those of 40 s have 80 questions.
+
+| commit | steady phase | p50 s | p99 s | missed | burst, answered of 200 | the cores' wait for the host, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 92522ce | 70 s | 8.8 | a miss | 2 | 175 | |
+| 8db909d, three runs | 40 s | 13.3, 10.5, 7.9 | a miss each time | 15, 3, 3 | 0, 149, 17 | at most 215 |
+| 78df630, in turn with those | 40 s | 1.69, 1.64, 1.70 | 10.2, 8.0, a miss | 0, 0, 1 | 200 each time | at most 215 |
+| 3598f47 | 60 s | | 17.8 | | 193 | at most 215 |
+| ce9f37f | 120 s | 1.66 | 6.3 | 0 | 200 | at most 215 |
+| b3c404b | 120 s | 9.6 | a miss | 45 | 195 | 1,540 |
+| b3c404b | 40 s | 2.0 | 8.4 | 0 | 198 | 745 |

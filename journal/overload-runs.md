@@ -43,6 +43,37 @@ Six more runs each had four cores of an idle machine. All passed.
 **The first passed narrowly, at 82%.** Its best was its own first flood, the peers had the same cores in both, and the fixed job
 was only 6% slower in the second. So two floods of one build can differ by 18% with little change in the machine, and
 the old failure is still not explained. It has not come back in the 17 runs on this page.
+| 1e1fd68 | 4 | 25.3 | 33.8 of 30.7 | 3.80, 3.85 | passed |
+| the same | 6 | 40.8 | 55.3 of 62.4 | 5.66, 5.79 | passed |
+| 53cda65, whose peer is that of 6b36256 | 4 | 31.0 | 33.3 of 31.0 | 3.84, 3.77 | passed |
+| the same | 4 | 31.2 | 34.8 of 31.2 | 3.84, 3.76 | passed |
+| the same | 4 | 32.6 | 33.4 of 32.6 | 3.83, 3.76 | passed |
+| the same | 4 | 32.4 | 31.9 of 32.4 | 3.82, 3.71 | passed |
+| the same | 4 | 20.0 | **9.3 of 20.0** | **2.89, 1.86** | **failed**: the rate, and 113 late refusals |
+| the same | 4 | 28.4 | 31.4 of 28.4 | 3.79, 3.76 | passed |
+| the same | 4 | 28.8 | 31.7 of 28.8 | 3.78, 3.73 | passed |
+| the same | 4 | 29.1 | 30.9 of 29.1 | 3.81, 3.74 | passed |
+| the same | 4 | 25.4 | 27.7 of 25.4 | 3.79, 3.74 | passed |
+
+The last nine ran one after another until a set time, whatever their verdicts.
+
+## The failure among the last nine
+
+It was not fixed, and the runs after it do not explain it away. The meter shows that the peers used 2.9 cores when the
+best was measured, 2.1 in the next spell, and 1.9 in the flood. In the other eight they used 3.7 to 3.8 in each of those spells. They were already short before
+the flood, with 16 analysts, and the fixed job took as long as ever. On 1.9 cores the pact serves about 10 a second, as the runs on two cores
+show, so 9.3 is what it could do. **We do not know what held the rest back**: other work on those cores is likely, but the
+meter cannot tell that from waiting for the shared disk.
+
+The flood was thus six times what the pact could serve. It takes 5 s to see a flood, and the queue by then held 25 s of work.
+Hence the late refusals. That is a real limit: **a flood much steeper than threefold gets some refusals at first.**
+
+## The old failure
+
+It did not recur, and its cause is still not proved. The 429s are ruled out. Four cores of this machine never gave over 35 a
+second, so its best of 44.3 is the odd figure, and not its flood of 26.6. A change in the machine does move the rate that much:
+on six cores the fixed job went from 1.4 to 1.0 ms within one run, and the rate from 35 to 62, though the peers also
+warmed up meanwhile.
 
 ## A wrong turn
 
