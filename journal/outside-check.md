@@ -36,9 +36,13 @@ The machine was shared, at loads of 30 to 100. During seeds 8 and 9 the load fel
 | 19, heavy | 6b36256, on six cores | 1,552 | passed |
 | 10 | 6b36256 | 2,366 | **failed**: one refusal [1.002 s after its deadline](#late-again). All answers exact |
 | 18 | 6b36256 | 2,244 | passed |
-| 10 | e02778a, with the pulse | 2,225 | **failed**: one 429 [1.86 s after its deadline](#late-again). All answers exact. **Not fixed** |
+| 10 | e02778a, with the pulse | 2,225 | **failed**: one 429 [1.86 s after its deadline](#late-again). All answers exact |
 | 20 | e02778a | 2,260 | passed |
 | 21, heavy | e02778a, on twelve cores | 1,421 | passed |
+| 10 | e2602bf, with the same peer as e02778a, logging the JVM's pauses to find the cause | 2,123 | passed **without a fix**, which excuses nothing |
+| 10 | b7b337d, which [puts off collections](#putting-off-the-collection); logging pauses | 2,079 | passed |
+| 22 | b7b337d, logging pauses | 2,192 | passed |
+| 23, heavy | b7b337d, logging pauses | none checked | **no verdict**: stopped for lack of time after ten of its seventeen or so minutes, before the calm spells |
 
 From seed 11 on, a run had four cores unless the table says otherwise, and about a sixth of four was idle.
 Seeds 1 and 2 starved the peers only by confining them to two cores. Seeds 3 and 4 added twelve busy
@@ -151,7 +155,7 @@ the others were left out by questions that met a fault while they ran.
 `checks/contract` was written from the contract and [api.md](../docs/api.md). All 191 expectations held at the first
 try, on 7fb57d9. `checks/sql` asks 136 questions chosen to trip a distributed plan: NULLs in `NOT IN`, outer joins on
 `site`, overlapping networks, an empty site. All agreed with PostgreSQL at the first try, on 67f5450. Two more were
-[documented differences](../docs/sql.md#differences-from-postgresql), and it reported both. Both checks passed again on 6b36256.
+[documented differences](../docs/sql.md#differences-from-postgresql), and it reported both. Both checks passed again on 6b36256 and b7b337d.
 
 ## Late replies under starvation
 
@@ -185,14 +189,42 @@ Since e02778a the thread that reads requests has a pulse (`Pulse`). A question t
 that much of its time, but no more than half of it, nor more than a second. That would have taken 0.75 s off this reply.
 It narrows the gap and does not close it.
 
-**Seed 10 then failed on e02778a too, and that stands.** Another peer stood still for 1.77 s, and a question with a deadline of
+**Seed 10 then failed on e02778a too.** Another peer stood still for 1.77 s, and a question with a deadline of
 40 ms got its 429 after 1.90 s. No counting of time can mend that; only a shorter standstill can.
 
 The sixteen records since seed 11 have ten standstills of over a second during starvation, each of 1.3 to 1.8 s. Seven were in
 plain runs, and six of those at a site with many rows, 79 to 87 s after its start. They are on 7fb57d9 and f53fd96 too, where no
 short deadline happened to fall into one. Seed 10 starves the peers at just that age. That fits a full collection of about 0.12 s on a
-thirteenth of a core, perhaps one that `OldGarbage` asks for. **It is a guess**: these runs kept no log of the JVM's pauses. The next
-step is seed 10 with `-Xlog:gc,safepoint`. Outside starvation, no reply was more than 0.45 s after its deadline.
+thirteenth of a core, perhaps one that `OldGarbage` asks for. That was a guess: these runs kept no log of the JVM's pauses.
+Outside starvation, no reply in them was more than 0.45 s after its deadline.
+
+### Putting off the collection
+
+Seed 10 was run once more on the unchanged peer, with `-Xlog:gc,safepoint`. `OldGarbage` asked for a full collection at two
+large sites, 78 and 106 s after their start. They took 264 and 275 ms. One ended 0.7 s before the starved spell, and the other
+1.9 s after it, so that run passed. Starvation slows a thread about sevenfold, which would give the 1.8 s seen.
+**So the cause is inferred, and was not caught in the act.**
+
+Since b7b337d `OldGarbage` first spins for 40 ms of processor time. If that takes over three times as long, it puts the
+collection off. There are limits. After 128 MB more it collects anyway. The JVM's own collections are not put off. And a peer
+that gets no processor is still late.
+
+| run | full collections in the spell | longest pause in it | latest reply in it, after its deadline | latest outside it |
+| --- | --- | --- | --- | --- |
+| seed 10, e2602bf | none | 574 ms | 0.55 s | 0.41 s |
+| seed 10, b7b337d | none | 265 ms | 0.85 s | 0.40 s |
+| seed 22, b7b337d | none | 379 ms | 0.88 s | 0.54 s |
+| seed 23, heavy, b7b337d, unfinished | none | 279 ms | 0.24 s | not measured to the end |
+
+Those pauses were all for young collections. The peer does not log that it puts a collection off, but the heap shows it.
+
+- **In seed 10 the fix acted.** A collection is due above 256 MB, and `OldGarbage` looks every 2 s. One large site held 244 to
+  285 MB through the spell, was above the mark for most of it, and did not collect. Another crossed the mark again and
+  again, and collected 0.4 s after the spell, in 220 ms.
+- **Seed 22 says nothing about it.** No heap was above 171 MB in the spell.
+- In seed 23 one site passed its mark of about 356 MB in the spell. It collected 6.7 s after it, at 449 MB.
+
+The margin is thin. With no full collection at all, replies still used 0.88 s of the second that is allowed.
 
 ## A review of changed tests
 
@@ -231,3 +263,4 @@ test or assertion was removed. Most are renames, moves and new cases. These are 
 | The overload drill prints what CPU it got | It judges as before |
 | Thin links are dealt evenly to 6, 11, 16 … machines (b4a3c16) | That is kinder for those counts, but it is what was meant, and the affected runs are named. Other counts are unchanged |
 | `DeliberateBugsTest` and `checks/paths.py` follow moved classes | The same bugs and the same methods |
+| Read later: the churn drill writes a joiner's files before its clock starts (ab39804) | Fair. The seed, the schedule and the limit of 15 s are unchanged. Only the injector's own writing of files leaves the clock, though a joiner gains those seconds |
