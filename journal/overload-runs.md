@@ -32,17 +32,6 @@ is the best of its three spells before any flood. The drill floods again when a 
 | the same | 2 | 6.0 | 9.7 of 10.9 | 1.86, 1.88 | **failed**: 86 misses were late refusals. [Found and fixed](needless-429s.md#what-that-broke) |
 | 99707f1, with that fix | 2 | 8.3 | 11.0 of 11.0 | 1.89, 1.87 | passed |
 | the same | 2 | 5.1 | 9.7 of 10.5 | 1.86, 1.86 | passed |
-
-Six more runs each had four cores of an idle machine. All passed.
-
-| build | last flood, of the best |
-| --- | --- |
-| 6b36256 | 27.3 of 33.3, 33.5 of 30.7, 27.6 of 27.6, 22.8 of 20.0, 34.5 of 32.5 |
-| e02778a | 35.0 of 35.3 |
-
-**The first passed narrowly, at 82%.** Its best was its own first flood, the peers had the same cores in both, and the fixed job
-was only 6% slower in the second. So two floods of one build can differ by 18% with little change in the machine, and
-the old failure is still not explained. It has not come back in the 17 runs on this page.
 | 1e1fd68 | 4 | 25.3 | 33.8 of 30.7 | 3.80, 3.85 | passed |
 | the same | 6 | 40.8 | 55.3 of 62.4 | 5.66, 5.79 | passed |
 | 53cda65, whose peer is that of 6b36256 | 4 | 31.0 | 33.3 of 31.0 | 3.84, 3.77 | passed |
@@ -57,13 +46,24 @@ the old failure is still not explained. It has not come back in the 17 runs on t
 
 The last nine ran one after another until a set time, whatever their verdicts.
 
+Seven more runs each had four cores of an idle machine. All passed.
+
+| build | last flood, of the best |
+| --- | --- |
+| 6b36256 | 27.3 of 33.3, 33.5 of 30.7, 27.6 of 27.6, 22.8 of 20.0, 34.5 of 32.5 |
+| e02778a | 35.0 of 35.3 |
+| b7b337d | 25.4 of 23.2 |
+
+**The first passed narrowly, at 82%.** Its best was its own first flood, the peers had the same cores in both, and the fixed job
+was only 6% slower in the second. So two floods of one build can differ by 18% with little change in the machine.
+
 ## The failure among the last nine
 
-It was not fixed, and the runs after it do not explain it away. The meter shows that the peers used 2.9 cores when the
+Nothing was changed for it. The meter shows that the peers used 2.9 cores when the
 best was measured, 2.1 in the next spell, and 1.9 in the flood. In the other eight they used 3.7 to 3.8 in each of those spells. They were already short before
 the flood, with 16 analysts, and the fixed job took as long as ever. On 1.9 cores the pact serves about 10 a second, as the runs on two cores
-show, so 9.3 is what it could do. **We do not know what held the rest back**: other work on those cores is likely, but the
-meter cannot tell that from waiting for the shared disk.
+show, so 9.3 is what it could do. **The cause was found afterwards.** For those two and a half minutes, a [trial of the demo](fresh-machine.md) had run 48
+peers on two of the drill's four cores. The times of the two logs agree.
 
 The flood was thus six times what the pact could serve. It takes 5 s to see a flood, and the queue by then held 25 s of work.
 Hence the late refusals. That is a real limit: **a flood much steeper than threefold gets some refusals at first.**
