@@ -10,8 +10,11 @@ that the machine had 8 GB. The Debian packages of `.ci/run` were there already.
 | `./muster demo`, with the first build, 48 sites | 2 min 33 s | 6.1 GiB | worked |
 | `./test`, at 8db909d | 17 min 36 s | 2.6 GiB | **2 of 1,079 failed** |
 | both again, at 2852f76 | 2 min 11 s, and 20 min 12 s | 6.3 and 3.0 GiB | worked; all 1,173 tests passed |
+| both again, at e02778a and b7b337d; memory not measured | 2 min 37 s, and 20 min 34 s | | the demo worked; **2 of 1,270 tests failed** |
 
-One failure was the trial's own: the new user lacked the setting by which npm finds its certificates.
+The last two failures were `ShellIT`'s. That user had no login shell, which tmux needs; with `SHELL` set, both pass.
+
+In the first trial, one failure was the trial's own: the new user lacked the setting by which npm finds its certificates.
 
 ## A client that hung on two cores
 

@@ -215,6 +215,15 @@ no signal was sent: the site's log shows it joining in mid-stall. The drill now 
 (`945fc9c`), and `ShareIT` fails without that. The two runs after it in the table were already under way, and passed
 without that fix. None of the four has it.
 
+Two more hours each had an idle machine of four cores. A third, at 6b36256, was stopped after five minutes, to take in `945fc9c`.
+
+| code | checks failed | resident, MB | descriptors | live heap, MB | answers, all exact |
+| --- | --- | --- | --- | --- | --- |
+| `e4846c3` | 0 of 15 | 318.9, then 321.8 | 81, then 81 | 28.8, then 30.0 | 20,818 |
+| `e02778a` | 0 of 15 | 320.7, then 322.6 | 81, then 81 | 28.7, then 30.1 | 20,844 |
+
+Neither has `b7b337d`, which [puts collections off](outside-check.md#late-again) on a starved machine. There the heap may grow again.
+
 An hour is also a blunt instrument. **It would most likely have passed the first two faults**, which come to a few
 megabytes in 20 minutes at its load. So each cure has a quick test too: `RetentionTest`, `WorkspaceTest`,
 `OldGarbageTest`, `ShelvesTest` and `HttpServerTest`. `WorkspaceTest` sees that the database is replaced, not the bytes

@@ -43,6 +43,7 @@ The machine was shared, at loads of 30 to 100. During seeds 8 and 9 the load fel
 | 10 | b7b337d, which [puts off collections](#putting-off-the-collection); logging pauses | 2,079 | passed |
 | 22 | b7b337d, logging pauses | 2,192 | passed |
 | 23, heavy | b7b337d, logging pauses | none checked | **no verdict**: stopped for lack of time after ten of its seventeen or so minutes, before the calm spells |
+| 23, heavy, run whole | b7b337d | 2,040 | passed |
 
 From seed 11 on, a run had four cores unless the table says otherwise, and about a sixth of four was idle.
 Seeds 1 and 2 starved the peers only by confining them to two cores. Seeds 3 and 4 added twelve busy
