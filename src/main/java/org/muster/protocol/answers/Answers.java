@@ -158,7 +158,7 @@ public final class Answers {
     List<String> sites = new ArrayList<>();
     for (int cell = 0; cell < cells.count(); cell++) {
       cells
-          .owner(track, cell, site -> !overlay.links().suspects(site))
+          .owner(track, cell, site -> !overlay.liveness().suspects(site))
           .ifPresent(owner -> sites.add(owner.site()));
     }
     return sites;

@@ -54,7 +54,7 @@ final class Keepers {
       for (int rank = 0;
           rank < candidates.size() && (rank < COPIES || alive.size() < SAFE_COPIES);
           rank++) {
-        if (!overlay.links().suspects(candidates.get(rank))) {
+        if (!overlay.liveness().suspects(candidates.get(rank))) {
           alive.add(candidates.get(rank));
         }
       }

@@ -59,7 +59,7 @@ final class Placing implements Cancellable {
         isShort() && count < 2 * Math.max(members, Keepers.COPIES);
         count *= 2) {
       for (String site : keepers.nearest(shelf, count)) {
-        if (isShort() && !overlay.links().suspects(site) && asked.add(site)) {
+        if (isShort() && !overlay.liveness().suspects(site) && asked.add(site)) {
           hopedFor.add(site);
           scope.add(overlay.calls().call(site, Procedures.KEEP, copy, order, new Keeper(site)));
         }

@@ -118,7 +118,7 @@ final class Gossip {
   private void hintToNeighbour() {
     RosterDigest hint = RosterDigest.newBuilder().setDigest(digest()).build();
     overlay
-        .links()
+        .liveness()
         .anyLinkedNeighbour()
         .ifPresent(site -> overlay.calls().notice(site, HINT, hint));
   }

@@ -39,7 +39,7 @@ final class Resignations {
     List<String> others = new ArrayList<>();
     overlay.roster().members().stream().map(Member::site).forEach(others::add);
     others.remove(overlay.self());
-    others.sort(Comparator.comparing(site -> !overlay.links().isLinked(site)));
+    others.sort(Comparator.comparing(site -> !overlay.liveness().isLinked(site)));
     offer(records, others.stream().limit(MEMBERS_TRIED).iterator(), taken);
   }
 

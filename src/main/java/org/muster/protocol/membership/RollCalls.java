@@ -183,7 +183,8 @@ final class RollCalls {
 
   private Tally sampleOwnCell(Cells cells) {
     List<Member> mates = cells.members(cells.cellOf(ownId()));
-    int linked = (int) mates.stream().map(Member::site).filter(overlay.links()::isLinked).count();
+    int linked =
+        (int) mates.stream().map(Member::site).filter(overlay.liveness()::isLinked).count();
     return Tally.newBuilder()
         .setAnswered(linked)
         .setSilent(mates.size() - linked)
@@ -260,7 +261,7 @@ final class RollCalls {
   }
 
   private boolean seemsAlive(String site) {
-    return !overlay.links().suspects(site);
+    return !overlay.liveness().suspects(site);
   }
 
   private void noteOverdue(String site) {

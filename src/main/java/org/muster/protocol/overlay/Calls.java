@@ -78,7 +78,7 @@ public final class Calls {
 
   /** Sends a request once, unless the site is suspected. It may be lost, and gets no reply. */
   public <Q extends MessageLite> void notice(String site, Procedure<Q, ?> procedure, Q request) {
-    if (!links.suspects(site)) {
+    if (!links.liveness().suspects(site)) {
       Frame frame =
           Frame.newBuilder().setRequest(request(NOTICE, procedure, request, URGENT)).build();
       links.send(site, frame, URGENT);
@@ -94,7 +94,7 @@ public final class Calls {
 
   /** Renews calls less often for a while, since their replies are known to be slow in coming. */
   public void relaxFor(long millis) {
-    links.tempo().noteBusyFor(millis);
+    links.liveness().tempo().noteBusyFor(millis);
   }
 
   /** How many calls of other peers are held here. */

@@ -51,7 +51,7 @@ final class Inheritance {
           cell++) {
         presentOwner(cells, track, cell)
             .filter(site -> !site.equals(overlay.self()) && dialled.add(site))
-            .ifPresent(site -> overlay.links().standInFor(absent, site));
+            .ifPresent(site -> overlay.liveness().standInFor(absent, site));
       }
     }
     if (dialled.size() > before) {
@@ -70,16 +70,16 @@ final class Inheritance {
                     cells
                         .owner(track, home, _ -> true)
                         .map(Member::site)
-                        .filter(overlay.links()::hasLost)
+                        .filter(overlay.liveness()::hasLost)
                         .isPresent())
             .filter(track -> presentOwner(cells, track, home).equals(Optional.of(overlay.self())))
             .limit(MOST_TRACKS)
             .boxed()
             .toList();
-    return tracks.isEmpty() || overlay.links().hasMostNeighbours() ? tracks : List.of();
+    return tracks.isEmpty() || overlay.liveness().hasMostNeighbours() ? tracks : List.of();
   }
 
   private Optional<String> presentOwner(Cells cells, int track, int cell) {
-    return cells.owner(track, cell, site -> !overlay.links().suspects(site)).map(Member::site);
+    return cells.owner(track, cell, site -> !overlay.liveness().suspects(site)).map(Member::site);
   }
 }

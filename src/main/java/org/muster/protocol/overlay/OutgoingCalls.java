@@ -19,6 +19,8 @@ final class OutgoingCalls {
   private final String site;
   private final Loop loop;
   private final Links links;
+  private final Liveness liveness;
+
   private final Runnable onIdle;
   private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
   private Cancellable renewal = Cancellable.NOTHING;
@@ -28,6 +30,8 @@ final class OutgoingCalls {
     this.site = site;
     this.loop = loop;
     this.links = links;
+    this.liveness = links.liveness();
+
     this.onIdle = onIdle;
   }
 
@@ -35,12 +39,13 @@ final class OutgoingCalls {
       Procedure<?, R> procedure, Frame.Request request, ReplyListener<R> listener) {
     Call<R> call = new Call<>(procedure, request, listener);
     calls.put(request.getCall(), call);
-    if (links.suspects(site)) {
-      loop.execute(() -> call.setSilent(links.suspects(site)));
+    if (liveness.suspects(site)) {
+      loop.execute(() -> call.setSilent(liveness.suspects(site)));
     } else {
       call.send();
     }
-    renewWithin(links.tempo().relax(procedure.vigilance().gapMillis(0, links.usualMillis(site))));
+    renewWithin(
+        liveness.tempo().relax(procedure.vigilance().gapMillis(0, liveness.usualMillis(site))));
     return call;
   }
 
@@ -62,7 +67,7 @@ final class OutgoingCalls {
       }
     }
     if (lost) {
-      links.tempo().noteLoss();
+      liveness.tempo().noteLoss();
       renewWithin(renewalDue - loop.now());
     }
   }
@@ -83,7 +88,7 @@ final class OutgoingCalls {
   }
 
   private void renewWithin(long usualGapMillis) {
-    long millis = links.tempo().quicken(usualGapMillis);
+    long millis = liveness.tempo().quicken(usualGapMillis);
     if (loop.now() + millis < renewalDue) {
       renewal.cancel();
       renewalDue = loop.now() + millis;
@@ -93,10 +98,10 @@ final class OutgoingCalls {
 
   private void renew() {
     renewalDue = Long.MAX_VALUE;
-    boolean probing = !links.suspects(site);
+    boolean probing = !liveness.suspects(site);
     List<Long> sent = new ArrayList<>();
     long gap = Long.MAX_VALUE;
-    long usualMillis = links.usualMillis(site);
+    long usualMillis = liveness.usualMillis(site);
     for (Call<?> call : calls.values()) {
       gap = Math.min(gap, call.gapMillis(usualMillis));
       // A probe would overtake a request that is still queued, and find it unknown.
@@ -106,18 +111,18 @@ final class OutgoingCalls {
       }
     }
     if (probing) {
-      links.probe(site, sent);
+      liveness.probe(site, sent);
       List<Call<?>> watched =
           calls.values().stream()
               .filter(call -> call.procedure.vigilance() == Vigilance.CLOSE)
               .toList();
       if (!watched.isEmpty()) {
-        links.unlessHeardSoon(
+        liveness.unlessHeardSoon(
             site,
             () -> watched.stream().filter(Call::isOpen).forEach(call -> call.listener.overdue()));
       }
     }
-    renewWithin(links.tempo().relax(gap));
+    renewWithin(liveness.tempo().relax(gap));
   }
 
   private enum Stage {
@@ -148,7 +153,7 @@ final class OutgoingCalls {
 
     @Override
     public void cancel() {
-      if (close() && stage != Stage.HELD_BACK && !links.suspects(site)) {
+      if (close() && stage != Stage.HELD_BACK && !liveness.suspects(site)) {
         Frame cancel = Frame.newBuilder().setCancel(request.getCall()).build();
         links.send(site, cancel, orderOfRequest());
       }
@@ -170,7 +175,7 @@ final class OutgoingCalls {
 
     /** It could wait for a minute on a link that has been cut, and is not renewed meanwhile. */
     private boolean isQueuedOnOldRoute() {
-      return stage == Stage.QUEUED && !route.equals(links.routeTo(site));
+      return stage == Stage.QUEUED && !route.equals(liveness.routeTo(site));
     }
 
     private boolean isOpen() {
@@ -181,7 +186,7 @@ final class OutgoingCalls {
       queued.cancel();
       stage = Stage.QUEUED;
       probed = false;
-      route = links.routeTo(site);
+      route = liveness.routeTo(site);
       int sending = ++sendings;
       long age = loop.now() - openedAt;
       Frame frame =

@@ -65,12 +65,16 @@ public final class Overlay {
     return calls.links();
   }
 
+  public Liveness liveness() {
+    return links().liveness();
+  }
+
   /** Whether every neighbour has been heard or given up on since this peer started. */
   public boolean isSettled() {
     settled =
         settled
             || neighbours().stream()
-                .allMatch(site -> links().isLinked(site) || links().suspects(site));
+                .allMatch(site -> liveness().isLinked(site) || liveness().suspects(site));
     return settled;
   }
 
@@ -134,7 +138,7 @@ public final class Overlay {
    */
   private void dialSoon(String site) {
     long delay = loop.random().nextLong(DIAL_GAP_MILLIS * neighbours.size());
-    loop.schedule(delay, () -> links().check(site, Long.MAX_VALUE));
+    loop.schedule(delay, () -> liveness().check(site, Long.MAX_VALUE));
   }
 
   private void keepAlive() {
@@ -143,8 +147,8 @@ public final class Overlay {
     int stride = Math.clamp(sites.size() / PROBED_EACH_TURN, 1, MOST_TURNS_UNPROBED);
     long place = ++turns + self.hashCode();
     for (String site : sites) {
-      links().check(site, place++ % stride == 0 ? KEEP_ALIVE_MILLIS : Long.MAX_VALUE);
+      liveness().check(site, place++ % stride == 0 ? KEEP_ALIVE_MILLIS : Long.MAX_VALUE);
     }
-    links().forgetIdle();
+    liveness().forgetIdle();
   }
 }

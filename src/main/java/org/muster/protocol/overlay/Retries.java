@@ -68,7 +68,7 @@ final class Retries {
       neighbours.anyLinked().ifPresent(relay -> router.hail(new Route(contact.site, relay)));
     }
     long gap = absence.gapMillisAfter(retry);
-    boolean recent = loop.now() - contact.suspectedAt < Links.ABSENCE_MILLIS;
+    boolean recent = loop.now() - contact.suspectedAt < Verdicts.ABSENCE_MILLIS;
     contact.timer =
         loop.schedule(recent ? tempo.quicken(gap) : gap, () -> retry(contact, retry + 1));
   }

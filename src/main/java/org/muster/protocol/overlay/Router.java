@@ -60,6 +60,11 @@ final class Router {
     probe(route, UNTIMED, List.of());
   }
 
+  /** Tells the site at the end of the route that another has been found silent. */
+  void doubt(Route route, String silent) {
+    send(route, Frame.newBuilder().setDoubt(silent).build(), Transport.URGENT, IGNORE);
+  }
+
   /** Passes on a frame for which this peer is the relay. */
   void forward(String origin, Frame.Relayed relayed) {
     Frame frame = Frame.newBuilder().setFromRelay(relayed.toBuilder().setSite(origin)).build();

@@ -44,7 +44,7 @@ public final class Succession {
           .map(Member::site)
           .filter(this::isEligible)
           .limit(1L << Math.min(2 * appointed.size() - 1, Cells.MOST_BITS))
-          .forEach(site -> overlay.links().check(site, 0));
+          .forEach(site -> overlay.liveness().check(site, 0));
     }
     Predicate<String> isFree = site -> isEligible(site) && !isBusy.test(site);
     return cells
@@ -65,7 +65,7 @@ public final class Succession {
   }
 
   private boolean isWarm(String site) {
-    return !overlay.links().hasJustArrived(site, HANDOVER_MILLIS);
+    return !overlay.liveness().hasJustArrived(site, HANDOVER_MILLIS);
   }
 
   /** An heir that has dialled this peer knows better whether those before it are there. */
@@ -73,7 +73,7 @@ public final class Succession {
     return cells.ranked(track, cell).stream()
         .filter(member -> Cells.isFast(member) && isFree.test(member.site()))
         .limit(HEIRS_CONSIDERED)
-        .filter(member -> overlay.links().isLinked(member.site()))
+        .filter(member -> overlay.liveness().isLinked(member.site()))
         .findFirst();
   }
 
@@ -85,7 +85,7 @@ public final class Succession {
   public int takeSecondLooks(Runnable over) {
     int taken = 0;
     for (Member member : new Cells(overlay.roster(), bits).ranked(track, cell)) {
-      if (taken < MOST_SECOND_LOOKS && overlay.links().takeSecondLook(member.site(), over)) {
+      if (taken < MOST_SECOND_LOOKS && overlay.liveness().takeSecondLook(member.site(), over)) {
         taken++;
       }
     }
@@ -96,11 +96,11 @@ public final class Succession {
   public void retryAFew() {
     List<Member> members = new Cells(overlay.roster(), bits).members(cell);
     for (int tried = 0; tried < Math.min(MOST_SECOND_LOOKS, members.size()); tried++) {
-      overlay.links().retryNow(members.get(retries++ % members.size()).site());
+      overlay.liveness().retryNow(members.get(retries++ % members.size()).site());
     }
   }
 
   private boolean isEligible(String site) {
-    return !appointed.contains(site) && !overlay.links().suspects(site);
+    return !appointed.contains(site) && !overlay.liveness().suspects(site);
   }
 }

@@ -1,7 +1,7 @@
 /**
  * Turns links into something a protocol can stand on: who owns a key ({@link
  * org.muster.protocol.overlay.Cells}), who seems to be alive ({@link
- * org.muster.protocol.overlay.Links}), and calls that outlast lost frames and restarts ({@link
+ * org.muster.protocol.overlay.Liveness}), and calls that outlast lost frames and restarts ({@link
  * org.muster.protocol.overlay.Calls}).
  *
  * <p>Nothing here is needed for a right answer. Two peers may both believe that they own a key, and

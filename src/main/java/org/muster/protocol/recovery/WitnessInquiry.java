@@ -48,7 +48,7 @@ final class WitnessInquiry {
     }
     boolean overdue =
         overlay.loop().now() - Math.max(firstReplyAt, lastAskedAt) >= LONGEST_REPLY_MILLIS;
-    if (replies.isEmpty() || !(overdue || silent.stream().allMatch(overlay.links()::suspects))) {
+    if (replies.isEmpty() || !(overdue || silent.stream().allMatch(overlay.liveness()::suspects))) {
       return false;
     }
     long informed = replies.values().stream().filter(NoteReply::hasEarlier).count();

@@ -70,10 +70,10 @@ final class RosterCalls {
   private String link(String site) {
     if (site.equals(overlay.self())) {
       return "self";
-    } else if (overlay.links().suspects(site)) {
+    } else if (overlay.liveness().suspects(site)) {
       return "silent";
     }
-    return overlay.links().isLinked(site) ? "up" : "none";
+    return overlay.liveness().isLinked(site) ? "up" : "none";
   }
 
   private static JsonNode json(List<Sighting> sightings) {

@@ -116,7 +116,7 @@ class CallsTest {
     world.runFor(1_100);
     assertThat(events).containsExactly("silent");
     world.runFor(1_000);
-    assertThat(overlay(bystander).links().suspects(callee)).isTrue();
+    assertThat(overlay(bystander).liveness().suspects(callee)).isTrue();
     host(callee).resume();
     world.runFor(1_000);
     assertThat(events).containsExactly("silent", "back", "replied");
@@ -218,7 +218,7 @@ class CallsTest {
     Cancellable cut = cutWithNoWayAround();
     call(10);
     world.runFor(1_000);
-    overlay(callee).links().check(caller, 0);
+    overlay(callee).liveness().check(caller, 0);
     world.runFor(6_000);
     cut.cancel();
     world.runFor(3_000);

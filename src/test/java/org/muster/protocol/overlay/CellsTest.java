@@ -94,13 +94,14 @@ class CellsTest {
     String owner = cells.ranked(3, 0).get(0).site();
     String heir = cells.ranked(3, 0).get(1).site();
     requireNonNull(hosts.get(owner)).pause();
-    requireNonNull(overlays.get(heir)).links().check(owner, 0);
+    requireNonNull(overlays.get(heir)).liveness().check(owner, 0);
     world.runFor(4_000);
 
     for (int cell = 1; cell < cells.count(); cell++) {
-      Links links = requireNonNull(overlays.get(cells.ranked(3, cell).getFirst().site())).links();
-      assertThat(links.isLinked(heir)).isTrue();
-      assertThat(links.suspects(owner)).isTrue();
+      var liveness =
+          requireNonNull(overlays.get(cells.ranked(3, cell).getFirst().site())).liveness();
+      assertThat(liveness.isLinked(heir)).isTrue();
+      assertThat(liveness.suspects(owner)).isTrue();
     }
   }
 

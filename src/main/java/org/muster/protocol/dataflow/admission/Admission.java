@@ -75,7 +75,7 @@ public final class Admission {
           Ended.newBuilder().setKey(query.getKey()).setAnswered(answered).setPassOn(true).build();
       for (int cell = 0; cell < cells.count(); cell++) {
         cells
-            .owner(cells.trackOf(query.getKey()), cell, site -> !overlay.links().suspects(site))
+            .owner(cells.trackOf(query.getKey()), cell, site -> !overlay.liveness().suspects(site))
             .ifPresent(owner -> overlay.calls().notice(owner.site(), Procedures.ENDED, ended));
       }
     }

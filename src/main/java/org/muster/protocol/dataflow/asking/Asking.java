@@ -217,7 +217,7 @@ public final class Asking implements Cancellable {
     var overlay = context.overlay();
     finish(
         Outcome.newBuilder()
-            .setRefusal(refusal(overlay.roster(), overlay.links()::isLinked))
+            .setRefusal(refusal(overlay.roster(), overlay.liveness()::isLinked))
             .build());
   }
 

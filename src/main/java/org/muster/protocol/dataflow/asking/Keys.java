@@ -30,9 +30,9 @@ final class Keys {
   }
 
   private static boolean isFit(Context context, String site) {
-    var links = context.overlay().links();
-    return (links.isLinked(site) || site.equals(context.overlay().self()))
-        && !links.hasJustArrived(site, NEWCOMER_MILLIS)
+    var liveness = context.overlay().liveness();
+    return (liveness.isLinked(site) || site.equals(context.overlay().self()))
+        && !liveness.hasJustArrived(site, NEWCOMER_MILLIS)
         && !context.stragglers().isMute(site)
         && !context.sparing().isBehindOthers(site);
   }

@@ -100,13 +100,13 @@ public final class Stragglers {
    * keeps the last of them from standing out.
    */
   private boolean isWarmingUp(String site, Supplier<List<String>> cell) {
-    var links = overlay.links();
-    if (!links.hasJustArrived(site, WARMING_UP_MILLIS)) {
+    var liveness = overlay.liveness();
+    if (!liveness.hasJustArrived(site, WARMING_UP_MILLIS)) {
       return false;
     }
     List<String> mates = cell.get();
     long arrivals =
-        mates.stream().filter(mate -> links.hasJustArrived(mate, 2 * WARMING_UP_MILLIS)).count();
+        mates.stream().filter(mate -> liveness.hasJustArrived(mate, 2 * WARMING_UP_MILLIS)).count();
     return 3 * arrivals <= mates.size();
   }
 }

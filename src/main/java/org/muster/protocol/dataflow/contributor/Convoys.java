@@ -179,7 +179,7 @@ public final class Convoys {
     List<String> custodians =
         loads.stream()
             .map(load -> load.custodian.caller())
-            .filter(context.overlay().links()::isLinked)
+            .filter(context.overlay().liveness()::isLinked)
             .toList();
     return custodians.isEmpty()
         ? Optional.empty()

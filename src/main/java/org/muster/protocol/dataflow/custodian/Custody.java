@@ -188,8 +188,8 @@ public final class Custody {
         .owner(
             cells.trackOf(job.query().getKey()),
             cells.cellOf(overlay.self()),
-            site -> !overlay.links().suspects(site))
-        .ifPresent(owner -> overlay.links().check(owner.site(), 0));
+            site -> !overlay.liveness().suspects(site))
+        .ifPresent(owner -> overlay.liveness().check(owner.site(), 0));
   }
 
   private void turnedHeavy() {
@@ -212,8 +212,8 @@ public final class Custody {
     int track = cells.trackOf(job.query().getKey());
     for (int cell = 0; cell < cells.count(); cell++) {
       cells
-          .owner(track, cell, site -> !overlay.links().suspects(site))
-          .ifPresent(owner -> overlay.links().check(owner.site(), Long.MAX_VALUE));
+          .owner(track, cell, site -> !overlay.liveness().suspects(site))
+          .ifPresent(owner -> overlay.liveness().check(owner.site(), Long.MAX_VALUE));
     }
   }
 

@@ -128,7 +128,7 @@ final class Reducer {
     List<String> silent =
         round.getSourcesList().stream()
             .map(Round.Source::getCustodian)
-            .filter(job.context().overlay().links()::suspects)
+            .filter(job.context().overlay().liveness()::suspects)
             .toList();
     if (silent.stream().anyMatch(silentBefore::contains)) {
       reply.set(ReduceReply.newBuilder().addAllSilentSources(silent).build());

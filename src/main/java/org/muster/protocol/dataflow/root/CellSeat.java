@@ -144,10 +144,10 @@ final class CellSeat implements Cancellable {
 
   /** Whether a custodian has fallen silent, and not come back since on a direct link. */
   boolean hasMetSilence() {
-    var links = context.overlay().links();
+    var liveness = context.overlay().liveness();
     List<Custodian> silenced = custodians.stream().filter(each -> each.wasSilent).toList();
     return !silenced.isEmpty()
-        && silenced.stream().noneMatch(each -> links.isLinkedDirectly(each.site));
+        && silenced.stream().noneMatch(each -> liveness.isLinkedDirectly(each.site));
   }
 
   /** The widest seal of a live custodian. */
@@ -282,13 +282,13 @@ final class CellSeat implements Cancellable {
       return seal == null
           && !dismissed
           && resignedAt <= context.loop().now() - ASK_AGAIN_MILLIS
-          && !context.overlay().links().suspects(site);
+          && !context.overlay().liveness().suspects(site);
     }
 
     private boolean wasWronglyDoubted() {
       return live
           && doubtedAt > context.loop().now() - BRIEF_DOUBT_MILLIS
-          && context.overlay().links().hasHeardSince(site, doubtedAt);
+          && context.overlay().liveness().hasHeardSince(site, doubtedAt);
     }
 
     /** It can be asked again, like one that resigned. */

@@ -281,10 +281,10 @@ public final class Root implements CellSeat.Listener, Rounds.Listener, Cancellab
    * The custodians have been let go, so nothing else would show a cut that holds up the storing.
    */
   private void watchWhileStoring(Choice choice, Set<String> silent) {
-    var links = context.overlay().links();
+    var liveness = context.overlay().liveness();
     for (Sealed held : choice.seals()) {
-      links.check(held.custodian(), SLOW_STORING_MILLIS);
-      if (links.suspects(held.custodian())) {
+      liveness.check(held.custodian(), SLOW_STORING_MILLIS);
+      if (liveness.suspects(held.custodian())) {
         silent.add(held.custodian());
       }
     }
