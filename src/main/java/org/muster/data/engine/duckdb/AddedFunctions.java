@@ -1,5 +1,9 @@
 package org.muster.data.engine.duckdb;
 
+import java.util.function.ToLongFunction;
+import java.time.DateTimeException;
+import org.muster.core.schema.TimeText;
+import org.muster.core.schema.IntervalText;
 import static org.duckdb.DuckDBColumnType.BIGINT;
 import static org.duckdb.DuckDBColumnType.BOOLEAN;
 import static org.duckdb.DuckDBColumnType.DOUBLE;
@@ -84,6 +88,9 @@ public final class AddedFunctions {
         scalar("address_part", UBIGINT, VARCHAR, INTEGER),
         part(text -> IpNetwork.holding(IpAddress.parse(text), IpAddress.parse(text).width())));
     rowWise(connection, scalar("network_part", UBIGINT, VARCHAR, INTEGER), part(IpNetwork::parse));
+    reader(connection, "read_date", TimeText::date);
+    reader(connection, "read_timestamp", TimeText::timestamp);
+    reader(connection, "read_interval", IntervalText::parse);
   }
 
   private static void emit(DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
@@ -150,6 +157,15 @@ public final class AddedFunctions {
         });
   }
 
+  private static void reader(Connection connection, String name, ToLongFunction<String> read)
+      throws SQLException {
+    rowWise(
+        connection,
+        scalar(name, BIGINT, VARCHAR),
+        (arguments, row, result) ->
+            result.setLong(row, read.applyAsLong(arguments.vector(0).getString(row))));
+  }
+
   private static BigDecimal number(DuckDBDataChunkReader arguments, int position, int row) {
     return Numerics.parse(arguments.vector(position).getString(row));
   }
@@ -213,7 +229,7 @@ public final class AddedFunctions {
       }
       try {
         function.apply(arguments, row, result);
-      } catch (IllegalArgumentException e) {
+      } catch (IllegalArgumentException | DateTimeException e) {
         throw new QueryException(String.valueOf(e.getMessage()));
       }
     }

@@ -1,15 +1,12 @@
 package org.muster.data.engine.sql;
 
+import org.muster.core.schema.IntervalText;
 import org.muster.core.plan.Type;
 import org.muster.data.engine.rows.Field;
 
 /** Conversions between types, where PostgreSQL's differ from DuckDB's. */
 final class Casts {
   private static final String NUMBER = "[-+]?[0-9.]+([eE][-+]?[0-9]+)?";
-  private static final String IN_UTC =
-      "[0-9]{4}[-/][0-9]+[-/][0-9]+([ T][0-9:.]+)? ?(Z|UTC|[-+][0:]+)?";
-  private static final String NO_MONTHS =
-      "(?i)([-+0-9.: ]|(micro|milli)?second|sec|minute|min|hour|hr|day|week|ago|[usmhdw])*";
 
   private Casts() {}
 
@@ -26,19 +23,15 @@ final class Casts {
     return Value.cast(value.kind() == Type.Kind.TEXT ? read(value.sql(), type) : value.sql(), type);
   }
 
-  /**
-   * DuckDB alone would round '1.5' to an integer, take 'nan', drop a zone, and count 30 days to a
-   * month.
-   */
+  /** DuckDB alone would round '1.5' to an integer, take 'nan', and pass over parts of a time. */
   private static String read(String text, Type type) {
     return switch (type.getKind()) {
-      case INTERVAL ->
-          "epoch_us(CAST(" + checked(text, NO_MONTHS, "an interval") + " AS INTERVAL))";
       case INTEGER, BIGINT -> checked(text, "[-+]?[0-9]+", "an integer");
       case DECIMAL -> checked(text, NUMBER, "a number");
       case DOUBLE -> "finite(CAST(" + checked(text, NUMBER, "a number") + " AS DOUBLE))";
-      case DATE -> checked(text, "[0-9]{4}.*", "a date");
-      case TIMESTAMP -> checked(text, IN_UTC, "a timestamp in UTC");
+      case DATE -> "make_timestamp(read_date(" + text + ") * " + IntervalText.DAY + ")";
+      case TIMESTAMP -> "make_timestamp(read_timestamp(" + text + "))";
+      case INTERVAL -> "read_interval(" + text + ")";
       default -> text;
     };
   }

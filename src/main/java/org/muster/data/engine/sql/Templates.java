@@ -41,7 +41,8 @@ final class Templates {
           .put(Operator.LENGTH, "length($1)")
           .put(Operator.SUBSTRING, "substring($1, $2)")
           .put(Operator.LEFT, "left($1, $2)")
-          .put(Operator.RIGHT, "right($1, $2)")
+          // PostgreSQL negates the count, which overflows, and so drops nothing.
+          .put(Operator.RIGHT, "right($1, CASE WHEN $2 = -2147483648 THEN 2147483647 ELSE $2 END)")
           .put(Operator.POSITION, "strpos($1, $2)")
           .put(Operator.REPLACE, "replace($1, $2, $3)")
           .put(Operator.TRANSLATE, "translate($1, $2, $3)")

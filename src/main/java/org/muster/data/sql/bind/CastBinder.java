@@ -11,7 +11,7 @@ import org.muster.data.sql.syntax.Syntax;
 import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
-import org.muster.data.sql.tree.TimeText;
+import org.muster.data.sql.tree.ValueText;
 import org.muster.data.sql.typing.Arithmetic;
 import org.muster.data.sql.typing.Conversions;
 import org.muster.data.sql.typing.ExplicitCasts;
@@ -51,7 +51,7 @@ final class CastBinder {
     if (type.is("id", "TIMESTAMP WITH TIME ZONE")
         && term instanceof Constant literal
         && literal.value() instanceof String text) {
-      return new Constant(SqlType.TIMESTAMP, TimeText.zonedTimestamp(text));
+      return ValueText.zonedTimestamp(text);
     }
     return cast(term, type);
   }

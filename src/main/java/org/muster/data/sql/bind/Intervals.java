@@ -1,5 +1,6 @@
 package org.muster.data.sql.bind;
 
+import org.muster.core.schema.IntervalText;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -11,7 +12,6 @@ import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
-import org.muster.data.sql.tree.TimeText;
 import org.muster.data.sql.tree.ValueText;
 import org.muster.data.sql.typing.Arithmetic;
 import org.muster.data.sql.typing.Conversions;
@@ -42,7 +42,7 @@ final class Intervals {
               String unit = name.substring("to_".length());
               return new Constant(
                   SqlType.INTERVAL,
-                  unit.endsWith("seconds") ? length : length - length % TimeText.unit(unit));
+                  unit.endsWith("seconds") ? length : length - length % ValueText.unit(unit));
             });
   }
 
@@ -93,7 +93,7 @@ final class Intervals {
           Arithmetic.add(
               total,
               Arithmetic.multiply(
-                  new Constant(SqlType.INTERVAL, TimeText.unit(part.text("alias"))),
+                  new Constant(SqlType.INTERVAL, ValueText.unit(part.text("alias"))),
                   binder.bind(part)));
     }
     return total;

@@ -1,5 +1,7 @@
 package org.muster.data.sql.functions;
 
+import org.muster.data.sql.tree.ValueText;
+import org.muster.core.schema.IntervalText;
 import com.google.common.collect.ImmutableMap;
 import java.math.BigDecimal;
 import java.util.Locale;
@@ -13,14 +15,13 @@ import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
-import org.muster.data.sql.tree.TimeText;
 import org.muster.data.sql.typing.Arithmetic;
 import org.muster.data.sql.typing.ExplicitCasts;
 
 /** Functions on timestamps and intervals. */
 final class TimeFunctions {
   private static final Constant EPOCH = new Constant(SqlType.TIMESTAMP, 0L);
-  private static final Constant FIRST_MONDAY = new Constant(SqlType.TIMESTAMP, 4 * TimeText.DAY);
+  private static final Constant FIRST_MONDAY = new Constant(SqlType.TIMESTAMP, 4 * IntervalText.DAY);
   private static final Pattern FORMAT_PART =
       Pattern.compile(
           "\\G(?:YYYY|HH24|HH12|MM|DD(?!D)|MI|SS(?!S)|MS|US|Dy|Mon(?!th)|\"[^\"%\\\\]*\"|[-:/., ])");
@@ -63,7 +64,7 @@ final class TimeFunctions {
         "to_timestamp",
         1,
         call ->
-            Arithmetic.add(EPOCH, Arithmetic.multiply(interval(TimeText.SECOND), call.number(0))));
+            Arithmetic.add(EPOCH, Arithmetic.multiply(interval(IntervalText.SECOND), call.number(0))));
     functions.add("to_char", 2, TimeFunctions::format);
     functions.add(
         "timezone",
@@ -82,15 +83,15 @@ final class TimeFunctions {
       Term length = Arithmetic.microseconds(call.get(1));
       return Terms.cast(
           Arithmetic.subtract(
-              length, Arithmetic.modulo(length, Constant.bigint(TimeText.unit(unit)))),
+              length, Arithmetic.modulo(length, Constant.bigint(ValueText.unit(unit)))),
           SqlType.INTERVAL);
     }
     Term time = call.as(1, SqlType.TIMESTAMP);
     return switch (unit) {
       case "month", "quarter", "year" ->
           Apply.of(Operator.DATE_TRUNC, SqlType.TIMESTAMP, Constant.text(unit), time);
-      case "week" -> bucket(interval(TimeText.unit(unit)), time, FIRST_MONDAY);
-      default -> bucket(interval(TimeText.unit(unit)), time);
+      case "week" -> bucket(interval(ValueText.unit(unit)), time, FIRST_MONDAY);
+      default -> bucket(interval(ValueText.unit(unit)), time);
     };
   }
 
@@ -103,20 +104,20 @@ final class TimeFunctions {
         ofInterval
             ? total
             : Arithmetic.microseconds(
-                Arithmetic.subtract(time, bucket(interval(TimeText.DAY), time)));
+                Arithmetic.subtract(time, bucket(interval(IntervalText.DAY), time)));
     return switch (field) {
       case "epoch" -> scaled(total, 6);
-      case "microsecond" -> scaled(within(ofDay, TimeText.MINUTE, 1), 0);
-      case "millisecond" -> scaled(within(ofDay, TimeText.MINUTE, 1), 3);
-      case "second" -> scaled(within(ofDay, TimeText.MINUTE, 1), 6);
-      case "minute" -> scaled(within(ofDay, TimeText.HOUR, TimeText.MINUTE), 0);
-      case "hour" -> scaled(within(ofDay, TimeText.DAY, TimeText.HOUR), 0);
+      case "microsecond" -> scaled(within(ofDay, IntervalText.MINUTE, 1), 0);
+      case "millisecond" -> scaled(within(ofDay, IntervalText.MINUTE, 1), 3);
+      case "second" -> scaled(within(ofDay, IntervalText.MINUTE, 1), 6);
+      case "minute" -> scaled(within(ofDay, IntervalText.HOUR, IntervalText.MINUTE), 0);
+      case "hour" -> scaled(within(ofDay, IntervalText.DAY, IntervalText.HOUR), 0);
       case "day", "dow", "isodow", "doy", "week", "month", "quarter", "year", "isoyear" -> {
         if (ofInterval && !field.equals("day")) {
           throw new Rejection("an interval has no " + field);
         }
         yield ofInterval
-            ? scaled(Arithmetic.divide(total, Constant.bigint(TimeText.DAY)), 0)
+            ? scaled(Arithmetic.divide(total, Constant.bigint(IntervalText.DAY)), 0)
             : Apply.of(Operator.DATE_PART, SqlType.WHOLE, Constant.text(field), time);
       }
       default -> throw new Rejection("the field \"" + field + "\" is not supported");

@@ -1,5 +1,6 @@
 package org.muster.data.sql.tree;
 
+import org.muster.core.schema.IntervalText;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
@@ -62,10 +63,10 @@ public final class Folding {
               : constant.value());
     }
     if (from.equals(SqlType.DATE) && type.equals(SqlType.TIMESTAMP)) {
-      return new Constant(type, Math.multiplyExact(constant.asLong(), TimeText.DAY));
+      return new Constant(type, Math.multiplyExact(constant.asLong(), IntervalText.DAY));
     }
     if (from.equals(SqlType.TIMESTAMP) && type.equals(SqlType.DATE)) {
-      return new Constant(type, Math.floorDiv(constant.asLong(), TimeText.DAY));
+      return new Constant(type, Math.floorDiv(constant.asLong(), IntervalText.DAY));
     }
     if (from.isNumber() && type.isNumber() && !type.isExact()) {
       return new Constant(type, constant.asDecimal().doubleValue());

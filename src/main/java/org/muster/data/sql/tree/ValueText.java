@@ -1,5 +1,11 @@
 package org.muster.data.sql.tree;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import com.google.common.base.CharMatcher;
+import java.util.function.ToLongFunction;
+import java.time.DateTimeException;
+import org.muster.core.schema.TimeText;
+import org.muster.core.schema.IntervalText;
 import com.google.common.base.Ascii;
 import java.math.BigDecimal;
 import java.util.Locale;
@@ -8,31 +14,56 @@ import org.muster.data.sql.syntax.Rejection;
 
 /** Reads a value from its text, as PostgreSQL would. */
 public final class ValueText {
+  private static final CharMatcher SPACE = CharMatcher.anyOf(" \t\n\r\f\u000b");
+
   private ValueText() {}
 
   /** A numeric gets the scale that it was written with, and an inet may turn out to be PREFIXED. */
   public static Constant parse(String text, SqlType type) {
-    String trimmed = text.strip();
+    String trimmed = SPACE.trimFrom(text);
     try {
       return switch (type.kind()) {
         case TEXT, UNKNOWN, DIGITS -> Constant.text(text);
         case BOOLEAN -> Constant.of(truth(trimmed));
-        case INTEGER -> Constant.integer(Integer.parseInt(trimmed));
-        case BIGINT -> Constant.bigint(Long.parseLong(trimmed));
+        case INTEGER -> Constant.integer(Integer.parseInt(ascii(trimmed)));
+        case BIGINT -> Constant.bigint(Long.parseLong(ascii(trimmed)));
         case NUMERIC -> Constant.numeric(finite(trimmed));
         case QUOTIENT, DOUBLE -> new Constant(type, finite(trimmed).doubleValue());
-        case DATE -> new Constant(type, Math.floorDiv(TimeText.timestamp(trimmed), TimeText.DAY));
-        case TIMESTAMP -> new Constant(type, TimeText.timestamp(trimmed));
-        case INTERVAL -> new Constant(type, TimeText.interval(trimmed));
-        case INET -> address(trimmed);
-        case CIDR, PREFIXED -> new Constant(type, IpNetwork.parse(trimmed));
+        case DATE -> new Constant(type, time(TimeText::date, text));
+        case TIMESTAMP -> new Constant(type, time(TimeText::timestamp, text));
+        case INTERVAL -> new Constant(type, time(IntervalText::parse, text));
+        case INET -> address(text);
+        case CIDR, PREFIXED -> new Constant(type, IpNetwork.parse(text));
       };
     } catch (IllegalArgumentException | ArithmeticException e) {
       throw invalid(text, type);
     }
   }
 
-  static Rejection invalid(String text, SqlType type) {
+  public static Constant zonedTimestamp(String text) {
+    return new Constant(SqlType.TIMESTAMP, time(TimeText::zonedTimestamp, text));
+  }
+
+  /** The microseconds in a unit such as "minutes". */
+  public static long unit(String name) {
+    return time(IntervalText::unit, name);
+  }
+
+  private static long time(ToLongFunction<String> reader, String text) {
+    try {
+      return reader.applyAsLong(text);
+    } catch (DateTimeException e) {
+      throw new Rejection(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Java alone would also take the digits of other scripts. */
+  private static String ascii(String number) {
+    checkArgument(CharMatcher.ascii().matchesAllOf(number));
+    return number;
+  }
+
+  private static Rejection invalid(String text, SqlType type) {
     String hint =
         type.isAddress() && text.contains("/")
             ? "; a network must have no bits set after its prefix"
@@ -41,10 +72,9 @@ public final class ValueText {
   }
 
   private static BigDecimal finite(String text) {
-    BigDecimal value = new BigDecimal(text);
-    if (!Double.isFinite(value.doubleValue()) || Math.abs(value.scale()) > 400) {
-      throw new IllegalArgumentException();
-    }
+    BigDecimal value = new BigDecimal(ascii(text));
+    checkArgument(Math.abs((long) value.scale()) <= 400 && Double.isFinite(value.doubleValue()));
+    checkArgument(value.signum() == 0 || value.doubleValue() != 0);
     return value;
   }
 

@@ -1,5 +1,6 @@
 package org.muster.data.sql.typing;
 
+import org.muster.core.schema.IntervalText;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
@@ -11,7 +12,6 @@ import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
-import org.muster.data.sql.tree.TimeText;
 
 /** The operators + - * / % on numbers and times, with PostgreSQL's result types. */
 public final class Arithmetic {
@@ -51,7 +51,7 @@ public final class Arithmetic {
 
   /** Rounds a numeric to so many digits after the point, in the operator's direction. */
   public static Term toDigits(Operator operator, Term number, int digits) {
-    if (Math.abs(digits) > SqlType.MAX_SCALE) {
+    if (Math.abs((long) digits) > SqlType.MAX_SCALE) {
       throw new Rejection("a number can be rounded to at most " + SqlType.MAX_SCALE + " digits");
     }
     if (number.type().isExact() && digits >= number.type().scale()) {
@@ -135,7 +135,7 @@ public final class Arithmetic {
     SqlType first = left.type();
     SqlType second = right.type();
     if (first.equals(SqlType.DATE) && second.equals(SqlType.INTEGER) && additive) {
-      Term days = multiply(new Constant(SqlType.INTERVAL, TimeText.DAY), right);
+      Term days = multiply(new Constant(SqlType.INTERVAL, IntervalText.DAY), right);
       return Conversions.cast(apply(operator, left, days), SqlType.DATE);
     }
     if (isInstant(first) && second.equals(SqlType.INTERVAL) && additive) {
@@ -150,7 +150,7 @@ public final class Arithmetic {
               Conversions.cast(right, SqlType.TIMESTAMP));
       boolean inDays = first.equals(SqlType.DATE) && second.equals(SqlType.DATE);
       return inDays
-          ? Terms.cast(divide(microseconds(span), Constant.bigint(TimeText.DAY)), SqlType.INTEGER)
+          ? Terms.cast(divide(microseconds(span), Constant.bigint(IntervalText.DAY)), SqlType.INTEGER)
           : span;
     }
     if (first.equals(SqlType.INTERVAL) && second.equals(SqlType.INTERVAL) && additive) {
