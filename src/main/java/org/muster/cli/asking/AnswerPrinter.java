@@ -2,7 +2,7 @@ package org.muster.cli.asking;
 
 import java.io.PrintWriter;
 import org.muster.client.Answer;
-import org.muster.client.display.Coverage;
+import org.muster.client.display.CoverageText;
 import org.muster.client.display.Format;
 import picocli.CommandLine;
 
@@ -15,8 +15,8 @@ final class AnswerPrinter {
     command.getOut().append(format.render(answer)).flush();
     PrintWriter notes = format.isForPrograms() ? command.getErr() : command.getOut().append('\n');
     if (wholeManifest) {
-      notes.println(Coverage.manifest(answer.manifest()));
+      notes.println(CoverageText.manifest(answer.manifest()));
     }
-    notes.append(Coverage.summary(answer)).flush();
+    notes.append(CoverageText.summary(answer)).flush();
   }
 }

@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import org.muster.data.synthetic.Scenario;
+import org.muster.data.synthetic.LogDesign;
 import org.muster.testing.bench.Benchmark;
 import org.muster.testing.bench.Report;
 import org.muster.testing.bench.Workload;
@@ -55,7 +55,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Fleet fleet = pact.fleet();
-    Scenario scenario = pact.scenario();
+    LogDesign scenario = pact.scenario();
     Workload workload = phases.workload(pact.profile());
     Benchmark benchmark = new Benchmark(scenario, fleet.founders(), workload, progress());
     progress().printf("Waiting for %,d sites.%n", fleet.founders());
@@ -70,7 +70,7 @@ public final class BenchCommand implements Callable<Integer> {
         : ExitCode.SOFTWARE;
   }
 
-  private Report runHere(Fleet fleet, Scenario scenario, Workload workload, Benchmark benchmark)
+  private Report runHere(Fleet fleet, LogDesign scenario, Workload workload, Benchmark benchmark)
       throws IOException, InterruptedException {
     Report.Size size;
     Health health;

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.muster.data.synthetic.Scenario;
+import org.muster.data.synthetic.LogDesign;
 import org.muster.testing.bench.Profile;
 import org.muster.testing.fleet.Fleet;
 import org.muster.testing.fleet.Hosts;
@@ -92,18 +92,18 @@ final class FleetOptions {
     return new Fleet(seed, machines, founders, together, !plainLinks);
   }
 
-  Scenario scenario() throws IOException {
+  LogDesign scenario() throws IOException {
     return scenario(profile.scale());
   }
 
-  Scenario scenario(double usualScale) throws IOException {
+  LogDesign scenario(double usualScale) throws IOException {
     if (hosts != null && foundedSeconds == null) {
       throw new IOException(
           "With --hosts, give every machine the same --founded, in seconds since 1970.");
     }
     long origin = foundedSeconds == null ? System.currentTimeMillis() : foundedSeconds * 1000;
     try {
-      return new Scenario(seed, requireNonNullElse(scale, usualScale), origin, historyMinutes);
+      return new LogDesign(seed, requireNonNullElse(scale, usualScale), origin, historyMinutes);
     } catch (IllegalArgumentException outOfRange) {
       throw new IOException(outOfRange.getMessage(), outOfRange);
     }

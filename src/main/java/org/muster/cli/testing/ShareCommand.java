@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.muster.data.synthetic.Scenario;
+import org.muster.data.synthetic.LogDesign;
 import org.muster.testing.fleet.Fault;
 import org.muster.testing.fleet.Fleet;
 import org.muster.testing.fleet.Injector;
@@ -71,7 +71,7 @@ public final class ShareCommand implements Callable<Integer> {
       throw new IOException(
           "Give --hosts, and as --index this machine's place among them, from 0.");
     }
-    Scenario scenario = pact.scenario();
+    LogDesign scenario = pact.scenario();
     Path root = Files.createDirectories(folder).toRealPath();
     Share share =
         new Share(

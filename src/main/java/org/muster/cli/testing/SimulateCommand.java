@@ -5,8 +5,8 @@ import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.muster.testing.simulation.scenarios.Report;
 import org.muster.testing.simulation.scenarios.Scenario;
+import org.muster.testing.simulation.scenarios.ScenarioReport;
 import org.muster.testing.simulation.scenarios.Setup;
 import org.muster.testing.simulation.scenarios.Sweep;
 import picocli.CommandLine.Command;
@@ -74,7 +74,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
   private int runOne(Setup setup, PrintWriter out) {
     try {
-      Report report =
+      ScenarioReport report =
           narrate ? scenario.narrate(setup, out::println) : scenario.run(setup, out::println);
       out.printf(
           "Every promise held: %,d sites, %,d queries, %,d answers, %,d frames; trace %016x%n",

@@ -7,7 +7,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.muster.data.synthetic.Shape;
+import org.muster.data.synthetic.QuestionKind;
 import org.muster.testing.bench.Profile;
 import org.muster.testing.bench.Workload;
 import org.muster.testing.fleet.Churn;
@@ -44,7 +44,7 @@ final class WorkloadOptions {
       split = ",",
       paramLabel = "SHAPE",
       description = "Only these of: ${COMPLETION-CANDIDATES}.")
-  private @Nullable List<Shape> shapes;
+  private @Nullable List<QuestionKind> shapes;
 
   @Option(
       names = "--check-seconds",

@@ -20,9 +20,9 @@ public final class Errors {
   private static String whoWasMissing(Refusal refusal) {
     return "reached %s; %d missing; no answer\n%s"
         .formatted(
-            Coverage.share(refusal.reached(), refusal.members()),
+            CoverageText.share(refusal.reached(), refusal.members()),
             refusal.missing().size(),
-            Coverage.missing(refusal.missing()));
+            CoverageText.missing(refusal.missing()));
   }
 
   private static String pointAt(Place place, String sql) {

@@ -43,6 +43,6 @@ public final class ProgressLine {
     return "[%s] reached %s"
         .formatted(
             TextTable.pad("#".repeat(Math.min(filled, BAR_WIDTH)), BAR_WIDTH, false),
-            Coverage.share(progress.reached(), progress.members()));
+            CoverageText.share(progress.reached(), progress.members()));
   }
 }

@@ -13,7 +13,7 @@ import org.muster.client.Answer;
 import org.muster.client.MusterClient;
 import org.muster.client.PeerException;
 import org.muster.client.Question;
-import org.muster.client.display.Coverage;
+import org.muster.client.display.CoverageText;
 import org.muster.client.display.Durations;
 import org.muster.client.display.Errors;
 import org.muster.client.display.Format;
@@ -63,7 +63,8 @@ final class Session {
     switch (command) {
       case TABLES -> out.print(catalogue.describe(argument));
       case SITES -> pager.show(members(), "");
-      case MANIFEST -> pager.show(Coverage.manifest(last().manifest()), Coverage.summary(last()));
+      case MANIFEST ->
+          pager.show(CoverageText.manifest(last().manifest()), CoverageText.summary(last()));
       case FETCH -> show(client.fetch(required(argument, "an answer's ID")), "");
       case COVERAGE -> setCoverage(argument);
       case DEADLINE -> setDeadline(argument);
@@ -81,7 +82,7 @@ final class Session {
     pager.show(
         format.render(answer),
         String.format(Locale.ROOT, "(%,d row%s%s)\n", rows, rows == 1 ? "" : "s", timing)
-            + Coverage.summary(answer));
+            + CoverageText.summary(answer));
   }
 
   private String members() throws IOException {
@@ -124,7 +125,7 @@ final class Session {
   private void save(Path file) throws IOException {
     Format chosen = file.toString().endsWith(".json") ? Format.JSON : Format.CSV;
     Files.writeString(file, chosen.render(last()));
-    out.print("Saved " + file + ", which " + Coverage.summary(last()));
+    out.print("Saved " + file + ", which " + CoverageText.summary(last()));
   }
 
   private Answer last() {

@@ -84,7 +84,7 @@ public final class Shell {
   /** False to leave. */
   private boolean perform(String line) throws IOException {
     if (!Command.isOne(line)) {
-      for (String sql : Statements.of(line + "\n;").complete()) {
+      for (String sql : TypedStatements.of(line + "\n;").complete()) {
         session.ask(sql);
       }
       return true;

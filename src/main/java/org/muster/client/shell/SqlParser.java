@@ -21,7 +21,7 @@ final class SqlParser extends DefaultParser {
   public ParsedLine parse(String line, int cursor, ParseContext context) {
     if (context == ParseContext.ACCEPT_LINE
         && !Command.isOne(line)
-        && !Statements.of(line).rest().isEmpty()) {
+        && !TypedStatements.of(line).rest().isEmpty()) {
       throw new EOFError(-1, -1, "A statement ends with a semicolon", ";");
     }
     return super.parse(line, cursor, context);

@@ -15,7 +15,7 @@ public record Batch(Table table, long firstSlice, long endSlice) {
   private static final int SLICES_PER_MINUTE = 60_000 / SLICE_MILLIS;
   private static final int HISTORY_STEP_MINUTES = 5;
 
-  public static Batch numbered(long sequence, Scenario scenario) {
+  public static Batch numbered(long sequence, LogDesign scenario) {
     if (sequence == 1) {
       return new Batch(Table.BLOCKLIST, 0, 0);
     }
@@ -34,7 +34,7 @@ public record Batch(Table table, long firstSlice, long endSlice) {
   }
 
   /** The sequence of a site that has loaded its history and nothing more. */
-  public static long lastOfHistory(Scenario scenario) {
+  public static long lastOfHistory(LogDesign scenario) {
     return 1 + 2L * Math.ceilDiv(scenario.historyMinutes(), HISTORY_STEP_MINUTES);
   }
 }

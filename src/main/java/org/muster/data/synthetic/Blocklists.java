@@ -14,10 +14,10 @@ final class Blocklists {
   private static final int LOCAL_SIZE = 2_000;
   private static final int OLDEST_MILLIS = 21 * 86_400_000;
 
-  private final Scenario scenario;
+  private final LogDesign scenario;
   private final Population population;
 
-  Blocklists(Scenario scenario, Population population) {
+  Blocklists(LogDesign scenario, Population population) {
     this.scenario = scenario;
     this.population = population;
   }
@@ -33,8 +33,10 @@ final class Blocklists {
     for (int entry = 0; entry < scenario.scaled(LOCAL_SIZE); entry++) {
       long roll = Dice.roll(key, entry);
       long address = site.localStranger(roll);
-      Network network =
-          entry % 4 == 0 ? Network.around(address, 24, 64) : Network.around(address, 32, 128);
+      AddressBlock network =
+          entry % 4 == 0
+              ? AddressBlock.around(address, 24, 64)
+              : AddressBlock.around(address, 32, 128);
       listings.add(listing(network, "seen here", roll));
     }
     return listings;
@@ -43,8 +45,8 @@ final class Blocklists {
   private void addFeed(int feed, List<Listing> listings) {
     long key = Dice.roll(Dice.roll(scenario.seed(), -3), feed);
     String reason = "feed-" + feed;
-    listings.add(listing(Network.around(population.attacker(feed), 32, 128), reason, key));
-    listings.add(listing(Network.around(population.attacker(feed + 2), 24, 48), reason, key));
+    listings.add(listing(AddressBlock.around(population.attacker(feed), 32, 128), reason, key));
+    listings.add(listing(AddressBlock.around(population.attacker(feed + 2), 24, 48), reason, key));
     for (int entry = 2; entry < scenario.scaled(FEED_SIZE); entry++) {
       long roll = Dice.roll(key, entry);
       long pick = Dice.roll(roll, 0);
@@ -53,17 +55,17 @@ final class Blocklists {
     }
   }
 
-  private static Network widen(long address, int percent) {
+  private static AddressBlock widen(long address, int percent) {
     if (percent < 60) {
-      return Network.around(address, 32, 128);
+      return AddressBlock.around(address, 32, 128);
     }
     if (percent < 90) {
-      return Network.around(address, 24, 48);
+      return AddressBlock.around(address, 24, 48);
     }
-    return Network.around(address, 16 + (percent - 90) % 8, 39 + percent - 90);
+    return AddressBlock.around(address, 16 + (percent - 90) % 8, 39 + percent - 90);
   }
 
-  private Listing listing(Network network, String reason, long roll) {
+  private Listing listing(AddressBlock network, String reason, long roll) {
     return new Listing(network, reason, scenario.originMillis() - Dice.below(roll, OLDEST_MILLIS));
   }
 }

@@ -45,9 +45,9 @@ public final class Feeder implements AutoCloseable {
   }
 
   /** Returns once the history is stored. Later batches follow on a thread of its own. */
-  public static Feeder start(SiteStore store, Scenario scenario, String site)
+  public static Feeder start(SiteStore store, LogDesign scenario, String site)
       throws StoreException {
-    Feeder feeder = new Feeder(store, scenario.site(Scenario.siteNumber(site)));
+    Feeder feeder = new Feeder(store, scenario.site(LogDesign.siteNumber(site)));
     while (feeder.next <= Batch.lastOfHistory(scenario)) {
       feeder.storeNext();
     }
@@ -132,7 +132,7 @@ public final class Feeder implements AutoCloseable {
   }
 
   static BlockedNetwork blocked(Listing listing) {
-    Network network = listing.network();
+    AddressBlock network = listing.network();
     return new BlockedNetwork(
         new IpNetwork(Addresses.real(network.first()), network.bits()),
         listing.reason(),

@@ -1,4 +1,4 @@
 package org.muster.data.synthetic;
 
 /** One row of a blocklist. */
-public record Listing(Network network, String reason, long addedMillis) {}
+public record Listing(AddressBlock network, String reason, long addedMillis) {}

@@ -16,7 +16,7 @@ public final class Population {
   private final int scannerNetworks;
   private final int[] rankAtQuantile = new int[QUANTILES + 1];
 
-  public Population(Scenario scenario) {
+  public Population(LogDesign scenario) {
     attackerKey = Dice.roll(scenario.seed(), -1);
     scannerKey = Dice.roll(scenario.seed(), -2);
     int firstRank = scenario.scaled(64);

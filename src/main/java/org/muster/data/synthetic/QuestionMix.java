@@ -15,61 +15,62 @@ import java.util.function.Supplier;
  * An endless run of questions in the shapes' proportions. Windows, thresholds and filters vary, and
  * no text comes twice, so that remembering answers gains nothing.
  */
-public final class QuestionMix implements Supplier<Question> {
+public final class QuestionMix implements Supplier<SyntheticQuestion> {
   private static final int[] BUCKET_SECONDS = {10, 15, 20, 30, 60};
   private static final int[] PROTOCOLS = {Event.TCP, Event.TCP, Event.UDP, Event.ICMP};
 
   private final Population population;
   private final int threshold;
   private final SplittableRandom random;
-  private final List<Shape> deck = new ArrayList<>();
-  private final Set<Question> asked = new HashSet<>();
+  private final List<QuestionKind> deck = new ArrayList<>();
+  private final Set<SyntheticQuestion> asked = new HashSet<>();
   private int dealt;
 
-  public QuestionMix(Scenario scenario, int sites, Collection<Shape> shapes, long seed) {
+  public QuestionMix(LogDesign scenario, int sites, Collection<QuestionKind> shapes, long seed) {
     checkArgument(!shapes.isEmpty(), "Name at least one shape of question.");
     population = new Population(scenario);
-    threshold = Scenario.threshold(sites);
+    threshold = LogDesign.threshold(sites);
     random = new SplittableRandom(seed);
-    for (Shape shape : shapes) {
+    for (QuestionKind shape : shapes) {
       deck.addAll(Collections.nCopies(Math.max(1, shape.percent() / 5), shape));
     }
   }
 
   /** Shapes are dealt from a small deck, so that a short run has the same mix as a long one. */
   @Override
-  public synchronized Question get() {
+  public synchronized SyntheticQuestion get() {
     if (dealt == 0) {
       Collections.shuffle(deck, random);
     }
-    Shape shape = deck.get(dealt);
+    QuestionKind shape = deck.get(dealt);
     dealt = (dealt + 1) % deck.size();
     // In a very long run the usual windows are used up, and longer ones take over.
     for (int extraSeconds = 0; ; extraSeconds++) {
-      Question question = draw(shape, extraSeconds);
+      SyntheticQuestion question = draw(shape, extraSeconds);
       if (asked.add(question)) {
         return question;
       }
     }
   }
 
-  private Question draw(Shape shape, int extraSeconds) {
+  private SyntheticQuestion draw(QuestionKind shape, int extraSeconds) {
     int window = random.nextInt(5 * 60, 20 * 60 + 1) + extraSeconds;
     return switch (shape) {
       case FLAGSHIP, FLAGSHIP_ANY_BLOCKLIST ->
-          new Question.Flagship(
+          new SyntheticQuestion.Flagship(
               random.nextInt(13 * 60, 17 * 60 + 1) + extraSeconds,
               random.nextInt(threshold * 3 / 4, threshold * 5 / 4 + 2),
-              shape == Shape.FLAGSHIP_ANY_BLOCKLIST,
+              shape == QuestionKind.FLAGSHIP_ANY_BLOCKLIST,
               random.nextInt(80, 121));
       case TOP_TALKERS ->
-          new Question.TopTalkers(window, pick(Event.PORTS), random.nextInt(20, 101));
-      case HISTOGRAM -> new Question.Histogram(window, pick(BUCKET_SECONDS), pick(PROTOCOLS));
+          new SyntheticQuestion.TopTalkers(window, pick(Event.PORTS), random.nextInt(20, 101));
+      case HISTOGRAM ->
+          new SyntheticQuestion.Histogram(window, pick(BUCKET_SECONDS), pick(PROTOCOLS));
       case LOOKUP ->
-          new Question.Lookup(
+          new SyntheticQuestion.Lookup(
               window, random.nextInt(4) == 0 ? attacker() : population.scanner(random.nextLong()));
-      case HOT_JOIN -> new Question.HotJoin(window, attacker(), pick(Event.PORTS));
-      case SKEWED_JOIN -> new Question.SkewedJoin(window, pick(Event.PORTS));
+      case HOT_JOIN -> new SyntheticQuestion.HotJoin(window, attacker(), pick(Event.PORTS));
+      case SKEWED_JOIN -> new SyntheticQuestion.SkewedJoin(window, pick(Event.PORTS));
     };
   }
 

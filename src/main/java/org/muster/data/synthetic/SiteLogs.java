@@ -19,7 +19,7 @@ public final class SiteLogs {
   private static final int ATTACKER_PERCENT = 30;
   private static final int SCANNER_PERCENT = 23;
 
-  private final Scenario scenario;
+  private final LogDesign scenario;
   private final int number;
   private final Population population;
   private final long[] attackers = new long[Population.ATTACKERS];
@@ -28,7 +28,7 @@ public final class SiteLogs {
   private final double flowsPerSlice;
   private final long sliceZeroMillis;
 
-  SiteLogs(Scenario scenario, int number) {
+  SiteLogs(LogDesign scenario, int number) {
     this.scenario = scenario;
     this.number = number;
     population = new Population(scenario);

@@ -35,13 +35,13 @@ public final class Answers {
     this.keepers = new Keepers(overlay);
     this.shelves = new Shelves(overlay.loop(), disk);
     this.repair = new Repair(overlay, keepers, shelves);
-    overlay.calls().serve(Procedures.KEEP, this::keep);
+    overlay.calls().serve(AnswerProcedures.KEEP, this::keep);
     overlay
         .calls()
         .serve(
-            Procedures.GET,
+            AnswerProcedures.GET,
             (request, responder) -> shelves.read(request.getLocator(), replyTo(responder)));
-    overlay.calls().serve(Procedures.SEARCH_CELL, this::searchCell);
+    overlay.calls().serve(AnswerProcedures.SEARCH_CELL, this::searchCell);
   }
 
   public void start() {
@@ -116,7 +116,7 @@ public final class Answers {
             finish.accept(ciphertext);
           } else {
             scope.add(
-                new Lookup(overlay, Procedures.SEARCH_CELL, locator, isSound, finish)
+                new Lookup(overlay, AnswerProcedures.SEARCH_CELL, locator, isSound, finish)
                     .start(delegates()));
           }
         };
@@ -125,7 +125,8 @@ public final class Answers {
     if (shelves.mayHold(locator)) {
       sites.addFirst(overlay.self());
     }
-    scope.add(new Lookup(overlay, Procedures.GET, locator, isSound, afterKeepers).start(sites));
+    scope.add(
+        new Lookup(overlay, AnswerProcedures.GET, locator, isSound, afterKeepers).start(sites));
   }
 
   private void keep(Copy copy, Responder<Kept> responder) {
@@ -146,7 +147,8 @@ public final class Answers {
     List<String> mates =
         cells.members(cells.cellOf(overlay.self())).stream().map(Member::site).toList();
     Lookup lookup =
-        new Lookup(overlay, Procedures.GET, request.getLocator(), _ -> true, replyTo(responder));
+        new Lookup(
+            overlay, AnswerProcedures.GET, request.getLocator(), _ -> true, replyTo(responder));
     responder.onAbandoned(lookup::cancel);
     lookup.start(mates);
   }

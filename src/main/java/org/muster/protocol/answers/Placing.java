@@ -61,7 +61,8 @@ final class Placing implements Cancellable {
       for (String site : keepers.nearest(shelf, count)) {
         if (isShort() && !overlay.liveness().suspects(site) && asked.add(site)) {
           hopedFor.add(site);
-          scope.add(overlay.calls().call(site, Procedures.KEEP, copy, order, new Keeper(site)));
+          scope.add(
+              overlay.calls().call(site, AnswerProcedures.KEEP, copy, order, new Keeper(site)));
         }
       }
     }

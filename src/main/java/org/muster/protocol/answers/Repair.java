@@ -65,16 +65,16 @@ final class Repair {
     this.scrubber = new Scrubber(shelves);
     Calls calls = overlay.calls();
     calls.serve(
-        Procedures.OFFER,
+        AnswerProcedures.OFFER,
         (offer, responder) -> {
           responder.reply(Empty.getDefaultInstance());
           compare(responder.caller(), offer);
         });
     calls.serve(
-        Procedures.ASK_FOR_OFFER,
+        AnswerProcedures.ASK_FOR_OFFER,
         (_, responder) ->
             responder.reply(offers().getOrDefault(responder.caller(), Offer.newBuilder()).build()));
-    calls.serve(Procedures.LIST, this::list);
+    calls.serve(AnswerProcedures.LIST, this::list);
   }
 
   void start() {
@@ -83,7 +83,7 @@ final class Repair {
       String site = member.site();
       call(
           site,
-          Procedures.ASK_FOR_OFFER,
+          AnswerProcedures.ASK_FOR_OFFER,
           Empty.getDefaultInstance(),
           offer -> offer.ifPresent(given -> compare(site, given)));
     }
@@ -107,7 +107,7 @@ final class Repair {
     long place = ++turns;
     for (Map.Entry<String, Offer.Builder> offer : offers.entrySet()) {
       if (place++ % stride == 0) {
-        call(offer.getKey(), Procedures.OFFER, offer.getValue().build(), _ -> {});
+        call(offer.getKey(), AnswerProcedures.OFFER, offer.getValue().build(), _ -> {});
       }
     }
   }
@@ -141,7 +141,7 @@ final class Repair {
     if (differing.getShelvesCount() > 0) {
       call(
           holder,
-          Procedures.LIST,
+          AnswerProcedures.LIST,
           differing.build(),
           listing -> listing.ifPresent(given -> want(holder, given)));
     }
@@ -176,7 +176,7 @@ final class Repair {
       fetching.add(locator);
       call(
           holder,
-          Procedures.GET,
+          AnswerProcedures.GET,
           CopyRequest.newBuilder().setLocator(locator).build(),
           copy -> keep(locator, copy));
     }
@@ -229,7 +229,7 @@ final class Repair {
         };
     awaited++;
     call.add(overlay.calls().call(site, procedure, request, Calls.BACKGROUND, listener));
-    long limit = procedure.equals(Procedures.GET) ? LONGEST_FETCH_MILLIS : TURN_MILLIS;
+    long limit = procedure.equals(AnswerProcedures.GET) ? LONGEST_FETCH_MILLIS : TURN_MILLIS;
     call.add(overlay.loop().schedule(limit, listener::silent));
   }
 }

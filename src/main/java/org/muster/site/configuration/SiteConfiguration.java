@@ -93,7 +93,7 @@ public record SiteConfiguration(
     }
   }
 
-  /** See {@code synthetic.Scenario}. */
+  /** See {@code synthetic.LogDesign}. */
   public record Synthetic(
       @Comment("The same at every site.") long seed,
       @Comment("1 is 300,000 flows in 15 minutes at the median site.") double scale,

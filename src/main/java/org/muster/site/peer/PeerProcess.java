@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.muster.data.store.SiteStore;
 import org.muster.data.synthetic.Feeder;
-import org.muster.data.synthetic.Scenario;
+import org.muster.data.synthetic.LogDesign;
 import org.muster.site.configuration.SiteConfiguration;
 
 /** The peers of one process, from its start to its graceful leave. */
@@ -88,8 +88,8 @@ public final class PeerProcess implements Closeable {
   private void feedSyntheticLogs(SiteConfiguration site, SiteStore store) throws IOException {
     SiteConfiguration.Synthetic logs = site.synthetic();
     if (logs != null) {
-      Scenario scenario =
-          new Scenario(logs.seed(), logs.scale(), logs.originMillis(), logs.historyMinutes());
+      LogDesign scenario =
+          new LogDesign(logs.seed(), logs.scale(), logs.originMillis(), logs.historyMinutes());
       closer.register(Feeder.start(store, scenario, site.site())::close);
     }
   }

@@ -22,8 +22,8 @@ import org.muster.data.engine.DuckDbEngine;
 import org.muster.data.engine.SiteProfile;
 import org.muster.data.store.SiteStore;
 import org.muster.data.synthetic.Feeder;
-import org.muster.data.synthetic.Question;
-import org.muster.data.synthetic.Scenario;
+import org.muster.data.synthetic.LogDesign;
+import org.muster.data.synthetic.SyntheticQuestion;
 import org.muster.protocol.dataflow.seams.Computed;
 import org.muster.protocol.dataflow.seams.Engine;
 import org.slf4j.Logger;
@@ -60,9 +60,9 @@ final class Rehearsal {
       remove(scratchFolder);
       try (SiteStore store = SiteStore.open(scratchFolder, SITE.site())) {
         Instant now = Instant.now();
-        Feeder.start(store, new Scenario(1, 0.005, now.toEpochMilli(), 15), SITE.site()).close();
+        Feeder.start(store, new LogDesign(1, 0.005, now.toEpochMilli(), 15), SITE.site()).close();
         var rehearsal = new Rehearsal(loop, new DuckDbEngine(loop, commons.workers, store, SITE));
-        for (Question question : Question.samples()) {
+        for (SyntheticQuestion question : SyntheticQuestion.samples()) {
           if (Instant.now().isBefore(now.plus(allowed))) {
             answers.add(rehearsal.answer(WarmUp.query(commons.planner, question, now)));
           }

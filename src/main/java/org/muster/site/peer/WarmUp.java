@@ -7,8 +7,8 @@ import org.muster.core.query.Contribution;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Loop;
 import org.muster.data.sql.Planner;
-import org.muster.data.synthetic.Question;
-import org.muster.data.synthetic.Question.Flagship;
+import org.muster.data.synthetic.SyntheticQuestion;
+import org.muster.data.synthetic.SyntheticQuestion.Flagship;
 import org.muster.protocol.dataflow.seams.Engine;
 
 /**
@@ -30,7 +30,7 @@ final class WarmUp {
             .join();
   }
 
-  static Query query(Planner planner, Question question, Instant now) {
+  static Query query(Planner planner, SyntheticQuestion question, Instant now) {
     return Query.newBuilder()
         .setIssuedAtMillis(now.toEpochMilli())
         .setAsOfMillis(now.toEpochMilli())

@@ -9,30 +9,30 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.muster.data.synthetic.LogDesign;
 import org.muster.data.synthetic.QuestionMix;
-import org.muster.data.synthetic.Scenario;
-import org.muster.testing.fleet.Counters;
+import org.muster.testing.fleet.CounterReadings;
 import org.muster.testing.fleet.Health;
 import org.muster.testing.load.Analyst;
+import org.muster.testing.load.AskingPatterns;
+import org.muster.testing.load.AskingTerms;
 import org.muster.testing.load.Exactness;
 import org.muster.testing.load.Inquiry;
 import org.muster.testing.load.Outcome;
-import org.muster.testing.load.Terms;
-import org.muster.testing.load.Traffic;
 
 /** Drives a running pact through the phases of a workload, and reports. */
 public final class Benchmark {
   private interface Pattern {
-    List<Inquiry> run(Traffic traffic) throws InterruptedException;
+    List<Inquiry> run(AskingPatterns traffic) throws InterruptedException;
   }
 
-  private final Scenario scenario;
+  private final LogDesign scenario;
   private final Workload workload;
   private final PrintWriter progress;
   private final QuestionMix questions;
   private final List<Phase.Recording> recordings = new ArrayList<>();
 
-  public Benchmark(Scenario scenario, int sites, Workload workload, PrintWriter progress) {
+  public Benchmark(LogDesign scenario, int sites, Workload workload, PrintWriter progress) {
     this.scenario = scenario;
     this.workload = workload;
     this.progress = progress;
@@ -41,7 +41,7 @@ public final class Benchmark {
 
   public void warmUp(Health health) throws InterruptedException {
     progress.printf("Warming up for %d s.%n", workload.warmUpSeconds());
-    Traffic traffic = traffic(health, Terms.USUAL);
+    AskingPatterns traffic = traffic(health, AskingTerms.USUAL);
     tell(traffic.steady(workload.rate(), Duration.ofSeconds(workload.warmUpSeconds())));
   }
 
@@ -50,7 +50,11 @@ public final class Benchmark {
       Duration length = Duration.ofSeconds(workload.steadySeconds());
       String load = workload.rate() + " questions a second, on schedule";
       record(
-          "steady", load, health, Terms.USUAL, traffic -> traffic.steady(workload.rate(), length));
+          "steady",
+          load,
+          health,
+          AskingTerms.USUAL,
+          traffic -> traffic.steady(workload.rate(), length));
     }
     if (workload.surgeSeconds() > 0) {
       Duration length = Duration.ofSeconds(workload.surgeSeconds());
@@ -59,11 +63,12 @@ public final class Benchmark {
           "surge",
           load,
           health,
-          Terms.USUAL,
+          AskingTerms.USUAL,
           traffic -> traffic.backToBack(workload.analysts(), length));
     }
     if (workload.burst() > 0) {
-      Terms patient = Terms.USUAL.withDeadline(Duration.ofSeconds(Workload.BURST_DEADLINE_SECONDS));
+      AskingTerms patient =
+          AskingTerms.USUAL.withDeadline(Duration.ofSeconds(Workload.BURST_DEADLINE_SECONDS));
       String load = workload.burst() + " questions at once";
       record(
           "burst",
@@ -104,22 +109,22 @@ public final class Benchmark {
         .writeValue(folder.resolve("report.json").toFile(), report);
   }
 
-  private void record(String name, String load, Health health, Terms terms, Pattern pattern)
+  private void record(String name, String load, Health health, AskingTerms terms, Pattern pattern)
       throws InterruptedException {
     progress.printf("Phase %s: %s.%n", name, load);
-    Counters before = recordings.isEmpty() ? read(health) : recordings.getLast().after();
+    CounterReadings before = recordings.isEmpty() ? read(health) : recordings.getLast().after();
     List<Inquiry> inquiries = pattern.run(traffic(health, terms));
     recordings.add(new Phase.Recording(name, load, inquiries, before, read(health)));
     tell(inquiries);
   }
 
-  private Traffic traffic(Health health, Terms terms) {
+  private AskingPatterns traffic(Health health, AskingTerms terms) {
     Analyst analyst = new Analyst(health);
-    return new Traffic(due -> analyst.ask(questions.get(), terms, due));
+    return new AskingPatterns(due -> analyst.ask(questions.get(), terms, due));
   }
 
-  private static Counters read(Health health) throws InterruptedException {
-    return Counters.read(health.fleet(), health.healthyNow());
+  private static CounterReadings read(Health health) throws InterruptedException {
+    return CounterReadings.read(health.fleet(), health.healthyNow());
   }
 
   private void tell(List<Inquiry> inquiries) {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.muster.testing.fleet.Counters;
+import org.muster.testing.fleet.CounterReadings;
 import org.muster.testing.fleet.Fleet;
 
 /**
@@ -40,7 +40,7 @@ public record Cost(
     }
   }
 
-  static Cost between(Counters start, Counters end, Fleet fleet, long answers) {
+  static Cost between(CounterReadings start, CounterReadings end, Fleet fleet, long answers) {
     List<Span> spans = spans(start, end, fleet);
     DoubleSummaryStatistics cpu =
         spans.stream()
@@ -74,7 +74,7 @@ public record Cost(
         counters);
   }
 
-  private static List<Span> spans(Counters start, Counters end, Fleet fleet) {
+  private static List<Span> spans(CounterReadings start, CounterReadings end, Fleet fleet) {
     List<Span> spans = new ArrayList<>();
     for (Map.Entry<Integer, JsonNode> entry : start.bySite().entrySet()) {
       JsonNode after = end.bySite().get(entry.getKey());

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.muster.data.synthetic.Scenario;
+import org.muster.data.synthetic.LogDesign;
 import org.muster.data.synthetic.SiteLogs;
 import org.muster.testing.fleet.Health;
 import org.muster.testing.load.Inquiry;
@@ -33,7 +33,7 @@ public record Coverage(
     long meanIngestLagMillis) {
   private static final double TARGET = 0.999;
 
-  static Coverage of(List<Inquiry> inquiries, Health health, Scenario scenario) {
+  static Coverage of(List<Inquiry> inquiries, Health health, LogDesign scenario) {
     double[] sizes =
         IntStream.range(0, health.members(Long.MAX_VALUE)).mapToDouble(SiteLogs::size).toArray();
     DoubleSummaryStatistics sites = new DoubleSummaryStatistics();
@@ -70,7 +70,7 @@ public record Coverage(
     return shares.getCount() == 0 ? 0 : shares.getMin();
   }
 
-  private static long ingestLag(List<Inquiry> inquiries, Scenario scenario) {
+  private static long ingestLag(List<Inquiry> inquiries, LogDesign scenario) {
     Map<Integer, SiteLogs> sites = new HashMap<>();
     LongSummaryStatistics lags = new LongSummaryStatistics();
     for (Inquiry inquiry : inquiries) {

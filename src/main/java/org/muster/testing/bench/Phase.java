@@ -7,8 +7,8 @@ import static java.util.stream.Collectors.toList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.muster.data.synthetic.Scenario;
-import org.muster.testing.fleet.Counters;
+import org.muster.data.synthetic.LogDesign;
+import org.muster.testing.fleet.CounterReadings;
 import org.muster.testing.fleet.Health;
 import org.muster.testing.load.Inquiry;
 import org.muster.testing.load.Outcome;
@@ -37,7 +37,11 @@ public record Phase(
 
   /** What was recorded in a phase. */
   record Recording(
-      String name, String load, List<Inquiry> inquiries, Counters before, Counters after) {
+      String name,
+      String load,
+      List<Inquiry> inquiries,
+      CounterReadings before,
+      CounterReadings after) {
     long startMillis() {
       return inquiries.getFirst().sentMillis();
     }
@@ -47,7 +51,7 @@ public record Phase(
     }
   }
 
-  static Phase of(Recording recording, Health health, Scenario scenario) {
+  static Phase of(Recording recording, Health health, LogDesign scenario) {
     List<Inquiry> counted =
         recording.inquiries().stream().filter(inquiry -> !isExcused(inquiry, health)).toList();
     long answers = counted.stream().filter(Inquiry::answered).count();

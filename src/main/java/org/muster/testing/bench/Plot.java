@@ -4,7 +4,7 @@ import com.google.errorprone.annotations.FormatMethod;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
-import org.muster.data.synthetic.Shape;
+import org.muster.data.synthetic.QuestionKind;
 import org.muster.testing.fleet.Fault;
 import org.muster.testing.load.Inquiry;
 
@@ -50,7 +50,7 @@ final class Plot {
         "<text x='%d' y='20' font-size='15'>Wait for each answer: %s, %,d sites at scale %s on %d machine(s)</text>",
         LEFT, size.profile(), size.sites(), size.scale(), size.machines());
     int x = LEFT;
-    for (Shape shape : Shape.ofAttack()) {
+    for (QuestionKind shape : QuestionKind.ofAttack()) {
       add("<text x='%d' y='42' fill='%s'>● %s</text>", x, colour(shape), shape.label());
       x += 30 + 7 * shape.label().length();
     }
@@ -110,8 +110,8 @@ final class Plot {
     return BOTTOM - (BOTTOM - TOP) * Math.log(seconds / least) / Math.log(most / least);
   }
 
-  private static String colour(Shape shape) {
-    return COLOURS[List.of(Shape.values()).indexOf(shape)];
+  private static String colour(QuestionKind shape) {
+    return COLOURS[List.of(QuestionKind.values()).indexOf(shape)];
   }
 
   @FormatMethod

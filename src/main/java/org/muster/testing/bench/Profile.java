@@ -2,7 +2,7 @@ package org.muster.testing.bench;
 
 import java.util.Locale;
 import java.util.Set;
-import org.muster.data.synthetic.Shape;
+import org.muster.data.synthetic.QuestionKind;
 
 /** The attack load, and its smaller stand-ins. */
 public enum Profile {
@@ -40,7 +40,7 @@ public enum Profile {
   }
 
   public Workload workload() {
-    Set<Shape> all = Shape.ofAttack();
+    Set<QuestionKind> all = QuestionKind.ofAttack();
     return switch (this) {
       case LAPTOP -> new Workload(5, 20, 7, 10, 24, 0, all, 60);
       case WIDE -> new Workload(20, 120, 2, 0, 200, 200, all, 120);

@@ -1,7 +1,7 @@
 package org.muster.testing.bench;
 
 import java.util.Set;
-import org.muster.data.synthetic.Shape;
+import org.muster.data.synthetic.QuestionKind;
 
 /**
  * What the analysts do. A phase of no length is left out.
@@ -17,7 +17,7 @@ public record Workload(
     int surgeSeconds,
     int analysts,
     int burst,
-    Set<Shape> shapes,
+    Set<QuestionKind> shapes,
     int checkSeconds) {
   static final int BURST_DEADLINE_SECONDS = 120;
 

@@ -11,14 +11,14 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.muster.data.synthetic.Scenario;
+import org.muster.data.synthetic.LogDesign;
 import org.muster.testing.fleet.Fleet;
 import org.muster.testing.fleet.LocalFleet;
 import org.muster.testing.fleet.Survey;
 import org.muster.testing.load.Inquiry;
 
 /** One run from start to verdict. Its history goes in {@code history.jsonl} in the folder. */
-public record Chaos(Scenario scenario, Path folder, PrintWriter progress) {
+public record Chaos(LogDesign scenario, Path folder, PrintWriter progress) {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final long TIMELINE_STEP_MILLIS = 10_000;
 

@@ -52,7 +52,7 @@ public record ChurnDrill(Churn churn, int analysts) implements Drill {
     pact.inject(faults);
     clients.traffic().backToBack(analysts, Duration.ofMillis(churn.lengthMillis()));
     pact.awaitCalm();
-    findings.addAll(new Promises(clients.history()).underFaults(health));
+    findings.addAll(new HistoryChecker(clients.history()).underFaults(health));
     return findings;
   }
 }

@@ -13,18 +13,18 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.muster.client.PeerException;
 import org.muster.core.roster.SeededPact;
 import org.muster.data.synthetic.Batch;
-import org.muster.data.synthetic.Question;
+import org.muster.data.synthetic.LogDesign;
+import org.muster.data.synthetic.QuestionKind;
 import org.muster.data.synthetic.QuestionMix;
-import org.muster.data.synthetic.Scenario;
-import org.muster.data.synthetic.Shape;
+import org.muster.data.synthetic.SyntheticQuestion;
 import org.muster.testing.chaos.History.Fetch;
 import org.muster.testing.fleet.Fleet;
 import org.muster.testing.fleet.Health;
 import org.muster.testing.load.Analyst;
+import org.muster.testing.load.AskingPatterns;
+import org.muster.testing.load.AskingTerms;
 import org.muster.testing.load.Inquiry;
 import org.muster.testing.load.Outcome;
-import org.muster.testing.load.Terms;
-import org.muster.testing.load.Traffic;
 
 /** The clients of an empty pact. They ingest, ask and fetch, and write it all in a history. */
 public final class Clients implements AutoCloseable {
@@ -45,11 +45,12 @@ public final class Clients implements AutoCloseable {
   private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
   private int sitesFed;
 
-  public Clients(Fleet fleet, Scenario founding, History history) {
+  public Clients(Fleet fleet, LogDesign founding, History history) {
     this.fleet = fleet;
     this.history = history;
     clock = LogClock.of(founding);
-    questions = new QuestionMix(clock.scenario(), fleet.founders(), Shape.ofAttack(), fleet.seed());
+    questions =
+        new QuestionMix(clock.scenario(), fleet.founders(), QuestionKind.ofAttack(), fleet.seed());
     analyst = new Analyst(new Health(fleet, List.of(), 0), history::add);
     feed(fleet.founders());
     background.execute(this::keepFetching);
@@ -80,14 +81,14 @@ public final class Clients implements AutoCloseable {
   }
 
   /** Questions go to any founder, whatever is being done to it. */
-  Traffic traffic() {
-    return new Traffic(
+  AskingPatterns traffic() {
+    return new AskingPatterns(
         _ -> askAt(ThreadLocalRandom.current().nextInt(fleet.founders()), questions.get()));
   }
 
-  Inquiry askAt(int site, Question question) {
+  Inquiry askAt(int site, SyntheticQuestion question) {
     return analyst.askAt(
-        site, question, new Terms(MIN_COVERAGE, DEADLINE, Optional.of(clock.now())));
+        site, question, new AskingTerms(MIN_COVERAGE, DEADLINE, Optional.of(clock.now())));
   }
 
   /**
@@ -113,7 +114,7 @@ public final class Clients implements AutoCloseable {
 
   /** The promises that need no knowledge of the faults. */
   List<Finding> judge() {
-    Promises promises = new Promises(history);
+    HistoryChecker promises = new HistoryChecker(history);
     return List.of(
         promises.answersAreExact(clock.scenario(), fleet.founders()),
         promises.snapshotsAreFreshAndRightlyNamed(),

@@ -12,9 +12,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
-import org.muster.data.synthetic.Question;
-import org.muster.data.synthetic.Scenario;
-import org.muster.testing.fleet.Counters;
+import org.muster.data.synthetic.LogDesign;
+import org.muster.data.synthetic.SyntheticQuestion;
+import org.muster.testing.fleet.CounterReadings;
 import org.muster.testing.fleet.Fault;
 import org.muster.testing.fleet.Fleet;
 import org.muster.testing.fleet.LocalFleet;
@@ -94,15 +94,15 @@ public record FanInDrill(List<Blow> blows) implements Drill {
       throws IOException, InterruptedException {
     Fleet fleet = pact.fleet();
     int asker = number % fleet.founders();
-    Question question =
-        new Question.Flagship(
-            900 + number, Scenario.threshold(fleet.founders()), number % 2 == 0, 100);
-    Counters before = Counters.read(fleet, fleet.founderSites());
+    SyntheticQuestion question =
+        new SyntheticQuestion.Flagship(
+            900 + number, LogDesign.threshold(fleet.founders()), number % 2 == 0, 100);
+    CounterReadings before = CounterReadings.read(fleet, fleet.founderSites());
     try (ExecutorService asking = Executors.newVirtualThreadPerTaskExecutor()) {
       CompletableFuture<Inquiry> inquiry =
           CompletableFuture.supplyAsync(() -> clients.askAt(asker, question), asking);
       while (!inquiry.isDone()) {
-        Counters now = Counters.read(fleet, fleet.founderSites());
+        CounterReadings now = CounterReadings.read(fleet, fleet.founderSites());
         OptionalInt victim =
             holders(blow.role(), before, now)
                 .filter(site -> fleet.processOf(site) != fleet.processOf(asker))
@@ -117,33 +117,34 @@ public record FanInDrill(List<Blow> blows) implements Drill {
     return Optional.empty();
   }
 
-  private static void strike(Fault fault, Future<Inquiry> inquiry, Counters before, LocalFleet pact)
+  private static void strike(
+      Fault fault, Future<Inquiry> inquiry, CounterReadings before, LocalFleet pact)
       throws IOException, InterruptedException {
     Fleet fleet = pact.fleet();
     pact.injector().inflict(fault);
     BitSet others = fleet.founderSites();
     fleet.sitesOf(fault.process()).forEach(others::clear);
-    while (!inquiry.isDone() && !hasFailedOver(before, Counters.read(fleet, others))) {
+    while (!inquiry.isDone() && !hasFailedOver(before, CounterReadings.read(fleet, others))) {
       Thread.sleep(20);
     }
     pact.injector().undo(fault);
     pact.share().awaitReady(PATIENCE);
   }
 
-  private static boolean hasFailedOver(Counters before, Counters now) {
+  private static boolean hasFailedOver(CounterReadings before, CounterReadings now) {
     return now.grown(before, "root_failovers").count()
             + now.grown(before, "custodian_failovers").count()
         > 0;
   }
 
-  private static IntStream holders(Role role, Counters before, Counters now) {
+  private static IntStream holders(Role role, CounterReadings before, CounterReadings now) {
     return role == Role.ROOT
         ? now.grown(before, "queries_rooted")
         : now.grown(before, "cells_collected")
             .filter(site -> now.growth(before, site, "queries_rooted") == 0);
   }
 
-  private static boolean hasBegun(Step step, Counters before, Counters now) {
+  private static boolean hasBegun(Step step, CounterReadings before, CounterReadings now) {
     long contributed = now.grown(before, "contributions").count();
     return switch (step) {
       case SPREAD -> true;

@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.muster.core.roster.SeededPact;
-import org.muster.testing.fleet.Counters;
+import org.muster.testing.fleet.CounterReadings;
 import org.muster.testing.fleet.LocalFleet;
 import org.muster.testing.testpact.Children;
 
@@ -59,7 +59,7 @@ final class Footprints {
       for (int period = 0; period < length.dividedBy(PERIOD); period++) {
         Duration due = PERIOD.multipliedBy(period);
         Thread.sleep(Duration.between(Instant.now(), start.plus(due)));
-        Counters counters = Counters.read(pact.fleet(), watched);
+        CounterReadings counters = CounterReadings.read(pact.fleet(), watched);
         for (int site : counters.bySite().keySet()) {
           for (Map.Entry<Gauge, Long> figure : read(site, counters, period).entrySet()) {
             readings.add(
@@ -75,7 +75,7 @@ final class Footprints {
     return readings;
   }
 
-  private Map<Gauge, Long> read(int site, Counters counters, int period) throws IOException {
+  private Map<Gauge, Long> read(int site, CounterReadings counters, int period) throws IOException {
     String pid = Long.toString(counters.value(site, "process_id"));
     long storeBytes = counters.value(site, "store_memory_bytes");
     Map<Gauge, Long> figures = new EnumMap<>(Gauge.class);

@@ -2,19 +2,19 @@ package org.muster.testing.chaos;
 
 import java.time.Duration;
 import java.time.Instant;
-import org.muster.data.synthetic.Scenario;
+import org.muster.data.synthetic.LogDesign;
 
 /**
  * The time inside the logs that a chaos run sends. It starts a day ago and runs ten times too fast,
  * so that every site commits about a batch a second and faults meet writes in flight.
  */
-record LogClock(Scenario scenario, long foundedMillis) {
+record LogClock(LogDesign scenario, long foundedMillis) {
   private static final int SPEED = 10;
 
-  static LogClock of(Scenario founding) {
+  static LogClock of(LogDesign founding) {
     long origin = founding.originMillis() - Duration.ofDays(1).toMillis();
     return new LogClock(
-        new Scenario(founding.seed(), founding.scale(), origin, founding.historyMinutes()),
+        new LogDesign(founding.seed(), founding.scale(), origin, founding.historyMinutes()),
         founding.originMillis());
   }
 

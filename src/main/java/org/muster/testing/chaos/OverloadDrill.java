@@ -4,7 +4,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.muster.testing.fleet.Counters;
+import org.muster.testing.fleet.CounterReadings;
 import org.muster.testing.fleet.Fleet;
 import org.muster.testing.fleet.LocalFleet;
 import org.muster.testing.load.Inquiry;
@@ -40,7 +40,7 @@ public record OverloadDrill(Duration length, PrintWriter progress) implements Dr
       List<Inquiry> asked = clients.traffic().backToBack(analysts, EACH_TRY);
       best = Math.max(best, laterRate(analysts + " analysts", asked, start, EACH_TRY, meter));
     }
-    Counters before = Counters.read(fleet, fleet.founderSites());
+    CounterReadings before = CounterReadings.read(fleet, fleet.founderSites());
     long start;
     List<Inquiry> flood;
     List<Inquiry> allFloods = new ArrayList<>();
@@ -54,7 +54,7 @@ public record OverloadDrill(Duration length, PrintWriter progress) implements Dr
       allFloods.addAll(flood);
       rate = laterRate("The flood", flood, start, length, meter);
     } while (rate > NOISE * best && ++floods < MOST_FLOODS);
-    Counters after = Counters.read(fleet, fleet.founderSites());
+    CounterReadings after = CounterReadings.read(fleet, fleet.founderSites());
     Thread.sleep(
         Duration.ofMillis(
             Math.max(
@@ -63,7 +63,7 @@ public record OverloadDrill(Duration length, PrintWriter progress) implements Dr
         goesOn(best, rate, flood.size()),
         turnedAwayPromptly(allFloods),
         memoryIsBounded(before, after),
-        nothingIsLeft(Counters.read(fleet, fleet.founderSites())));
+        nothingIsLeft(CounterReadings.read(fleet, fleet.founderSites())));
   }
 
   /** Answers a second in the later two thirds of a spell of load, once queues have filled. */
@@ -118,7 +118,7 @@ public record OverloadDrill(Duration length, PrintWriter progress) implements Dr
             .toList());
   }
 
-  private static Finding memoryIsBounded(Counters before, Counters after) {
+  private static Finding memoryIsBounded(CounterReadings before, CounterReadings after) {
     long mostBefore =
         before.sites().mapToLong(site -> before.value(site, RESIDENT)).max().orElse(0);
     long mostAfter = after.sites().mapToLong(site -> after.value(site, RESIDENT)).max().orElse(0);
@@ -138,7 +138,7 @@ public record OverloadDrill(Duration length, PrintWriter progress) implements Dr
             .toList());
   }
 
-  private static Finding nothingIsLeft(Counters counters) {
+  private static Finding nothingIsLeft(CounterReadings counters) {
     List<String> gauges = List.of("roots_held", "custodies_held", "contributions_held");
     return new Finding(
         "A minute after the load, no query state is left",

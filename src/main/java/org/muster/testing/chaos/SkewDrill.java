@@ -3,8 +3,8 @@ package org.muster.testing.chaos;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import org.muster.data.synthetic.Question;
-import org.muster.testing.fleet.Counters;
+import org.muster.data.synthetic.SyntheticQuestion;
+import org.muster.testing.fleet.CounterReadings;
 import org.muster.testing.fleet.Fleet;
 import org.muster.testing.fleet.LocalFleet;
 import org.muster.testing.load.Inquiry;
@@ -22,9 +22,10 @@ public final class SkewDrill implements Drill {
     Fleet fleet = pact.fleet();
     List<Finding> findings = new ArrayList<>();
     for (int port : PORTS) {
-      Counters before = Counters.read(fleet, fleet.founderSites());
-      Inquiry inquiry = clients.askAt(port % fleet.founders(), new Question.SkewedJoin(900, port));
-      Counters after = Counters.read(fleet, fleet.founderSites());
+      CounterReadings before = CounterReadings.read(fleet, fleet.founderSites());
+      Inquiry inquiry =
+          clients.askAt(port % fleet.founders(), new SyntheticQuestion.SkewedJoin(900, port));
+      CounterReadings after = CounterReadings.read(fleet, fleet.founderSites());
       LongSummaryStatistics rows =
           after
               .grown(before, "partitions_reduced")

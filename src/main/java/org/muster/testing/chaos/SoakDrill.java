@@ -51,7 +51,8 @@ public record SoakDrill(double percentPerMinute, Duration length, Path folder) i
     pact.awaitCalm();
 
     Health health = new Health(pact.fleet(), faults, ChurnDrill.RESTART_MILLIS);
-    List<Finding> findings = new ArrayList<>(new Promises(clients.history()).underFaults(health));
+    List<Finding> findings =
+        new ArrayList<>(new HistoryChecker(clients.history()).underFaults(health));
     for (Gauge gauge : Gauge.values()) {
       findings.add(gauge.judge(readings, length.toSeconds(), QUESTIONS_PER_SECOND));
     }

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.muster.client.Answer;
 import org.muster.client.PeerException;
 import org.muster.client.Question;
-import org.muster.client.display.Coverage;
+import org.muster.client.display.CoverageText;
 import org.muster.client.display.Errors;
 import org.muster.client.display.Format;
 import org.muster.client.display.ProgressLine;
@@ -49,14 +49,14 @@ public final class Demo {
   public void run() throws IOException {
     say("An analyst at " + asker.site() + " asks: which networks hit many of us, and are known?");
     out.println(flagship.sql().indent(2));
-    out.print(Coverage.summary(ask(flagship)));
+    out.print(CoverageText.summary(ask(flagship)));
 
     say("The same again, while we kill " + names(killed) + " and freeze " + names(paused) + ".");
     Answer answer = askThroughFailures();
     out.println(Format.TABLE.render(answer));
-    out.println(Coverage.summary(answer));
+    out.println(CoverageText.summary(answer));
     out.println("The rows are exact over the snapshots in the manifest, which begins:\n");
-    Coverage.manifest(answer.manifest())
+    CoverageText.manifest(answer.manifest())
         .lines()
         .limit(5 + answer.manifest().missing().size())
         .forEach(out::println);
@@ -76,7 +76,7 @@ public final class Demo {
       throw new IOException("The fetched answer differs from the first. That is a bug in Muster.");
     }
     out.println("The same answer comes back, byte for byte.");
-    out.append(Coverage.summary(fetched)).flush();
+    out.append(CoverageText.summary(fetched)).flush();
   }
 
   /** Brings back the sites that {@link #run} broke. */

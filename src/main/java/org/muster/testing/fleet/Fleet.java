@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.MusterClient;
-import org.muster.data.synthetic.Scenario;
+import org.muster.data.synthetic.LogDesign;
 import org.muster.testing.testpact.Founding;
 import org.muster.testing.testpact.PactDesign;
 
@@ -80,7 +80,7 @@ public record Fleet(
   }
 
   /** With no logs, the sites start empty. */
-  public PactDesign design(@Nullable Scenario logs, List<String> javaOptions) {
+  public PactDesign design(@Nullable LogDesign logs, List<String> javaOptions) {
     PactDesign.Network network = emulatedLinks ? PactDesign.Network.WIDE_AREA : null;
     return new PactDesign(
         Long.toString(seed), founders, sitesPerProcess, true, logs, network, javaOptions);

@@ -8,7 +8,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import org.muster.client.Answer;
 import org.muster.client.PeerException;
-import org.muster.data.synthetic.Question;
+import org.muster.data.synthetic.SyntheticQuestion;
 import org.muster.testing.fleet.Health;
 
 /** Asks questions and records how they end. Thread-safe. */
@@ -33,7 +33,7 @@ public final class Analyst {
    * Asks at a healthy site. If that peer dies, asks another in the time that is left, as the
    * documents tell clients to. The wait goes on counting.
    */
-  public Inquiry ask(Question question, Terms terms, long dueMillis) {
+  public Inquiry ask(SyntheticQuestion question, AskingTerms terms, long dueMillis) {
     Duration left = terms.deadline();
     for (int attempt = 1; ; attempt++) {
       Inquiry inquiry = attempt(pickSite(), question, terms, dueMillis, left);
@@ -46,7 +46,7 @@ public final class Analyst {
     }
   }
 
-  public Inquiry askAt(int site, Question question, Terms terms) {
+  public Inquiry askAt(int site, SyntheticQuestion question, AskingTerms terms) {
     return attempt(site, question, terms, System.currentTimeMillis(), terms.deadline());
   }
 
@@ -55,7 +55,8 @@ public final class Analyst {
     return sites.length == 0 ? 0 : sites[ThreadLocalRandom.current().nextInt(sites.length)];
   }
 
-  private Inquiry attempt(int site, Question question, Terms terms, long dueMillis, Duration left) {
+  private Inquiry attempt(
+      int site, SyntheticQuestion question, AskingTerms terms, long dueMillis, Duration left) {
     var request =
         new org.muster.client.Question(
             question.sql(), terms.minCoverage(), left, terms.asOf(), List.of(), Optional.empty());

@@ -11,8 +11,8 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.muster.data.synthetic.Scenario;
-import org.muster.data.synthetic.Shape;
+import org.muster.data.synthetic.LogDesign;
+import org.muster.data.synthetic.QuestionKind;
 import org.muster.testing.reference.Reference;
 import org.muster.testing.reference.RowComparison;
 
@@ -27,7 +27,7 @@ public record Exactness(int answers, SortedMap<String, Integer> checked, List<St
 
   /** Checks all the answers, or as many as there is time for: at random, the shapes in turn. */
   public static Exactness check(
-      List<Inquiry> inquiries, Scenario scenario, int founders, Duration allowance) {
+      List<Inquiry> inquiries, LogDesign scenario, int founders, Duration allowance) {
     long end = System.nanoTime() + allowance.toNanos();
     Reference reference = new Reference(scenario);
     List<Turn> turns = inTurns(inquiries, scenario.seed());
@@ -72,7 +72,7 @@ public record Exactness(int answers, SortedMap<String, Integer> checked, List<St
   private static List<Turn> inTurns(List<Inquiry> inquiries, long seed) {
     List<Inquiry> shuffled = new ArrayList<>(inquiries);
     Collections.shuffle(shuffled, new Random(seed));
-    Map<Shape, Integer> rounds = new EnumMap<>(Shape.class);
+    Map<QuestionKind, Integer> rounds = new EnumMap<>(QuestionKind.class);
     List<Turn> turns = new ArrayList<>();
     for (Inquiry inquiry : shuffled) {
       if (inquiry.outcome() instanceof Outcome.Answered answer) {

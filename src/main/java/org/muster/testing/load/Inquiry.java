@@ -1,6 +1,6 @@
 package org.muster.testing.load;
 
-import org.muster.data.synthetic.Question;
+import org.muster.data.synthetic.SyntheticQuestion;
 
 /**
  * One question, and what came of it.
@@ -9,8 +9,8 @@ import org.muster.data.synthetic.Question;
  * @param sentMillis when it was due to be sent, even if the client was late
  */
 public record Inquiry(
-    Question question,
-    Terms terms,
+    SyntheticQuestion question,
+    AskingTerms terms,
     int asker,
     long sentMillis,
     long repliedMillis,

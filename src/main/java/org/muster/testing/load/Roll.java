@@ -8,7 +8,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.muster.client.Answer;
 import org.muster.core.roster.SeededPact;
-import org.muster.data.synthetic.Scenario;
+import org.muster.data.synthetic.LogDesign;
 
 /** A manifest by site number, in a twentieth of the room, since a run keeps thousands. */
 public final class Roll {
@@ -32,7 +32,7 @@ public final class Roll {
 
   public static Roll of(Answer.Manifest manifest) {
     Stream<String> sites = manifest.covered().stream().map(Answer.Covered::site);
-    Roll roll = new Roll(manifest.members(), sites.mapToInt(Scenario::siteNumber).max().orElse(0));
+    Roll roll = new Roll(manifest.members(), sites.mapToInt(LogDesign::siteNumber).max().orElse(0));
     for (Answer.Covered entry : manifest.covered()) {
       int site = roll.name(entry.site());
       roll.covered.set(site);
@@ -89,7 +89,7 @@ public final class Roll {
   }
 
   private int name(String site) {
-    int number = Scenario.siteNumber(site);
+    int number = LogDesign.siteNumber(site);
     if (named.get(number)) {
       flaw = Optional.of("it names " + site + " twice");
     }

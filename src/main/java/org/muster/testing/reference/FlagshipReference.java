@@ -8,28 +8,28 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.muster.data.synthetic.AddressBlock;
 import org.muster.data.synthetic.Listing;
-import org.muster.data.synthetic.Network;
-import org.muster.data.synthetic.Question;
+import org.muster.data.synthetic.SyntheticQuestion;
 import org.muster.testing.reference.SourceTotals.Total;
 
 /** The flagship question, in both forms. */
 final class FlagshipReference {
   private FlagshipReference() {}
 
-  private record Group(Network network, long sources, long bytes) {
+  private record Group(AddressBlock network, long sources, long bytes) {
     Group plus(Group other) {
       return new Group(network, sources + other.sources, bytes + other.bytes);
     }
   }
 
-  static List<List<?>> rows(Question.Flagship question, List<Window> windows) {
+  static List<List<?>> rows(SyntheticQuestion.Flagship question, List<Window> windows) {
     SourceTotals totals = new SourceTotals();
     windows.parallelStream().forEach(window -> totals.addSite(bytesThatCount(question, window)));
     List<Total> widespread = totals.seenByMoreThan(question.threshold()).toList();
-    Map<Network, Group> groups = new HashMap<>();
+    Map<AddressBlock, Group> groups = new HashMap<>();
     for (Total total : question.anyBlocklist() ? listedAnywhere(widespread, windows) : widespread) {
-      Network network = Network.around(total.source(), 24, 48);
+      AddressBlock network = AddressBlock.around(total.source(), 24, 48);
       groups.merge(network, new Group(network, 1, total.bytes()), Group::plus);
     }
     return groups.values().stream()
@@ -41,7 +41,8 @@ final class FlagshipReference {
         .toList();
   }
 
-  private static Long2LongOpenHashMap bytesThatCount(Question.Flagship question, Window window) {
+  private static Long2LongOpenHashMap bytesThatCount(
+      SyntheticQuestion.Flagship question, Window window) {
     Long2LongOpenHashMap bytes = new Long2LongOpenHashMap();
     window.flows(row -> bytes.addTo(row.source(), row.bytes()));
     if (!question.anyBlocklist()) {

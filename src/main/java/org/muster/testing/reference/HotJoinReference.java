@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.muster.data.synthetic.Event;
-import org.muster.data.synthetic.Question;
+import org.muster.data.synthetic.SyntheticQuestion;
 
 /** The join on a hot key: each firewall row pairs with the flows of every site but its own. */
 final class HotJoinReference {
@@ -17,7 +17,7 @@ final class HotJoinReference {
 
   private record Side(LongSummaryStatistics flowBytes, Map<String, Long> rowsByAction) {}
 
-  static List<List<?>> rows(Question.HotJoin question, List<Window> windows) {
+  static List<List<?>> rows(SyntheticQuestion.HotJoin question, List<Window> windows) {
     List<Side> sides = windows.parallelStream().map(window -> side(question, window)).toList();
     LongSummaryStatistics allFlows = new LongSummaryStatistics();
     SortedSet<String> actions = new TreeSet<>();
@@ -45,7 +45,7 @@ final class HotJoinReference {
     return rows;
   }
 
-  private static Side side(Question.HotJoin question, Window window) {
+  private static Side side(SyntheticQuestion.HotJoin question, Window window) {
     Side side = new Side(new LongSummaryStatistics(), new HashMap<>());
     window.flows(
         row -> {
@@ -62,7 +62,7 @@ final class HotJoinReference {
     return side;
   }
 
-  private static boolean matches(Question.HotJoin question, Event row) {
+  private static boolean matches(SyntheticQuestion.HotJoin question, Event row) {
     return row.destinationPort() == question.port() && row.source() == question.address();
   }
 }

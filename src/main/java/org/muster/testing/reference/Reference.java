@@ -17,9 +17,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.muster.data.synthetic.Addresses;
 import org.muster.data.synthetic.Event;
-import org.muster.data.synthetic.Question;
-import org.muster.data.synthetic.Scenario;
+import org.muster.data.synthetic.LogDesign;
 import org.muster.data.synthetic.SiteLogs;
+import org.muster.data.synthetic.SyntheticQuestion;
 import org.muster.testing.reference.SourceTotals.Total;
 
 /** The rows that a question must give over some snapshots. Uses every core; safe for any thread. */
@@ -27,15 +27,16 @@ public final class Reference {
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSS'Z'").withZone(ZoneOffset.UTC);
 
-  private final Scenario scenario;
+  private final LogDesign scenario;
   private final Map<String, SiteLogs> logs = new ConcurrentHashMap<>();
 
-  public Reference(Scenario scenario) {
+  public Reference(LogDesign scenario) {
     this.scenario = scenario;
   }
 
   /** Values are texts, whole numbers, doubles or null, as in an answer's JSON. */
-  public List<List<?>> rows(Question question, Instant asOf, SortedMap<String, Long> sequences) {
+  public List<List<?>> rows(
+      SyntheticQuestion question, Instant asOf, SortedMap<String, Long> sequences) {
     long from = asOf.toEpochMilli() - question.windowSeconds() * 1000L;
     List<Window> windows =
         sequences.entrySet().stream()
@@ -43,21 +44,22 @@ public final class Reference {
                 entry -> new Window(entry.getKey(), logsOf(entry.getKey()), entry.getValue(), from))
             .toList();
     return switch (question) {
-      case Question.Flagship flagship -> FlagshipReference.rows(flagship, windows);
-      case Question.HotJoin join -> HotJoinReference.rows(join, windows);
-      case Question.SkewedJoin join -> SkewedJoinReference.rows(join, windows);
-      case Question.TopTalkers talkers -> topTalkers(talkers, windows);
-      case Question.Histogram histogram -> histogram(histogram, windows);
-      case Question.Lookup lookup ->
+      case SyntheticQuestion.Flagship flagship -> FlagshipReference.rows(flagship, windows);
+      case SyntheticQuestion.HotJoin join -> HotJoinReference.rows(join, windows);
+      case SyntheticQuestion.SkewedJoin join -> SkewedJoinReference.rows(join, windows);
+      case SyntheticQuestion.TopTalkers talkers -> topTalkers(talkers, windows);
+      case SyntheticQuestion.Histogram histogram -> histogram(histogram, windows);
+      case SyntheticQuestion.Lookup lookup ->
           windows.parallelStream().flatMap(window -> sighting(lookup, window)).toList();
     };
   }
 
   private SiteLogs logsOf(String site) {
-    return logs.computeIfAbsent(site, _ -> scenario.site(Scenario.siteNumber(site)));
+    return logs.computeIfAbsent(site, _ -> scenario.site(LogDesign.siteNumber(site)));
   }
 
-  private static List<List<?>> topTalkers(Question.TopTalkers question, List<Window> windows) {
+  private static List<List<?>> topTalkers(
+      SyntheticQuestion.TopTalkers question, List<Window> windows) {
     SourceTotals totals = new SourceTotals();
     windows.parallelStream()
         .forEach(window -> totals.addSite(bytesToPort(question.port(), window)));
@@ -85,7 +87,8 @@ public final class Reference {
     return bytes;
   }
 
-  private static List<List<?>> histogram(Question.Histogram question, List<Window> windows) {
+  private static List<List<?>> histogram(
+      SyntheticQuestion.Histogram question, List<Window> windows) {
     SortedMap<Long, Bucket> buckets = new TreeMap<>();
     for (Map<Long, Bucket> ofSite :
         windows.parallelStream().map(window -> buckets(question, window)).toList()) {
@@ -96,7 +99,7 @@ public final class Reference {
         .toList();
   }
 
-  private static Map<Long, Bucket> buckets(Question.Histogram question, Window window) {
+  private static Map<Long, Bucket> buckets(SyntheticQuestion.Histogram question, Window window) {
     Long2ObjectOpenHashMap<Bucket> buckets = new Long2ObjectOpenHashMap<>();
     long width = question.bucketSeconds() * 1000L;
     window.flows(
@@ -110,7 +113,7 @@ public final class Reference {
     return buckets;
   }
 
-  private static Stream<List<?>> sighting(Question.Lookup question, Window window) {
+  private static Stream<List<?>> sighting(SyntheticQuestion.Lookup question, Window window) {
     LongSummaryStatistics bytes = new LongSummaryStatistics();
     LongSummaryStatistics times = new LongSummaryStatistics();
     window.flows(

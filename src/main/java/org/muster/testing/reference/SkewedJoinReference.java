@@ -6,13 +6,13 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.muster.data.synthetic.Question;
+import org.muster.data.synthetic.SyntheticQuestion;
 
 /** The join that cannot be merged first, one pair at a time. */
 final class SkewedJoinReference {
   private SkewedJoinReference() {}
 
-  static List<List<?>> rows(Question.SkewedJoin question, List<Window> windows) {
+  static List<List<?>> rows(SyntheticQuestion.SkewedJoin question, List<Window> windows) {
     ListMultimap<Long, Long> rejectedAt = ArrayListMultimap.create();
     for (Window window : windows) {
       window.firewall(

@@ -11,7 +11,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.SeededPact;
 import org.muster.core.roster.SiteDetails;
-import org.muster.data.synthetic.Scenario;
+import org.muster.data.synthetic.LogDesign;
 import org.muster.site.access.Tokens;
 import org.muster.site.configuration.ConfigurationFile;
 import org.muster.site.configuration.SiteConfiguration;
@@ -134,7 +134,7 @@ public final class Founding {
         : HostAndPort.fromParts("0.0.0.0", address.getPort());
   }
 
-  private static @Nullable Synthetic synthetic(@Nullable Scenario logs) {
+  private static @Nullable Synthetic synthetic(@Nullable LogDesign logs) {
     return logs == null
         ? null
         : new Synthetic(logs.seed(), logs.scale(), logs.originMillis(), logs.historyMinutes());

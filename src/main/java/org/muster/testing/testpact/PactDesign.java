@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-import org.muster.data.synthetic.Scenario;
+import org.muster.data.synthetic.LogDesign;
 
 /**
  * All that decides a test pact, but for its addresses.
@@ -20,7 +20,7 @@ public record PactDesign(
     int founders,
     int sitesPerProcess,
     boolean addressPerSite,
-    @Nullable Scenario logs,
+    @Nullable LogDesign logs,
     @Nullable Network network,
     List<String> javaOptions) {
   public static final double DEFAULT_SCALE = 0.01;
@@ -54,14 +54,14 @@ public record PactDesign(
     return new PactDesign(seed, founders, sitesPerProcess, wanted, logs, network, javaOptions);
   }
 
-  public PactDesign withLogs(Scenario scenario) {
+  public PactDesign withLogs(LogDesign scenario) {
     return new PactDesign(
         seed, founders, sitesPerProcess, addressPerSite, scenario, network, javaOptions);
   }
 
   /** Half an hour of history that ends now, and live logs from then on. */
   public PactDesign withLogs(double scale) {
-    return withLogs(new Scenario(1, scale, System.currentTimeMillis(), 30));
+    return withLogs(new LogDesign(1, scale, System.currentTimeMillis(), 30));
   }
 
   public PactDesign withNetwork(Network emulated) {

@@ -2,7 +2,7 @@ package org.muster.testing.testpact;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static org.muster.data.synthetic.Question.samples;
+import static org.muster.data.synthetic.SyntheticQuestion.samples;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;

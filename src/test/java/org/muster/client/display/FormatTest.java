@@ -31,7 +31,7 @@ class FormatTest {
 
   @Test
   void onlyTheWholeReadsAsAHundredPercent() {
-    assertThat(Coverage.share(2_871, 3_000)).isEqualTo("2,871 of 3,000 sites (95.7%)");
-    assertThat(Coverage.share(2_999, 3_000)).endsWith("(99.9%)");
+    assertThat(CoverageText.share(2_871, 3_000)).isEqualTo("2,871 of 3,000 sites (95.7%)");
+    assertThat(CoverageText.share(2_999, 3_000)).endsWith("(99.9%)");
   }
 }

@@ -111,7 +111,8 @@ class ShellIT {
         new ArrayList<>(List.of("tmux", "-f", "/dev/null", "-S", home.resolve("tmux").toString()));
     command.addAll(List.of(arguments));
     // tmux runs its commands with the user's login shell, and a service account has none.
-    Launcher.Result result = Launcher.run(Map.of("XDG_CONFIG_HOME", home.toString(), "SHELL", "/bin/sh"), command);
+    Launcher.Result result =
+        Launcher.run(Map.of("XDG_CONFIG_HOME", home.toString(), "SHELL", "/bin/sh"), command);
     assertThat(result.exit()).as(result.err()).isZero();
     return result.out();
   }

@@ -32,9 +32,9 @@ import org.muster.data.store.SiteStore;
 import org.muster.data.store.Snapshot;
 import org.muster.data.synthetic.BatchText;
 import org.muster.data.synthetic.Feeder;
+import org.muster.data.synthetic.LogDesign;
+import org.muster.data.synthetic.QuestionKind;
 import org.muster.data.synthetic.QuestionMix;
-import org.muster.data.synthetic.Scenario;
-import org.muster.data.synthetic.Shape;
 import org.muster.data.synthetic.SiteLogs;
 import org.muster.protocol.overlay.Calls;
 
@@ -62,7 +62,7 @@ public final class ConvoyBenchmark {
   }
 
   private static List<List<Cargo>> largeContributions(Path directory) throws Exception {
-    Scenario scenario = new Scenario(1, 1, ORIGIN_MILLIS, 20);
+    LogDesign scenario = new LogDesign(1, 1, ORIGIN_MILLIS, 20);
     int largest =
         IntStream.range(0, 48)
             .boxed()
@@ -71,7 +71,7 @@ public final class ConvoyBenchmark {
     String name = "site-%04d".formatted(largest);
     SiteLogs logs = scenario.site(largest);
     Memory memory = new Memory(500 << 20, Ticker.systemTicker());
-    QuestionMix mix = new QuestionMix(scenario, 3000, Shape.ofAttack(), 1);
+    QuestionMix mix = new QuestionMix(scenario, 3000, QuestionKind.ofAttack(), 1);
     Planner planner = new Planner();
     List<List<Cargo>> contributions = new ArrayList<>();
     try (SiteStore store = SiteStore.open(directory.resolve(name), name);

@@ -36,11 +36,11 @@ import org.muster.data.store.Snapshot;
 import org.muster.data.synthetic.Batch;
 import org.muster.data.synthetic.BatchText;
 import org.muster.data.synthetic.Feeder;
-import org.muster.data.synthetic.Question;
+import org.muster.data.synthetic.LogDesign;
+import org.muster.data.synthetic.QuestionKind;
 import org.muster.data.synthetic.QuestionMix;
-import org.muster.data.synthetic.Scenario;
-import org.muster.data.synthetic.Shape;
 import org.muster.data.synthetic.SiteLogs;
+import org.muster.data.synthetic.SyntheticQuestion;
 
 /**
  * Measures the CPU of each of the engine's steps for one cell, on one thread, with no network.
@@ -69,14 +69,14 @@ public final class EngineBenchmark {
     QUESTIONS
   }
 
-  private final Scenario scenario;
+  private final LogDesign scenario;
   private final List<SiteStore> stores;
   private final Memory memory;
   private final Workspace workspace;
-  private final Map<Shape, double[]> totals = new EnumMap<>(Shape.class);
+  private final Map<QuestionKind, double[]> totals = new EnumMap<>(QuestionKind.class);
   private double[] figures = {};
 
-  private EngineBenchmark(Scenario scenario, int sites, long memoryBytes, Path directory) {
+  private EngineBenchmark(LogDesign scenario, int sites, long memoryBytes, Path directory) {
     this.scenario = scenario;
     memory = new Memory(memoryBytes, Ticker.systemTicker());
     workspace = new Workspace(directory.resolve("spill"), new Semaphore((int) (memoryBytes >> 10)));
@@ -84,7 +84,7 @@ public final class EngineBenchmark {
   }
 
   public static void main(String[] arguments) throws Exception {
-    Scenario scenario = new Scenario(1, Double.parseDouble(arguments[0]), ORIGIN_MILLIS, 20);
+    LogDesign scenario = new LogDesign(1, Double.parseDouble(arguments[0]), ORIGIN_MILLIS, 20);
     Path directory = Files.createTempDirectory("engine-benchmark");
     try {
       new EngineBenchmark(
@@ -112,7 +112,7 @@ public final class EngineBenchmark {
   }
 
   private void run(int questions) throws Exception {
-    QuestionMix mix = new QuestionMix(scenario, 3000, Shape.ofAttack(), 1);
+    QuestionMix mix = new QuestionMix(scenario, 3000, QuestionKind.ofAttack(), 1);
     Planner planner = new Planner();
     for (int number = 0; number < questions; number++) {
       if (number == questions / 3) {
@@ -120,7 +120,7 @@ public final class EngineBenchmark {
       }
       long now = ORIGIN_MILLIS + number * 1000L / 7;
       IntStream.range(0, stores.size()).forEach(site -> ingest(site, now));
-      Question question = mix.get();
+      SyntheticQuestion question = mix.get();
       figures = totals.computeIfAbsent(question.shape(), _ -> new double[Figure.values().length]);
       ask(planner.plan(question.sql(), Instant.ofEpochMilli(now)));
     }

@@ -32,9 +32,9 @@ import org.muster.data.engine.run.SiteData;
 import org.muster.data.sql.Planner;
 import org.muster.data.store.SiteStore;
 import org.muster.data.store.Snapshot;
-import org.muster.data.synthetic.Question;
-import org.muster.data.synthetic.Scenario;
+import org.muster.data.synthetic.LogDesign;
 import org.muster.data.synthetic.ShareOfLogs;
+import org.muster.data.synthetic.SyntheticQuestion;
 
 /**
  * Measures one custodian's merge and one reducer's stages in a pact of 3,000 full-size sites. The
@@ -50,12 +50,12 @@ public final class ExchangeBenchmark {
   private static final Layout ONE = Layout.newBuilder().setPartitions(1).build();
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
-  private static final List<Question> QUESTIONS =
+  private static final List<SyntheticQuestion> QUESTIONS =
       List.of(
-          new Question.Flagship(60 * MINUTES, 40, false, 100),
-          new Question.Flagship(60 * MINUTES, 40, true, 100),
-          new Question.TopTalkers(60 * MINUTES, ShareOfLogs.PORT, 60),
-          new Question.HotJoin(60 * MINUTES, share(0, 1).attacker(), ShareOfLogs.PORT));
+          new SyntheticQuestion.Flagship(60 * MINUTES, 40, false, 100),
+          new SyntheticQuestion.Flagship(60 * MINUTES, 40, true, 100),
+          new SyntheticQuestion.TopTalkers(60 * MINUTES, ShareOfLogs.PORT, 60),
+          new SyntheticQuestion.HotJoin(60 * MINUTES, share(0, 1).attacker(), ShareOfLogs.PORT));
 
   private record Step(String name, List<Bundle> input, Callable<?> work) {}
 
@@ -175,7 +175,7 @@ public final class ExchangeBenchmark {
         try (Snapshot snapshot = store.pin()) {
           SiteData site =
               new SiteData("site-%04d".formatted(number), "isp", "eu", store, snapshot, memory);
-          for (Question question : QUESTIONS) {
+          for (SyntheticQuestion question : QUESTIONS) {
             new Computation(plan(question, hour), own, new Interruption())
                 .contribute(site)
                 .writeDelimitedTo(out);
@@ -189,10 +189,10 @@ public final class ExchangeBenchmark {
   }
 
   private static ShareOfLogs share(int hour, int reducers) {
-    return new ShareOfLogs(new Scenario(1, 1, originMillis(hour), MINUTES), reducers);
+    return new ShareOfLogs(new LogDesign(1, 1, originMillis(hour), MINUTES), reducers);
   }
 
-  private static Plan plan(Question question, int hour) {
+  private static Plan plan(SyntheticQuestion question, int hour) {
     return new Planner().plan(question.sql(), Instant.ofEpochMilli(originMillis(hour)));
   }
 

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.function.ThrowingConsumer;
-import org.muster.data.sql.reference.Rows;
+import org.muster.data.sql.reference.ResultRows;
 
 /**
  * A file of SQL tests. Each case is a word, a statement, a line of dashes, and what is expected:
@@ -37,10 +37,10 @@ record SqlFile(Path path, List<Case> cases) {
       return kind == Kind.QUERY || kind == Kind.ORDERED;
     }
 
-    void check(Rows actual) {
+    void check(ResultRows actual) {
       assertThat(hasRows()).as("answered with rows").isTrue();
-      Rows wanted =
-          Rows.parse(
+      ResultRows wanted =
+          ResultRows.parse(
               Splitter.on(", ").splitToList(expected.getFirst()),
               "[" + String.join(",", expected.subList(1, expected.size())) + "]");
       assertThat(actual.differenceFrom(wanted, kind == Kind.ORDERED)).isEmpty();
@@ -51,7 +51,7 @@ record SqlFile(Path path, List<Case> cases) {
       assertThat(problem.getMessage()).contains(expected.getFirst());
     }
 
-    Case expecting(Rows rows) {
+    Case expecting(ResultRows rows) {
       return new Case(comments, kind, sql, (kind == Kind.ORDERED ? rows : rows.sorted()).lines());
     }
 

@@ -17,7 +17,7 @@ import org.muster.client.PeerException;
 import org.muster.client.Question;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
-import org.muster.data.sql.reference.Rows;
+import org.muster.data.sql.reference.ResultRows;
 import org.muster.data.sql.reference.SampleLogs;
 import org.muster.testing.testpact.PactDesign;
 import org.muster.testing.testpact.RunningPact;
@@ -48,7 +48,7 @@ final class SqlFilesIT {
           try {
             Answer answer = ask(each.sql());
             each.check(
-                new Rows(
+                new ResultRows(
                     answer.columns().stream()
                         .map(column -> column.name() + " " + column.type())
                         .toList(),

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.TestFactory;
 import org.muster.data.engine.rows.QueryException;
 import org.muster.data.sql.reference.LoadedPact;
 import org.muster.data.sql.reference.Postgres;
-import org.muster.data.sql.reference.Rows;
+import org.muster.data.sql.reference.ResultRows;
 import org.muster.data.sql.reference.SampleLogs;
 
 /**
@@ -96,7 +96,7 @@ final class SqlFilesTest {
                 DynamicTest.dynamicTest(
                     sql,
                     () -> {
-                      Rows expected = reference.ask(sql);
+                      ResultRows expected = reference.ask(sql);
                       assertThat(expected.rows()).as(sql).isNotEmpty();
                       assertThat(pact.ask(sql, 3).differenceFrom(expected, true)).as(sql).isEmpty();
                     }));

@@ -19,7 +19,7 @@ class FeederTest {
   @Test
   @Timeout(60)
   void aRestartedFeederStoresWhatTheBatchesTextsHold() throws Exception {
-    Scenario scenario = new Scenario(5, 0.01, System.currentTimeMillis() - 180_000, 7);
+    LogDesign scenario = new LogDesign(5, 0.01, System.currentTimeMillis() - 180_000, 7);
     try (SiteStore fed = SiteStore.open(folder.resolve("fed"), SITE);
         SiteStore loaded = SiteStore.open(folder.resolve("loaded"), SITE)) {
       Feeder.start(fed, scenario, SITE).close();

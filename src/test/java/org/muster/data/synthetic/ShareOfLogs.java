@@ -14,7 +14,7 @@ import org.muster.data.store.SiteStore;
  * the /20s and /48s, and the blocklisted networks that could hold them. The first attacker's rows
  * for {@link #PORT} are always in it.
  */
-public record ShareOfLogs(Scenario scenario, int reducers) {
+public record ShareOfLogs(LogDesign scenario, int reducers) {
   public static final int PORT = 22;
 
   public long attacker() {
@@ -50,7 +50,7 @@ public record ShareOfLogs(Scenario scenario, int reducers) {
     return rows;
   }
 
-  private boolean meets(Network network) {
+  private boolean meets(AddressBlock network) {
     return network.bits() < (Addresses.isVersion6(network.first()) ? 48 : 20)
         || holds(network.first());
   }

@@ -17,7 +17,7 @@ import org.muster.core.plan.Table;
 
 class SiteLogsTest {
   private static final long ORIGIN = 1_800_000_000_000L;
-  private static final Scenario FULL = new Scenario(7, 1, ORIGIN, 15);
+  private static final LogDesign FULL = new LogDesign(7, 1, ORIGIN, 15);
 
   @Test
   void theMedianSiteHasTheTargetsRowsSourcesAndSkew() {
@@ -44,7 +44,7 @@ class SiteLogsTest {
 
   @Test
   void theWidespreadSourcesAreInTheTargetsRangeForTheirScale() {
-    Scenario hundredth = new Scenario(7, 0.01, ORIGIN, 15);
+    LogDesign hundredth = new LogDesign(7, 0.01, ORIGIN, 15);
     Long2IntOpenHashMap sitesTouched = new Long2IntOpenHashMap();
     for (int site = 0; site < 3000; site++) {
       new LongOpenHashSet(sources(hundredth, site))
@@ -56,8 +56,8 @@ class SiteLogsTest {
 
   @Test
   void blocklistsOverlapWithinAndAcrossSites() {
-    List<Network> first = FULL.site(1).blocklist().stream().map(Listing::network).toList();
-    Set<Network> others = new HashSet<>();
+    List<AddressBlock> first = FULL.site(1).blocklist().stream().map(Listing::network).toList();
+    Set<AddressBlock> others = new HashSet<>();
     for (int site = 2; site < 12; site++) {
       FULL.site(site).blocklist().forEach(listing -> others.add(listing.network()));
     }
@@ -68,7 +68,7 @@ class SiteLogsTest {
 
   @Test
   void batchesFollowOneAnotherWithoutGapOrOverlap() {
-    Scenario scenario = new Scenario(7, 0.01, ORIGIN, 12);
+    LogDesign scenario = new LogDesign(7, 0.01, ORIGIN, 12);
     for (Table table : List.of(Table.FLOWS, Table.FIREWALL)) {
       long next = -72;
       for (long sequence = 1; sequence <= Batch.lastOfHistory(scenario) + 14; sequence++) {
@@ -86,20 +86,22 @@ class SiteLogsTest {
   void addressesAndNetworksHaveTheirUsualText() {
     long address = Addresses.version6(0x0db80001L, 0x02ff);
     assertThat(Addresses.text(address)).isEqualTo("2a00:db8:1:2:ff00::ff");
-    assertThat(Network.around(address, 24, 48).text()).isEqualTo("2a00:db8:1::/48");
-    assertThat(Network.around(0xCB007107L, 24, 48).text()).isEqualTo("203.0.113.0/24");
+    assertThat(AddressBlock.around(address, 24, 48).text()).isEqualTo("2a00:db8:1::/48");
+    assertThat(AddressBlock.around(0xCB007107L, 24, 48).text()).isEqualTo("203.0.113.0/24");
   }
 
   @Test
   void noQuestionComesTwiceAndTheFlagshipIsFortyPercent() {
-    List<Question> questions =
-        Stream.generate(new QuestionMix(FULL, 3000, Shape.ofAttack(), 1)).limit(10_000).toList();
-    assertThat(questions.stream().map(Question::sql).distinct().count()).isEqualTo(10_000);
-    assertThat(questions.stream().filter(Question.Flagship.class::isInstance).count())
+    List<SyntheticQuestion> questions =
+        Stream.generate(new QuestionMix(FULL, 3000, QuestionKind.ofAttack(), 1))
+            .limit(10_000)
+            .toList();
+    assertThat(questions.stream().map(SyntheticQuestion::sql).distinct().count()).isEqualTo(10_000);
+    assertThat(questions.stream().filter(SyntheticQuestion.Flagship.class::isInstance).count())
         .isEqualTo(4000);
   }
 
-  private static LongArrayList sources(Scenario scenario, int site) {
+  private static LongArrayList sources(LogDesign scenario, int site) {
     LongArrayList sources = new LongArrayList();
     scenario
         .site(site)

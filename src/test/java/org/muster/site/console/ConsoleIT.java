@@ -14,7 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.muster.data.synthetic.Question;
+import org.muster.data.synthetic.SyntheticQuestion;
 import org.muster.testing.testpact.PactDesign;
 import org.muster.testing.testpact.PactSite;
 import org.muster.testing.testpact.RunningPact;
@@ -66,7 +66,7 @@ class ConsoleIT {
 
   @Test
   void aSiteThatIsDownIsNamedAndTheLinkOpensAtAnotherPeer() throws Exception {
-    String flagship = new Question.Flagship(900, 2, false, 100).sql();
+    String flagship = new SyntheticQuestion.Flagship(900, 2, false, 100).sql();
     ask(flagship);
     see("#verdict", "Covers 4 of 4 sites");
 

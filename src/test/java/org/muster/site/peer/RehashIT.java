@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.muster.client.Answer;
 import org.muster.client.Question;
-import org.muster.data.synthetic.Question.Flagship;
-import org.muster.data.synthetic.Scenario;
+import org.muster.data.synthetic.LogDesign;
+import org.muster.data.synthetic.SyntheticQuestion.Flagship;
 import org.muster.testing.reference.Reference;
 import org.muster.testing.reference.RowComparison;
 import org.muster.testing.testpact.PactDesign;
@@ -25,7 +25,7 @@ import org.muster.testing.testpact.RunningPact;
 /** The flagship is exact, and the counters show that no one peer gathered the pact's rows. */
 class RehashIT {
   private static final int SITES = 48;
-  private static final Scenario LOGS = new Scenario(1, 0.08, System.currentTimeMillis(), 15);
+  private static final LogDesign LOGS = new LogDesign(1, 0.08, System.currentTimeMillis(), 15);
 
   @RegisterExtension
   static final RunningPact pact =

@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.muster.data.synthetic.Question;
+import org.muster.data.synthetic.SyntheticQuestion;
 
 class RehearsalTest {
   @Test
@@ -17,7 +17,7 @@ class RehearsalTest {
     Path scratch = Files.writeString(folder.resolve("rehearsal"), "not a store");
     try (Commons commons = new Commons(1, folder.resolve("spill"))) {
       assertThat(Rehearsal.run(commons, scratch, Duration.ofDays(1)))
-          .hasSameSizeAs(Question.samples())
+          .hasSameSizeAs(SyntheticQuestion.samples())
           .allSatisfy(rows -> assertThat(rows.toStringUtf8()).startsWith("[["));
     }
     assertThat(scratch).doesNotExist();

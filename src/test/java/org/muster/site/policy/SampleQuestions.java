@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 import org.muster.core.plan.Plan;
 import org.muster.data.sql.InvalidQueryException;
 import org.muster.data.sql.Planner;
-import org.muster.data.synthetic.Question;
+import org.muster.data.synthetic.SyntheticQuestion;
 
 /** Real questions, as the real planner plans them. */
 final class SampleQuestions {
@@ -14,13 +14,13 @@ final class SampleQuestions {
 
   static final List<String> ATTACK_LOAD =
       Stream.of(
-              new Question.Flagship(900, 40, false, 100),
-              new Question.Flagship(900, 40, true, 100),
-              new Question.TopTalkers(900, 22, 10),
-              new Question.Histogram(900, 10, 6),
-              new Question.Lookup(900, 0xcb007101L),
-              new Question.HotJoin(900, 0xcb007101L, 22))
-          .map(Question::sql)
+              new SyntheticQuestion.Flagship(900, 40, false, 100),
+              new SyntheticQuestion.Flagship(900, 40, true, 100),
+              new SyntheticQuestion.TopTalkers(900, 22, 10),
+              new SyntheticQuestion.Histogram(900, 10, 6),
+              new SyntheticQuestion.Lookup(900, 0xcb007101L),
+              new SyntheticQuestion.HotJoin(900, 0xcb007101L, 22))
+          .map(SyntheticQuestion::sql)
           .toList();
 
   private static final Planner PLANNER = new Planner();

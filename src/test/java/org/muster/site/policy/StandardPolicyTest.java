@@ -19,7 +19,7 @@ import org.muster.data.engine.LocalPact;
 import org.muster.data.sql.Cookbook;
 import org.muster.data.sql.Planner;
 import org.muster.data.synthetic.Feeder;
-import org.muster.data.synthetic.Scenario;
+import org.muster.data.synthetic.LogDesign;
 
 /** The default limits, against the rows that one site of full size really sends. */
 class StandardPolicyTest {
@@ -28,7 +28,7 @@ class StandardPolicyTest {
     Instant now = Instant.now();
     List<String> declined = new ArrayList<>();
     try (LocalPact site = new LocalPact(folder, 1)) {
-      Feeder.start(site.store(0), new Scenario(1, 1, now.toEpochMilli(), 15), "site-0000").close();
+      Feeder.start(site.store(0), new LogDesign(1, 1, now.toEpochMilli(), 15), "site-0000").close();
       Planner planner = new Planner();
       for (String sql : Cookbook.questions()) {
         Plan plan = planner.plan(sql, now);

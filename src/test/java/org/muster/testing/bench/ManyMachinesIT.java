@@ -12,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.muster.data.synthetic.Shape;
+import org.muster.data.synthetic.QuestionKind;
 import org.muster.testing.fleet.Hosts;
 
 /** Two loopback addresses stand for two machines that share nothing but a command line. */
@@ -45,7 +45,7 @@ class ManyMachinesIT {
 
     JsonNode report = new ObjectMapper().readTree(folder.resolve("report.json").toFile());
     assertThat(report.at("/exactness/wrong")).isEmpty();
-    assertThat(report.at("/exactness/checked")).hasSize(Shape.ofAttack().size());
+    assertThat(report.at("/exactness/checked")).hasSize(QuestionKind.ofAttack().size());
     assertThat(report.at("/phases/0/cost/peers_measured").asInt()).isEqualTo(12);
     assertThat(report.at("/phases/0/cost/megabytes_per_answer").asDouble()).isPositive();
     assertThat(output.lines().toList().getLast()).contains("steady p50", "surge p50", "wrong 0 of");

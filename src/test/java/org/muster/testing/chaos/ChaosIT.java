@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.muster.data.synthetic.Scenario;
+import org.muster.data.synthetic.LogDesign;
 import org.muster.testing.chaos.FanInDrill.Blow;
 import org.muster.testing.chaos.FanInDrill.Role;
 import org.muster.testing.chaos.FanInDrill.Step;
@@ -28,7 +28,7 @@ class ChaosIT {
   @Test
   void promisesHoldThroughFanInCollapseChurnAndABlackout() throws Exception {
     Fleet fleet = new Fleet(1, Hosts.loopback(40), 10, 1, true);
-    Scenario scenario = new Scenario(1, 0.01, System.currentTimeMillis(), 15);
+    LogDesign scenario = new LogDesign(1, 0.01, System.currentTimeMillis(), 15);
     List<Drill> drills =
         List.of(
             new FanInDrill(

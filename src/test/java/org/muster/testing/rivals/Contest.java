@@ -8,12 +8,12 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.muster.core.roster.SeededPact;
 import org.muster.data.synthetic.Batch;
-import org.muster.data.synthetic.Question;
-import org.muster.data.synthetic.Scenario;
+import org.muster.data.synthetic.LogDesign;
+import org.muster.data.synthetic.SyntheticQuestion;
 import org.muster.testing.reference.Reference;
 
 /** The data that every contender gets. */
-record Contest(int sites, Scenario scenario) {
+record Contest(int sites, LogDesign scenario) {
   static final int WINDOW_SECONDS = 900;
 
   /** Its history ends tomorrow, so no site ingests more. */
@@ -27,7 +27,7 @@ record Contest(int sites, Scenario scenario) {
   }
 
   private static Contest endingAt(Instant end, int sites, double scale) {
-    return new Contest(sites, new Scenario(1, scale, end.getEpochSecond() * 1000, 30));
+    return new Contest(sites, new LogDesign(1, scale, end.getEpochSecond() * 1000, 30));
   }
 
   Instant asOf() {
@@ -38,12 +38,12 @@ record Contest(int sites, Scenario scenario) {
     return Batch.lastOfHistory(scenario);
   }
 
-  Question.Flagship flagship() {
+  SyntheticQuestion.Flagship flagship() {
     return flagship(WINDOW_SECONDS);
   }
 
-  Question.Flagship flagship(int windowSeconds) {
-    return new Question.Flagship(windowSeconds, Scenario.threshold(sites), false, 100);
+  SyntheticQuestion.Flagship flagship(int windowSeconds) {
+    return new SyntheticQuestion.Flagship(windowSeconds, LogDesign.threshold(sites), false, 100);
   }
 
   List<List<?>> expectedRows() {

@@ -10,7 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import org.muster.data.synthetic.Population;
-import org.muster.data.synthetic.Question;
+import org.muster.data.synthetic.SyntheticQuestion;
 
 /**
  * A pact whose largest site has a long history. Most questions are served from the site's memory,
@@ -64,16 +64,16 @@ final class HistoryTrial {
     Programs.run(List.of("dd", "if=" + store, "iflag=nocache", "count=0"));
   }
 
-  private Question flagship() {
+  private SyntheticQuestion flagship() {
     return contest.flagship(Contest.WINDOW_SECONDS - asked++ % 60);
   }
 
-  private Question lookup() {
+  private SyntheticQuestion lookup() {
     long address = new Population(contest.scenario()).attacker(asked++ % Population.ATTACKERS);
-    return new Question.Lookup(Contest.WINDOW_SECONDS - asked % 60, address);
+    return new SyntheticQuestion.Lookup(Contest.WINDOW_SECONDS - asked % 60, address);
   }
 
-  private List<Double> waits(Supplier<Question> questions, int count, Duration pause)
+  private List<Double> waits(Supplier<SyntheticQuestion> questions, int count, Duration pause)
       throws Exception {
     List<Double> waits = new ArrayList<>();
     while (waits.size() < count) {
@@ -83,7 +83,7 @@ final class HistoryTrial {
     return waits;
   }
 
-  private double seconds(Question question) throws IOException {
+  private double seconds(SyntheticQuestion question) throws IOException {
     long start = System.nanoTime();
     pact.askAllSites(question.sql());
     return (System.nanoTime() - start) / 1e9;

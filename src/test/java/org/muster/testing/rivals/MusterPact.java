@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import org.muster.client.Answer;
 import org.muster.client.Question;
 import org.muster.core.roster.SeededPact;
-import org.muster.testing.fleet.Counters;
+import org.muster.testing.fleet.CounterReadings;
 import org.muster.testing.fleet.Fleet;
 import org.muster.testing.fleet.Hosts;
 import org.muster.testing.reference.Reference;
@@ -104,7 +104,7 @@ final class MusterPact implements Contender {
   }
 
   double cpuSeconds() throws InterruptedException {
-    Counters counters = Counters.read(fleet, fleet.founderSites());
+    CounterReadings counters = CounterReadings.read(fleet, fleet.founderSites());
     return counters
             .sites()
             .filter(site -> site % fleet.sitesPerProcess() == 0)

@@ -26,14 +26,14 @@ final class PostgresFederation implements Contender {
 
   private final Contest contest;
   private final int clients;
-  private final List<PostgresServer> servers = new ArrayList<>();
+  private final List<PostgresInstance> servers = new ArrayList<>();
   private boolean loaded;
 
   PostgresFederation(Contest contest, int clients, Path programs, Path folder) {
     this.contest = contest;
     this.clients = clients;
     for (String host : Hosts.loopback(SHARED_SERVERS + 2)) {
-      servers.add(new PostgresServer(programs, folder.resolve(host), host));
+      servers.add(new PostgresInstance(programs, folder.resolve(host), host));
     }
   }
 
@@ -44,7 +44,7 @@ final class PostgresFederation implements Contender {
 
   @Override
   public void start() throws IOException, SQLException {
-    for (PostgresServer server : servers) {
+    for (PostgresInstance server : servers) {
       if (!loaded) {
         int sitesServed =
             server.equals(coordinator()) ? 1 : Math.ceilDiv(contest.sites(), SHARED_SERVERS);
@@ -76,16 +76,16 @@ final class PostgresFederation implements Contender {
 
   @Override
   public void stop() throws IOException {
-    for (PostgresServer server : servers) {
+    for (PostgresInstance server : servers) {
       server.stop();
     }
   }
 
-  private PostgresServer coordinator() {
+  private PostgresInstance coordinator() {
     return servers.getLast();
   }
 
-  private PostgresServer serverOf(int site) {
+  private PostgresInstance serverOf(int site) {
     return servers.get(site == contest.sites() - 1 ? SHARED_SERVERS : site % SHARED_SERVERS);
   }
 
@@ -147,7 +147,7 @@ final class PostgresFederation implements Contender {
             CREATE USER MAPPING FOR postgres SERVER site%1$d;
             CREATE FOREIGN TABLE sources%1$d PARTITION OF sources FOR VALUES IN (%1$d)
               SERVER site%1$d OPTIONS (schema_name 'site%1$d', table_name 'sources')"""
-                .formatted(site, serverOf(site).host(), PostgresServer.PORT));
+                .formatted(site, serverOf(site).host(), PostgresInstance.PORT));
       }
     }
   }

@@ -16,7 +16,7 @@ import org.muster.data.engine.memory.SlidingTotals;
 import org.muster.data.engine.memory.TableCopy;
 import org.muster.data.engine.rows.HeldRows;
 import org.muster.data.engine.rows.operators.Combiner;
-import org.muster.data.engine.sql.Home;
+import org.muster.data.engine.sql.HomeSite;
 import org.muster.data.store.SiteStore;
 
 /**
@@ -48,7 +48,7 @@ record AtSite(SiteData site, Workspace workspace, Interruption interruption) imp
       throws SQLException {
     String sql =
         inputs.statement(
-            shared, targets, new Home(site.kind(), site.region(), site.snapshot()::relation));
+            shared, targets, new HomeSite(site.kind(), site.region(), site.snapshot()::relation));
     Execution execution = inputs.execution(site.name(), targets, interruption);
     if (Iterables.all(
         Iterables.concat(shared, Iterables.transform(targets, Target::relation)),

@@ -12,7 +12,7 @@ import org.muster.data.engine.rows.Field;
 import org.muster.data.engine.rows.HeldRows;
 import org.muster.data.engine.rows.RowSource;
 import org.muster.data.engine.rows.operators.NetworkSet;
-import org.muster.data.engine.sql.Home;
+import org.muster.data.engine.sql.HomeSite;
 import org.muster.data.engine.sql.Input;
 import org.muster.data.engine.sql.Statements;
 
@@ -58,7 +58,7 @@ final class Inputs {
     return inputs;
   }
 
-  String statement(List<Relation> shared, List<Target> targets, @Nullable Home home) {
+  String statement(List<Relation> shared, List<Target> targets, @Nullable HomeSite home) {
     List<Statements.Output> outputs =
         targets.stream()
             .map(target -> new Statements.Output(target.relation(), target.types()))

@@ -18,7 +18,7 @@ import org.muster.data.engine.rows.Field;
 import org.muster.data.engine.rows.RowSink;
 import org.muster.data.engine.rows.Rows;
 import org.muster.data.engine.rows.Vector;
-import org.muster.data.engine.sql.Home;
+import org.muster.data.engine.sql.HomeSite;
 import org.muster.data.store.HeldBatch;
 import org.muster.data.store.Snapshot;
 
@@ -88,7 +88,7 @@ record SnapshotReader(SiteData site, Table table) implements TableCopy.Reader {
         List.of(new Target(Relation.newBuilder().setScan(scan).build(), types, sink));
     Inputs none = new Inputs();
     String sql =
-        none.statement(List.of(), targets, new Home(site.kind(), site.region(), _ -> rows));
+        none.statement(List.of(), targets, new HomeSite(site.kind(), site.region(), _ -> rows));
     // The rows serve the next query even if this one is cancelled, so the read goes on.
     Execution execution = none.execution(site.name(), targets, new Interruption());
     snapshot.read(connection -> execution.run(connection, sql));

@@ -1,7 +1,7 @@
 package org.muster.data.engine.sql;
 
-import org.muster.core.schema.IntervalText;
 import org.muster.core.plan.Type;
+import org.muster.core.schema.IntervalText;
 import org.muster.data.engine.rows.Field;
 
 /** Conversions between types, where PostgreSQL's differ from DuckDB's. */
@@ -15,7 +15,7 @@ final class Casts {
       return new Value(type, value.parts());
     }
     if (Field.of(type).size() > 1) {
-      return value.isAddress() ? Addresses.convert(value, type) : Addresses.parse(value, type);
+      return value.isAddress() ? AddressSql.convert(value, type) : AddressSql.parse(value, type);
     }
     if (type.getKind() == Type.Kind.TEXT) {
       return new Value(type, text(value));
@@ -44,7 +44,7 @@ final class Casts {
 
   private static String text(Value value) {
     if (value.isAddress()) {
-      return "(" + Addresses.host(value) + " || '/' || " + Addresses.length(value) + ")";
+      return "(" + AddressSql.host(value) + " || '/' || " + AddressSql.length(value) + ")";
     }
     if (value.kind() == Type.Kind.INTERVAL) {
       return "interval_text(" + value.sql() + ")";

@@ -69,7 +69,7 @@ final class Joins {
     second = dropLast(addressIsLeft ? listed : candidates);
     List<Expression> others = new ArrayList<>(conditions.all());
     others.remove(containment.get());
-    Value network = Addresses.convert(listed.columns().getLast(), Value.typeOf(Type.Kind.CIDR));
+    Value network = AddressSql.convert(listed.columns().getLast(), Value.typeOf(Type.Kind.CIDR));
     String equal = Operators.partwise(candidates.columns().getLast(), "=", network);
     return join(Join.Kind.INNER, first, second, equal + " AND " + on(others, first, second));
   }
@@ -79,9 +79,9 @@ final class Joins {
     Value network = networks.columns().getLast();
     Type cidr = Value.typeOf(Type.Kind.CIDR);
     String family = network.part(0);
-    String bits = Addresses.length(network);
+    String bits = AddressSql.length(network);
     List<String> mask =
-        List.of(family, Addresses.highMask(bits), Addresses.lowMask(family, bits), bits);
+        List.of(family, AddressSql.highMask(bits), AddressSql.lowMask(family, bits), bits);
     Select masks =
         names.close(
             networks.with(List.of(new Value(cidr, mask))), " GROUP BY " + family + ", " + bits);

@@ -20,9 +20,9 @@ import org.muster.data.engine.rows.Field;
 final class Leaves {
   private final Names names;
   private final List<Input> inputs;
-  private final @Nullable Home home;
+  private final @Nullable HomeSite home;
 
-  Leaves(Names names, List<Input> inputs, @Nullable Home home) {
+  Leaves(Names names, List<Input> inputs, @Nullable HomeSite home) {
     this.names = names;
     this.inputs = inputs;
     this.home = home;
@@ -68,7 +68,7 @@ final class Leaves {
     return rows.with(columns);
   }
 
-  private Home home() {
+  private HomeSite home() {
     if (home == null) {
       throw invalidPlan("only the first stage runs at a site");
     }

@@ -67,18 +67,18 @@ final class Operators {
       case CASE -> eachPart(this::caseOf);
       case COALESCE -> eachPart(part -> "coalesce(" + joinedParts(part) + ")");
       case CAST -> Casts.cast(argument(0), type);
-      case ADD -> Arithmetic.add(argument(0), "+", argument(1), type);
-      case SUBTRACT -> Arithmetic.add(argument(0), "-", argument(1), type);
-      case MULTIPLY -> Arithmetic.multiply(argument(0), argument(1), type);
-      case DIVIDE -> Arithmetic.divide(argument(0), argument(1), !isPositive(1), type);
-      case MODULO -> Arithmetic.modulo(argument(0), argument(1), !isPositive(1), type);
+      case ADD -> ArithmeticSql.add(argument(0), "+", argument(1), type);
+      case SUBTRACT -> ArithmeticSql.add(argument(0), "-", argument(1), type);
+      case MULTIPLY -> ArithmeticSql.multiply(argument(0), argument(1), type);
+      case DIVIDE -> ArithmeticSql.divide(argument(0), argument(1), !isPositive(1), type);
+      case MODULO -> ArithmeticSql.modulo(argument(0), argument(1), !isPositive(1), type);
       case NEGATE -> Value.cast("-(" + sql(0) + ")", type);
       case SUBNET -> subnet();
-      case IP_IN -> new Value(type, Addresses.contains(argument(1), argument(0)));
-      case TIME_BUCKET -> Arithmetic.timeBucket(argument(0), isPositive(0), argument(1), type);
+      case IP_IN -> new Value(type, AddressSql.contains(argument(1), argument(0)));
+      case TIME_BUCKET -> ArithmeticSql.timeBucket(argument(0), isPositive(0), argument(1), type);
       case FAMILY -> Value.cast(argument(0).part(0), type);
-      case MASKLEN -> Value.cast(Addresses.length(argument(0)), type);
-      case HOST -> new Value(type, Addresses.host(argument(0)));
+      case MASKLEN -> Value.cast(AddressSql.length(argument(0)), type);
+      case HOST -> new Value(type, AddressSql.host(argument(0)));
       case SITE_NAME -> leaves.siteName();
       case CONCAT -> bracketed(joined(" || "));
       default -> Templates.render(call.getOperator(), arguments, type);
@@ -131,8 +131,8 @@ final class Operators {
     long v4Bits = constant(1).orElse(-1);
     long v6Bits = constant(2).orElse(-1);
     return v4Bits >= 0 && v4Bits <= 32 && v6Bits >= 0 && v6Bits <= 128
-        ? Addresses.subnet(argument(0), (int) v4Bits, (int) v6Bits, type)
-        : Addresses.subnet(argument(0), argument(1), argument(2), type);
+        ? AddressSql.subnet(argument(0), (int) v4Bits, (int) v6Bits, type)
+        : AddressSql.subnet(argument(0), argument(1), argument(2), type);
   }
 
   private Value argument(int position) {

@@ -22,12 +22,12 @@ public final class Statements {
   /** The types of a relation's columns. */
   public static List<Type> typesOf(Relation relation, List<Relation> shared, List<Input> inputs) {
     Names names = new Names();
-    Leaves leaves = new Leaves(names, inputs, new Home("", "", _ -> "unread"));
+    Leaves leaves = new Leaves(names, inputs, new HomeSite("", "", _ -> "unread"));
     return Names.typesOf(new Relations(names, leaves, shared).render(relation).columns());
   }
 
   public static String render(
-      List<Input> inputs, List<Relation> shared, List<Output> outputs, @Nullable Home home) {
+      List<Input> inputs, List<Relation> shared, List<Output> outputs, @Nullable HomeSite home) {
     Names names = new Names();
     Relations relations = new Relations(names, new Leaves(names, inputs, home), shared);
     List<String> blocks = new ArrayList<>();

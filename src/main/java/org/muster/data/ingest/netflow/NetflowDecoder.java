@@ -34,7 +34,7 @@ public final class NetflowDecoder {
           false);
 
   private final RecordSink sink;
-  private final Templates templates = new Templates();
+  private final ExporterTemplates templates = new ExporterTemplates();
   private final WaitingSets waiting;
   private final DataRecord record = new DataRecord();
 
@@ -148,7 +148,7 @@ public final class NetflowDecoder {
       // RFC 7011 has a collector ignore withdrawals over UDP, where they may be out of order.
       if (!template.fields().isEmpty()) {
         templates.learn(exporter, template);
-        for (Waiting early : waiting.take(new Templates.Key(exporter, template.id()))) {
+        for (Waiting early : waiting.take(new ExporterTemplates.Key(exporter, template.id()))) {
           records(early.header(), template, early.set().asReadOnlyByteBuffer(), early::place);
         }
       }
@@ -156,7 +156,7 @@ public final class NetflowDecoder {
   }
 
   private void dataSet(Header header, int id, ByteBuffer set, Supplier<String> place, long now) {
-    Template template = templates.find(new Templates.Key(header.exporter(), id));
+    Template template = templates.find(new ExporterTemplates.Key(header.exporter(), id));
     if (template == null) {
       waiting.add(new Waiting(header, id, ByteString.copyFrom(set), place.get(), now));
     } else {

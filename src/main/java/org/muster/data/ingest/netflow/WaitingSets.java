@@ -17,7 +17,8 @@ final class WaitingSets {
 
   record Waiting(Header header, int templateId, ByteString set, String place, long arrivedAt) {}
 
-  private final LinkedListMultimap<Templates.Key, Waiting> sets = LinkedListMultimap.create();
+  private final LinkedListMultimap<ExporterTemplates.Key, Waiting> sets =
+      LinkedListMultimap.create();
   private final RecordSink sink;
   private long bytes;
 
@@ -26,12 +27,12 @@ final class WaitingSets {
   }
 
   void add(Waiting waiting) {
-    sets.put(new Templates.Key(waiting.header().exporter(), waiting.templateId()), waiting);
+    sets.put(new ExporterTemplates.Key(waiting.header().exporter(), waiting.templateId()), waiting);
     bytes += weight(waiting);
     giveUpBefore(Long.MIN_VALUE);
   }
 
-  List<Waiting> take(Templates.Key key) {
+  List<Waiting> take(ExporterTemplates.Key key) {
     List<Waiting> taken = sets.removeAll(key);
     taken.forEach(waiting -> bytes -= weight(waiting));
     return taken;

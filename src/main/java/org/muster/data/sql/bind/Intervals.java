@@ -1,6 +1,5 @@
 package org.muster.data.sql.bind;
 
-import org.muster.core.schema.IntervalText;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;

@@ -1,7 +1,5 @@
 package org.muster.data.sql.functions;
 
-import org.muster.data.sql.tree.ValueText;
-import org.muster.core.schema.IntervalText;
 import com.google.common.collect.ImmutableMap;
 import java.math.BigDecimal;
 import java.util.Locale;
@@ -9,19 +7,22 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.muster.core.plan.Call.Operator;
+import org.muster.core.schema.IntervalText;
 import org.muster.data.sql.syntax.Rejection;
 import org.muster.data.sql.tree.Apply;
 import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
+import org.muster.data.sql.tree.ValueText;
 import org.muster.data.sql.typing.Arithmetic;
 import org.muster.data.sql.typing.ExplicitCasts;
 
 /** Functions on timestamps and intervals. */
 final class TimeFunctions {
   private static final Constant EPOCH = new Constant(SqlType.TIMESTAMP, 0L);
-  private static final Constant FIRST_MONDAY = new Constant(SqlType.TIMESTAMP, 4 * IntervalText.DAY);
+  private static final Constant FIRST_MONDAY =
+      new Constant(SqlType.TIMESTAMP, 4 * IntervalText.DAY);
   private static final Pattern FORMAT_PART =
       Pattern.compile(
           "\\G(?:YYYY|HH24|HH12|MM|DD(?!D)|MI|SS(?!S)|MS|US|Dy|Mon(?!th)|\"[^\"%\\\\]*\"|[-:/., ])");
@@ -64,7 +65,8 @@ final class TimeFunctions {
         "to_timestamp",
         1,
         call ->
-            Arithmetic.add(EPOCH, Arithmetic.multiply(interval(IntervalText.SECOND), call.number(0))));
+            Arithmetic.add(
+                EPOCH, Arithmetic.multiply(interval(IntervalText.SECOND), call.number(0))));
     functions.add("to_char", 2, TimeFunctions::format);
     functions.add(
         "timezone",

@@ -1,9 +1,9 @@
 package org.muster.data.sql.tree;
 
-import org.muster.core.schema.IntervalText;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.schema.IntervalText;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 

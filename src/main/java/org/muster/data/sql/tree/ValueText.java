@@ -1,15 +1,16 @@
 package org.muster.data.sql.tree;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import com.google.common.base.CharMatcher;
-import java.util.function.ToLongFunction;
-import java.time.DateTimeException;
-import org.muster.core.schema.TimeText;
-import org.muster.core.schema.IntervalText;
+
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
+import java.time.DateTimeException;
 import java.util.Locale;
+import java.util.function.ToLongFunction;
+import org.muster.core.schema.IntervalText;
 import org.muster.core.schema.IpNetwork;
+import org.muster.core.schema.TimeText;
 import org.muster.data.sql.syntax.Rejection;
 
 /** Reads a value from its text, as PostgreSQL would. */

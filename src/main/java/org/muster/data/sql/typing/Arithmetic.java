@@ -1,11 +1,11 @@
 package org.muster.data.sql.typing;
 
-import org.muster.core.schema.IntervalText;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Call.Operator;
+import org.muster.core.schema.IntervalText;
 import org.muster.data.sql.syntax.Rejection;
 import org.muster.data.sql.tree.Apply;
 import org.muster.data.sql.tree.Constant;
@@ -150,7 +150,8 @@ public final class Arithmetic {
               Conversions.cast(right, SqlType.TIMESTAMP));
       boolean inDays = first.equals(SqlType.DATE) && second.equals(SqlType.DATE);
       return inDays
-          ? Terms.cast(divide(microseconds(span), Constant.bigint(IntervalText.DAY)), SqlType.INTEGER)
+          ? Terms.cast(
+              divide(microseconds(span), Constant.bigint(IntervalText.DAY)), SqlType.INTEGER)
           : span;
     }
     if (first.equals(SqlType.INTERVAL) && second.equals(SqlType.INTERVAL) && additive) {

@@ -10,7 +10,7 @@ import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
-import org.muster.client.display.Coverage;
+import org.muster.client.display.CoverageText;
 import org.muster.site.postgres.wire.ResultColumn;
 import org.muster.site.postgres.wire.ValueType;
 
@@ -49,7 +49,7 @@ final class AnswerRows {
     return String.format(
         Locale.ROOT,
         "covers %s; %,d missing%s; answer %s",
-        Coverage.share(manifest.covered().size(), manifest.members()),
+        CoverageText.share(manifest.covered().size(), manifest.members()),
         manifest.missing().size(),
         manifest.missing().isEmpty() ? "" : ": " + some(manifest.missing()),
         answer.id());

@@ -64,7 +64,7 @@ public final class ModelEngine implements Engine {
       Query query, Bundle merged, Layout layout, Consumer<Computed<List<Bundle>>> done) {
     Supplier<List<Bundle>> slices =
         () -> {
-          Dealer dealer = new Dealer(query, layout, loop.random());
+          ModelDealer dealer = new ModelDealer(query, layout, loop.random());
           for (Batch batch : merged.getBatchesList()) {
             Parcel parcel = Parcel.decode(batch.getData());
             dealer.deal(batch.getExchange(), parcel.provenance(), parcel.volume());
@@ -88,7 +88,7 @@ public final class ModelEngine implements Engine {
     }
     Supplier<List<Bundle>> outputs =
         () -> {
-          Dealer dealer = new Dealer(query, layout, loop.random());
+          ModelDealer dealer = new ModelDealer(query, layout, loop.random());
           for (int exchange = 0; exchange < shape.flows().size(); exchange++) {
             ModelExchange flow = shape.flows().get(exchange);
             if (flow.stage() == stage) {
@@ -159,7 +159,8 @@ public final class ModelEngine implements Engine {
         double size = flow.grows() ? site.size() : site.scale();
         Volume volume = flow.perSite().times(size).mergedTo(flow.commonKeys());
         bundle.addBatches(
-            Dealer.parcel(query, flow, provenance, volume, Parcel.UNDEALT).toBatch(exchange, 0));
+            ModelDealer.parcel(query, flow, provenance, volume, Parcel.UNDEALT)
+                .toBatch(exchange, 0));
       }
     }
     return Contribution.newBuilder()
@@ -176,9 +177,9 @@ public final class ModelEngine implements Engine {
         Total total = total(bundles, Integer.valueOf(exchange)::equals);
         Volume volume = total.volume().mergedTo(flow.commonKeys());
         merged.addBatches(
-            Dealer.parcel(query, flow, total.provenance(), volume, total.destination())
+            ModelDealer.parcel(query, flow, total.provenance(), volume, total.destination())
                 .toBatch(exchange, MERGED_BYTES_IN_MEMORY)
-                .addAllHeavyKeys(Dealer.heavyKeys(volume)));
+                .addAllHeavyKeys(ModelDealer.heavyKeys(volume)));
       }
     }
     return merged.build();
@@ -188,7 +189,7 @@ public final class ModelEngine implements Engine {
     ModelExchange.Reader reader = shape.reader(stage);
     Total total = total(slices, reader.reads()::contains);
     checkArgument(
-        !reader.single() || Dealer.isForPartitionZero(total.destination()),
+        !reader.single() || ModelDealer.isForPartitionZero(total.destination()),
         "A single stage was given another partition's rows");
     return total;
   }

@@ -11,7 +11,7 @@ public final class Narrator implements Auditor {
     this.pact = pact;
   }
 
-  public static void attach(Pact pact, Clients clients, Consumer<String> log) {
+  public static void attach(Pact pact, SimulatedClients clients, Consumer<String> log) {
     pact.narrateTo(log);
     clients.reportTo(new Narrator(pact));
     pact.world()
@@ -31,10 +31,10 @@ public final class Narrator implements Auditor {
   }
 
   @Override
-  public void replied(Question question, Reply reply) {
+  public void replied(AskedQuestion question, Reply reply) {
     String ending =
         switch (reply) {
-          case Reply.Answered(Answer answer) ->
+          case Reply.Answered(SeenAnswer answer) ->
               "answered as "
                   + answer.id()
                   + ", without "

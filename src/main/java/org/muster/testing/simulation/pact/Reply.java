@@ -5,7 +5,7 @@ import org.muster.core.query.Outcome;
 /** How a question ended for its client. */
 public sealed interface Reply {
   /** HTTP 200. */
-  record Answered(Answer answer) implements Reply {}
+  record Answered(SeenAnswer answer) implements Reply {}
 
   /** HTTP 503. */
   record Refused(Outcome.Refusal refusal) implements Reply {}

@@ -29,8 +29,8 @@ public final class Site {
   private final Host host;
   private final ModelSite model;
   private final List<SiteRecords> admission;
-  private final Health health;
-  private final Health running;
+  private final SiteHealth health;
+  private final SiteHealth running;
   private @Nullable Running process;
   private Cancellable downtime;
   private long firstReadyAt = NEVER;
@@ -43,8 +43,8 @@ public final class Site {
     this.host = host;
     this.model = model;
     this.admission = admission;
-    health = new Health(pact.world()::now);
-    running = new Health(pact.world()::now);
+    health = new SiteHealth(pact.world()::now);
+    running = new SiteHealth(pact.world()::now);
     host.crash();
     downtime = beginAbsence();
   }
@@ -62,12 +62,12 @@ public final class Site {
   }
 
   /** Good while the site is ready and no fault of any kind is on it. */
-  public Health health() {
+  public SiteHealth health() {
     return health;
   }
 
   /** Good while the site is ready and its process runs, even if it is cut off. */
-  public Health running() {
+  public SiteHealth running() {
     return running;
   }
 

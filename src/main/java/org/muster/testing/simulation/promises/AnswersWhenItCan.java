@@ -1,9 +1,9 @@
 package org.muster.testing.simulation.promises;
 
 import org.muster.core.query.Outcome;
+import org.muster.testing.simulation.pact.AskedQuestion;
 import org.muster.testing.simulation.pact.Auditor;
 import org.muster.testing.simulation.pact.Pact;
-import org.muster.testing.simulation.pact.Question;
 import org.muster.testing.simulation.pact.Reply;
 import org.muster.testing.simulation.pact.Site;
 
@@ -22,7 +22,7 @@ public final class AnswersWhenItCan implements Auditor {
   }
 
   @Override
-  public void replied(Question question, Reply reply) {
+  public void replied(AskedQuestion question, Reply reply) {
     if (!(reply instanceof Reply.Refused(Outcome.Refusal refusal))
         || question.terms().getDeadlineMillis() < LONG_DEADLINE_MILLIS
         || !wasHealthy(question.asker(), question)
@@ -42,7 +42,7 @@ public final class AnswersWhenItCan implements Auditor {
         refusal.getMessage());
   }
 
-  private boolean wasHealthy(Site site, Question question) {
+  private boolean wasHealthy(Site site, AskedQuestion question) {
     return site.health().wasGood(question.sentAt(), pact.world().now());
   }
 }

@@ -5,11 +5,11 @@ import java.util.Set;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
 import org.muster.testing.simulation.model.ModelSite;
-import org.muster.testing.simulation.pact.Answer;
+import org.muster.testing.simulation.pact.AskedQuestion;
 import org.muster.testing.simulation.pact.Auditor;
 import org.muster.testing.simulation.pact.Pact;
-import org.muster.testing.simulation.pact.Question;
 import org.muster.testing.simulation.pact.Reply;
+import org.muster.testing.simulation.pact.SeenAnswer;
 import org.muster.testing.simulation.pact.Site;
 
 /** Promise 1: the manifest names every member once, and real snapshots that are fresh enough. */
@@ -23,8 +23,8 @@ final class CompleteManifest implements Auditor {
   }
 
   @Override
-  public void replied(Question question, Reply reply) {
-    if (!(reply instanceof Reply.Answered(Answer answer))) {
+  public void replied(AskedQuestion question, Reply reply) {
+    if (!(reply instanceof Reply.Answered(SeenAnswer answer))) {
       return;
     }
     Set<String> named = new HashSet<>();
@@ -54,12 +54,12 @@ final class CompleteManifest implements Auditor {
     }
   }
 
-  private void checkName(Question question, String site, Set<String> named) {
+  private void checkName(AskedQuestion question, String site, Set<String> named) {
     BrokenPromise.unless(pact.has(site), NAME, "%s names the stranger %s", question, site);
     BrokenPromise.unless(named.add(site), NAME, "%s names %s twice", question, site);
   }
 
-  private void checkSnapshot(Question question, CoveredSite covered) {
+  private void checkSnapshot(AskedQuestion question, CoveredSite covered) {
     ModelSite logs = pact.site(covered.getSite()).model();
     long sequence = covered.getSequence();
     BrokenPromise.unless(

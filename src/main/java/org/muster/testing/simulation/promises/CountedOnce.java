@@ -1,15 +1,15 @@
 package org.muster.testing.simulation.promises;
 
-import org.muster.testing.simulation.pact.Answer;
+import org.muster.testing.simulation.pact.AskedQuestion;
 import org.muster.testing.simulation.pact.Auditor;
-import org.muster.testing.simulation.pact.Question;
 import org.muster.testing.simulation.pact.Reply;
+import org.muster.testing.simulation.pact.SeenAnswer;
 
 /** Promise 2: as many contributions reach the rows as the manifest lists. */
 final class CountedOnce implements Auditor {
   @Override
-  public void replied(Question question, Reply reply) {
-    if (reply instanceof Reply.Answered(Answer answer)) {
+  public void replied(AskedQuestion question, Reply reply) {
+    if (reply instanceof Reply.Answered(SeenAnswer answer)) {
       long expected = question.shape().exactAnswer(question.sql(), answer.covered()).count();
       BrokenPromise.unless(
           answer.rows().count() == expected,

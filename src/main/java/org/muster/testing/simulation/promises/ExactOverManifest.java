@@ -1,18 +1,18 @@
 package org.muster.testing.simulation.promises;
 
 import org.muster.testing.simulation.model.Shape;
-import org.muster.testing.simulation.pact.Answer;
+import org.muster.testing.simulation.pact.AskedQuestion;
 import org.muster.testing.simulation.pact.Auditor;
-import org.muster.testing.simulation.pact.Question;
 import org.muster.testing.simulation.pact.Reply;
+import org.muster.testing.simulation.pact.SeenAnswer;
 
 /** Promise 3: the rows come from the listed snapshots, and from one attempt at each step. */
 final class ExactOverManifest implements Auditor {
   private static final String NAME = "exact over the manifest";
 
   @Override
-  public void replied(Question question, Reply reply) {
-    if (reply instanceof Reply.Answered(Answer answer)) {
+  public void replied(AskedQuestion question, Reply reply) {
+    if (reply instanceof Reply.Answered(SeenAnswer answer)) {
       BrokenPromise.unless(
           answer.sql().equals(question.sql())
               && answer.rows().equals(question.shape().exactAnswer(answer.sql(), answer.covered())),

@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import org.muster.core.query.Terms;
 import org.muster.testing.simulation.model.Shape;
-import org.muster.testing.simulation.pact.Clients;
 import org.muster.testing.simulation.pact.Pact;
 import org.muster.testing.simulation.pact.Reply;
+import org.muster.testing.simulation.pact.SimulatedClients;
 import org.muster.testing.simulation.pact.Site;
 import org.muster.testing.simulation.world.World;
 
@@ -26,10 +26,10 @@ public final class Progress {
 
   private final Pact pact;
   private final World world;
-  private final Clients clients;
+  private final SimulatedClients clients;
   private final RandomGenerator random;
 
-  public Progress(Pact pact, Clients clients) {
+  public Progress(Pact pact, SimulatedClients clients) {
     this.pact = pact;
     this.clients = clients;
     world = pact.world();

@@ -4,11 +4,11 @@ import java.util.List;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
-import org.muster.testing.simulation.pact.Answer;
+import org.muster.testing.simulation.pact.AskedQuestion;
 import org.muster.testing.simulation.pact.Auditor;
 import org.muster.testing.simulation.pact.Pact;
-import org.muster.testing.simulation.pact.Question;
 import org.muster.testing.simulation.pact.Reply;
+import org.muster.testing.simulation.pact.SeenAnswer;
 
 /** Promise 4: an answer meets the client's terms; otherwise a refusal comes by the deadline. */
 final class RefusedBelowCoverage implements Auditor {
@@ -21,9 +21,9 @@ final class RefusedBelowCoverage implements Auditor {
   }
 
   @Override
-  public void replied(Question question, Reply reply) {
+  public void replied(AskedQuestion question, Reply reply) {
     switch (reply) {
-      case Reply.Answered(Answer answer) -> checkTerms(question, answer);
+      case Reply.Answered(SeenAnswer answer) -> checkTerms(question, answer);
       case Reply.Refused(Outcome.Refusal refusal) -> checkNames(question, refusal);
       case Reply.TimedOut _ ->
           BrokenPromise.unless(
@@ -35,7 +35,7 @@ final class RefusedBelowCoverage implements Auditor {
     }
   }
 
-  private static void checkTerms(Question question, Answer answer) {
+  private static void checkTerms(AskedQuestion question, SeenAnswer answer) {
     BrokenPromise.unless(
         (double) answer.covered().size() / answer.members() >= question.terms().getMinCoverage(),
         NAME,
@@ -54,7 +54,7 @@ final class RefusedBelowCoverage implements Auditor {
     }
   }
 
-  private void checkNames(Question question, Outcome.Refusal refusal) {
+  private void checkNames(AskedQuestion question, Outcome.Refusal refusal) {
     List<String> missing = refusal.getMissingList().stream().map(MissingSite::getSite).toList();
     BrokenPromise.unless(
         missing.stream().filter(pact::has).distinct().count() == missing.size(),

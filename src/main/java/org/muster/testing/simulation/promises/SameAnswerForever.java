@@ -6,11 +6,11 @@ import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import org.muster.testing.simulation.pact.Answer;
+import org.muster.testing.simulation.pact.AskedQuestion;
 import org.muster.testing.simulation.pact.Auditor;
 import org.muster.testing.simulation.pact.Pact;
-import org.muster.testing.simulation.pact.Question;
 import org.muster.testing.simulation.pact.Reply;
+import org.muster.testing.simulation.pact.SeenAnswer;
 import org.muster.testing.simulation.pact.Site;
 
 /** Promise 5: an ID is given only once its answer is on enough disks, and names no other bytes. */
@@ -30,8 +30,8 @@ public final class SameAnswerForever implements Auditor {
   }
 
   @Override
-  public void replied(Question question, Reply reply) {
-    if (!(reply instanceof Reply.Answered(Answer answer))) {
+  public void replied(AskedQuestion question, Reply reply) {
+    if (!(reply instanceof Reply.Answered(SeenAnswer answer))) {
       return;
     }
     BrokenPromise.unless(

@@ -1,7 +1,7 @@
 package org.muster.testing.simulation.scenarios;
 
 import org.muster.core.runtime.Cancellable;
-import org.muster.testing.simulation.pact.Churn;
+import org.muster.testing.simulation.pact.SimulatedChurn;
 
 /**
  * The load that Muster is built for: a steady phase, in which a twentieth of the sites are also
@@ -19,10 +19,10 @@ final class Attack {
 
   private Attack() {}
 
-  static Report run(Run run) {
+  static ScenarioReport run(Run run) {
     Trial trial = run.found(run.sites(3_000), 1);
     long millis = run.millis(60);
-    Churn churn = new Churn(trial.pact, trial.faults);
+    SimulatedChurn churn = new SimulatedChurn(trial.pact, trial.faults);
     Cancellable churning = churn.start(CHURN_PER_MINUTE);
     Load load = new Load(trial);
     load.openLoop(1, WARM_UP_MILLIS);

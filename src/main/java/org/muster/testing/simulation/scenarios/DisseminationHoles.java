@@ -1,7 +1,7 @@
 package org.muster.testing.simulation.scenarios;
 
 import org.muster.core.runtime.Cancellable;
-import org.muster.testing.simulation.pact.Churn;
+import org.muster.testing.simulation.pact.SimulatedChurn;
 import org.muster.testing.simulation.promises.BrokenPromise;
 
 /**
@@ -15,7 +15,7 @@ final class DisseminationHoles {
 
   private DisseminationHoles() {}
 
-  static Report run(Run run) {
+  static ScenarioReport run(Run run) {
     Trial trial = run.found(run.sites(3_000), 1);
     Tally usual = underChurn(trial, 0.05, run.millis(180));
     BrokenPromise.unless(usual.misses() == 0, NAME, "%d questions got no answer", usual.misses());
@@ -30,7 +30,7 @@ final class DisseminationHoles {
   }
 
   private static Tally underChurn(Trial trial, double sharePerMinute, long millis) {
-    Cancellable churning = new Churn(trial.pact, trial.faults).start(sharePerMinute);
+    Cancellable churning = new SimulatedChurn(trial.pact, trial.faults).start(sharePerMinute);
     Tally tally = new Tally(trial);
     new Load(trial).openLoop(QUERIES_PER_SECOND, millis);
     tally.close();

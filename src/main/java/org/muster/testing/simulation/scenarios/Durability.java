@@ -6,7 +6,7 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import org.muster.core.runtime.Cancellable;
 import org.muster.testing.simulation.model.Shape;
-import org.muster.testing.simulation.pact.Churn;
+import org.muster.testing.simulation.pact.SimulatedChurn;
 import org.muster.testing.simulation.pact.Site;
 import org.muster.testing.simulation.world.SimulatedDisk;
 
@@ -28,7 +28,7 @@ final class Durability {
     this.trial = trial;
   }
 
-  static Report run(Run run) {
+  static ScenarioReport run(Run run) {
     Trial trial = run.found(run.sites(300), 0.01);
     Durability durability = new Durability(trial);
     new Load(trial).openLoop(10, ANSWERS_AT_FIRST * 100);
@@ -40,7 +40,7 @@ final class Durability {
   private void loseDisksFor(long millis) {
     List<Site> lost = new ArrayList<>();
     Cancellable losing =
-        Churn.atRandom(
+        SimulatedChurn.atRandom(
             trial.world,
             60_000 / (DISKS_LOST_PER_MINUTE * trial.pact.sites().size()),
             random -> {

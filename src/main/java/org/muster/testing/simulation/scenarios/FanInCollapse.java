@@ -70,7 +70,7 @@ final class FanInCollapse {
     this.shape = shape;
   }
 
-  static Report run(Run run) {
+  static ScenarioReport run(Run run) {
     Trial trial = run.found(run.sites(3_000), 1);
     for (Role role : Role.values()) {
       for (Shape shape : List.of(Shape.FLAGSHIP, Shape.HISTOGRAM)) {

@@ -9,8 +9,8 @@ import java.util.Map;
 import org.muster.core.runtime.Cancellable;
 import org.muster.testing.simulation.model.Ballast;
 import org.muster.testing.simulation.model.Shape;
-import org.muster.testing.simulation.pact.Churn;
 import org.muster.testing.simulation.pact.FramePurposes;
+import org.muster.testing.simulation.pact.SimulatedChurn;
 
 /** The two figures that must grow slowly with the pact: the wait, and the busiest peer's bytes. */
 final class Growth {
@@ -22,7 +22,7 @@ final class Growth {
 
   private Growth() {}
 
-  static Report run(Run run) {
+  static ScenarioReport run(Run run) {
     int sites = run.sites(3_000);
     Trial trial = run.found(sites, 1);
     List<Long> busiest = new ArrayList<>();
@@ -35,7 +35,8 @@ final class Growth {
             + " the square root of %d",
         median / 1e6, median / 1e3 / Math.sqrt(sites), sites);
 
-    Cancellable churning = new Churn(trial.pact, trial.faults).start(Attack.CHURN_PER_MINUTE);
+    Cancellable churning =
+        new SimulatedChurn(trial.pact, trial.faults).start(Attack.CHURN_PER_MINUTE);
     Load load = new Load(trial);
     load.openLoop(1, Attack.WARM_UP_MILLIS);
     Tally tally = new Tally(trial);

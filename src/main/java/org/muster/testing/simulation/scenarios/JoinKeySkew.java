@@ -20,7 +20,7 @@ final class JoinKeySkew {
 
   private JoinKeySkew() {}
 
-  static Report run(Run run) {
+  static ScenarioReport run(Run run) {
     Trial trial = run.found(run.sites(3_000), 1);
     List<Site> sites = trial.pact.sites();
     for (int query = 0; query < QUERIES; query++) {

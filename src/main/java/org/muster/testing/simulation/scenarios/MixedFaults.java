@@ -5,7 +5,7 @@ import java.util.random.RandomGenerator;
 import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
 import org.muster.testing.simulation.model.Shape;
-import org.muster.testing.simulation.pact.Churn;
+import org.muster.testing.simulation.pact.SimulatedChurn;
 import org.muster.testing.simulation.promises.AnswersWhenItCan;
 
 /**
@@ -22,7 +22,7 @@ final class MixedFaults {
 
   private MixedFaults() {}
 
-  static Report run(Run run) {
+  static ScenarioReport run(Run run) {
     RandomGenerator random = run.random();
     int drawnSize = drawSize(random);
     Trial trial = run.found(run.sites(drawnSize), SCALES[random.nextInt(SCALES.length)], 1 / 3.0);
@@ -30,8 +30,8 @@ final class MixedFaults {
     List<Cancellable> activities =
         List.of(
             new Storm(trial).start(),
-            Churn.atRandom(trial.world, QUESTION_GAP_MILLIS, draws -> ask(trial, draws)),
-            Churn.atRandom(trial.world, FETCH_GAP_MILLIS, draws -> fetch(trial, draws)));
+            SimulatedChurn.atRandom(trial.world, QUESTION_GAP_MILLIS, draws -> ask(trial, draws)),
+            SimulatedChurn.atRandom(trial.world, FETCH_GAP_MILLIS, draws -> fetch(trial, draws)));
     trial.world.runFor(run.millis(30));
     activities.forEach(Cancellable::cancel);
     return trial.healAndFinish();

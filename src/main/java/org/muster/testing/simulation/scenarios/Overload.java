@@ -2,8 +2,8 @@ package org.muster.testing.simulation.scenarios;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.muster.testing.simulation.pact.AskedQuestion;
 import org.muster.testing.simulation.pact.Auditor;
-import org.muster.testing.simulation.pact.Question;
 import org.muster.testing.simulation.pact.Reply;
 import org.muster.testing.simulation.promises.BrokenPromise;
 
@@ -32,7 +32,7 @@ final class Overload {
     load = new Load(trial);
   }
 
-  static Report run(Run run) {
+  static ScenarioReport run(Run run) {
     Overload overload = new Overload(run.found(run.sites(300), 1, 1 / 3.0));
     overload.flood(overload.bestRate(), run.millis(120));
     return overload.trial.healAndFinish();
@@ -96,7 +96,7 @@ final class Overload {
     }
 
     @Override
-    public void replied(Question question, Reply reply) {
+    public void replied(AskedQuestion question, Reply reply) {
       long now = trial.world.now();
       if (now < from || now >= from + millis) {
         return;

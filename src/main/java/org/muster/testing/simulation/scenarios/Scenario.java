@@ -25,23 +25,23 @@ public enum Scenario {
     }
   }
 
-  private final Function<Run, Report> script;
+  private final Function<Run, ScenarioReport> script;
 
-  Scenario(Function<Run, Report> script) {
+  Scenario(Function<Run, ScenarioReport> script) {
     this.script = script;
   }
 
   /** Gives what it measures to {@code findings}, a line at a time, as it goes. */
-  public Report run(Setup setup, Consumer<String> findings) {
+  public ScenarioReport run(Setup setup, Consumer<String> findings) {
     return run(setup, new Run(setup, findings, false));
   }
 
   /** Also tells of every frame, fault and reply, one line each. */
-  public Report narrate(Setup setup, Consumer<String> log) {
+  public ScenarioReport narrate(Setup setup, Consumer<String> log) {
     return run(setup, new Run(setup, log, true));
   }
 
-  private Report run(Setup setup, Run run) {
+  private ScenarioReport run(Setup setup, Run run) {
     try {
       return script.apply(run);
     } catch (RuntimeException | AssertionError cause) {

@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.runtime.Cancellable;
-import org.muster.testing.simulation.pact.Churn;
 import org.muster.testing.simulation.pact.Faults;
 import org.muster.testing.simulation.pact.Faults.Outage;
 import org.muster.testing.simulation.pact.Pact;
+import org.muster.testing.simulation.pact.SimulatedChurn;
 import org.muster.testing.simulation.pact.Site;
 import org.muster.testing.simulation.promises.SameAnswerForever;
 import org.muster.testing.simulation.world.Flakiness;
@@ -66,7 +66,7 @@ final class Storm {
   Cancellable start() {
     double meanGapMillis = logUniform(150, 10_000);
     Cancellable striking =
-        Churn.atRandom(
+        SimulatedChurn.atRandom(
             trial.world, meanGapMillis, _ -> strike(kinds.get(random.nextInt(kinds.size()))));
     return () -> {
       over = true;

@@ -12,21 +12,21 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** The results of consecutive seeds, which run side by side and share nothing. */
-public record Sweep(List<Report> reports, List<Scenario.Failure> failures) {
+public record Sweep(List<ScenarioReport> reports, List<Scenario.Failure> failures) {
   /** Tells of failures in the order of their seeds, without waiting for the end. */
   public static Sweep run(
       Scenario scenario, Setup first, int seeds, int threads, Consumer<Scenario.Failure> onFailure)
       throws InterruptedException {
-    List<Report> reports = new ArrayList<>();
+    List<ScenarioReport> reports = new ArrayList<>();
     List<Scenario.Failure> failures = new ArrayList<>();
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
-      List<Future<Report>> runs =
+      List<Future<ScenarioReport>> runs =
           IntStream.range(0, seeds)
               .mapToObj(
                   step ->
                       pool.submit(() -> scenario.run(first.withSeed(first.seed() + step), _ -> {})))
               .toList();
-      for (Future<Report> run : runs) {
+      for (Future<ScenarioReport> run : runs) {
         try {
           reports.add(run.get());
         } catch (ExecutionException ended) {
@@ -43,7 +43,8 @@ public record Sweep(List<Report> reports, List<Scenario.Failure> failures) {
   }
 
   public String summary() {
-    IntSummaryStatistics sites = reports.stream().mapToInt(Report::sites).summaryStatistics();
+    IntSummaryStatistics sites =
+        reports.stream().mapToInt(ScenarioReport::sites).summaryStatistics();
     String counts =
         String.format(
             Locale.ROOT, "%,d seeds passed and %,d failed", reports.size(), failures.size());
@@ -55,8 +56,8 @@ public record Sweep(List<Report> reports, List<Scenario.Failure> failures) {
             counts,
             sites.getMin(),
             sites.getMax(),
-            reports.stream().mapToLong(Report::queries).sum(),
-            reports.stream().mapToLong(Report::answers).sum(),
-            reports.stream().mapToLong(Report::frames).sum());
+            reports.stream().mapToLong(ScenarioReport::queries).sum(),
+            reports.stream().mapToLong(ScenarioReport::answers).sum(),
+            reports.stream().mapToLong(ScenarioReport::frames).sum());
   }
 }

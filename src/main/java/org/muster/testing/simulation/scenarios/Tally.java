@@ -11,10 +11,10 @@ import java.util.Map;
 import java.util.Set;
 import org.muster.core.query.Outcome;
 import org.muster.testing.simulation.model.Shape;
-import org.muster.testing.simulation.pact.Answer;
+import org.muster.testing.simulation.pact.AskedQuestion;
 import org.muster.testing.simulation.pact.Auditor;
-import org.muster.testing.simulation.pact.Question;
 import org.muster.testing.simulation.pact.Reply;
+import org.muster.testing.simulation.pact.SeenAnswer;
 import org.muster.testing.simulation.pact.Site;
 
 /** Waits, misses and coverage of the questions that are sent from its making until it is closed. */
@@ -46,7 +46,7 @@ final class Tally implements Auditor {
   }
 
   @Override
-  public void replied(Question question, Reply reply) {
+  public void replied(AskedQuestion question, Reply reply) {
     long now = trial.world.now();
     // A client whose own peer fails asks another, and that is a new question.
     if (question.sentAt() < from
@@ -55,7 +55,7 @@ final class Tally implements Auditor {
       return;
     }
     switch (reply) {
-      case Reply.Answered(Answer answer) -> {
+      case Reply.Answered(SeenAnswer answer) -> {
         waits.add(now - question.sentAt());
         waitsByShape.computeIfAbsent(question.shape(), _ -> new ArrayList<>()).add(waits.getLast());
         countCoverage(question, answer);
@@ -122,7 +122,7 @@ final class Tally implements Auditor {
         quantile(waits, 1));
   }
 
-  private void countCoverage(Question question, Answer answer) {
+  private void countCoverage(AskedQuestion question, SeenAnswer answer) {
     Set<String> covered = new HashSet<>();
     answer.covered().forEach(site -> covered.add(site.getSite()));
     int good = 0;

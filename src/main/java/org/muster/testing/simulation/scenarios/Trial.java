@@ -6,11 +6,11 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.muster.core.query.Terms;
 import org.muster.testing.simulation.model.Shape;
-import org.muster.testing.simulation.pact.Clients;
 import org.muster.testing.simulation.pact.Faults;
 import org.muster.testing.simulation.pact.Pact;
 import org.muster.testing.simulation.pact.PactSize;
 import org.muster.testing.simulation.pact.Reply;
+import org.muster.testing.simulation.pact.SimulatedClients;
 import org.muster.testing.simulation.pact.Site;
 import org.muster.testing.simulation.promises.Progress;
 import org.muster.testing.simulation.promises.Promises;
@@ -25,7 +25,7 @@ final class Trial {
   final World world;
   final Pact pact;
   final Faults faults;
-  final Clients clients;
+  final SimulatedClients clients;
   final RandomGenerator random;
   private final Progress progress;
   private final Consumer<String> findings;
@@ -35,7 +35,7 @@ final class Trial {
     world = new World(seed);
     pact = new Pact(world, profile);
     faults = new Faults(pact);
-    clients = new Clients(world);
+    clients = new SimulatedClients(world);
     random = world.newRandom();
     progress = new Progress(pact, clients);
 
@@ -70,11 +70,11 @@ final class Trial {
   }
 
   /** The last phase: repairs every fault, and demands that the pact works and forgets. */
-  Report healAndFinish() {
+  ScenarioReport healAndFinish() {
     faults.repairAll();
     awaitReplies();
     progress.demand();
-    return new Report(
+    return new ScenarioReport(
         pact.sites().size(),
         clients.asked(),
         clients.answerIds().size(),

@@ -13,9 +13,9 @@ import org.muster.core.transport.Frame;
 import org.muster.protocol.dataflow.wire.CollectRequest;
 import org.muster.protocol.dataflow.wire.ReduceRequest;
 import org.muster.testing.simulation.model.Shape;
+import org.muster.testing.simulation.pact.AskedQuestion;
 import org.muster.testing.simulation.pact.Auditor;
 import org.muster.testing.simulation.pact.FramePurposes;
-import org.muster.testing.simulation.pact.Question;
 import org.muster.testing.simulation.pact.Reply;
 
 /**
@@ -35,7 +35,7 @@ final class WaitBreakdown implements Auditor {
     long lettingGoAt;
   }
 
-  private record Told(Question question, long waitMillis, Story story) {}
+  private record Told(AskedQuestion question, long waitMillis, Story story) {}
 
   private final Trial trial;
   private final Cancellable watching;
@@ -51,7 +51,7 @@ final class WaitBreakdown implements Auditor {
   }
 
   @Override
-  public void replied(Question question, Reply reply) {
+  public void replied(AskedQuestion question, Reply reply) {
     Story story = storiesBySql.remove(question.sql());
     if (story != null && reply instanceof Reply.Answered) {
       told.add(new Told(question, trial.world.now() - question.sentAt(), story));

@@ -15,9 +15,9 @@ import org.muster.core.transport.Transport;
 public final class SimulatedTransport implements Transport {
   final Host host;
   final SimulatedLoop loop;
-  final Uplink uplink;
+  final SimulatedUplink uplink;
   private final Network network;
-  private final Map<String, Link> links = new LinkedHashMap<>();
+  private final Map<String, SimulatedLink> links = new LinkedHashMap<>();
   private @Nullable Receiver receiver;
   private Predicate<String> dials = _ -> true;
   private Predicate<String> accepts = _ -> true;
@@ -26,7 +26,7 @@ public final class SimulatedTransport implements Transport {
     this.host = host;
     this.loop = loop;
     this.network = network;
-    uplink = new Uplink(host.upward, loop, network.events);
+    uplink = new SimulatedUplink(host.upward, loop, network.events);
   }
 
   /** Stands for the roster: whose address is known, and whose key. Unless set, every host's. */
@@ -46,7 +46,7 @@ public final class SimulatedTransport implements Transport {
     if (loop.isStopped()) {
       return Cancellable.NOTHING;
     }
-    Link link = links.get(site);
+    SimulatedLink link = links.get(site);
     if (link == null) {
       Host remote = network.find(site);
       if (remote == null || !dials.test(site)) {
@@ -55,7 +55,7 @@ public final class SimulatedTransport implements Transport {
         return Cancellable.NOTHING;
       }
       link = linkTo(remote);
-      new Dial(link, network).begin();
+      new SimulatedDial(link, network).begin();
     }
     return link.send(frame, order, left);
   }
@@ -67,7 +67,7 @@ public final class SimulatedTransport implements Transport {
 
   @Override
   public void disconnect(String site) {
-    Link link = links.remove(site);
+    SimulatedLink link = links.remove(site);
     if (link != null) {
       link.close(true);
     }
@@ -75,7 +75,7 @@ public final class SimulatedTransport implements Transport {
 
   @Override
   public boolean isAcknowledged(String site) {
-    Link link = links.get(site);
+    SimulatedLink link = links.get(site);
     return link != null && link.isAcknowledged();
   }
 
@@ -83,8 +83,8 @@ public final class SimulatedTransport implements Transport {
     return receiver != null && !loop.isStopped() && accepts.test(site);
   }
 
-  Link linkTo(Host remote) {
-    return links.computeIfAbsent(remote.site(), _ -> new Link(this, remote, network));
+  SimulatedLink linkTo(Host remote) {
+    return links.computeIfAbsent(remote.site(), _ -> new SimulatedLink(this, remote, network));
   }
 
   Receiver receiver() {
@@ -92,7 +92,7 @@ public final class SimulatedTransport implements Transport {
   }
 
   /** Only for an event of its own, since the receiver may hear of it at once. */
-  void lose(Link link) {
+  void lose(SimulatedLink link) {
     loop.run(
         () -> {
           if (links.remove(link.remote.site(), link)) {
@@ -103,7 +103,7 @@ public final class SimulatedTransport implements Transport {
   }
 
   void close(boolean withResets) {
-    for (Link link : links.values()) {
+    for (SimulatedLink link : links.values()) {
       link.loseLastFramesByChance();
       link.close(withResets);
     }

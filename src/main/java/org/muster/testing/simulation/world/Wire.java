@@ -17,8 +17,8 @@ final class Wire {
   /** Only the last chunk of a frame holds it. */
   private record Chunk(long size, @Nullable Frame frame) {}
 
-  private final Link sender;
-  private final Link receiver;
+  private final SimulatedLink sender;
+  private final SimulatedLink receiver;
   private final Network network;
   private final int delayMillis;
   private final ArrayDeque<Chunk> stuck = new ArrayDeque<>(0);
@@ -27,14 +27,15 @@ final class Wire {
   private long unreadBytes;
   private boolean severed;
 
-  private Wire(Link sender, Link receiver, int delayMillis, Network network) {
+  private Wire(SimulatedLink sender, SimulatedLink receiver, int delayMillis, Network network) {
     this.sender = sender;
     this.receiver = receiver;
     this.delayMillis = delayMillis;
     this.network = network;
   }
 
-  static void connect(Link one, Link other, int roundTripMillis, Network network) {
+  static void connect(
+      SimulatedLink one, SimulatedLink other, int roundTripMillis, Network network) {
     Wire out = new Wire(one, other, roundTripMillis / 2, network);
     Wire back = new Wire(other, one, roundTripMillis - roundTripMillis / 2, network);
     out.reverse = back;

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.muster.data.sql.InvalidQueryException;
 import org.muster.data.sql.reference.LoadedPact;
 import org.muster.data.sql.reference.Postgres;
-import org.muster.data.sql.reference.Rows;
+import org.muster.data.sql.reference.ResultRows;
 import org.muster.data.sql.reference.SampleLogs;
 
 /**
@@ -150,7 +150,7 @@ final class DifferentialTest {
 
   private static Trial compare(int seed, LoadedPact pact, Postgres.Session reference) {
     QueryGenerator.Generated query = new QueryGenerator(seed).generate();
-    Rows expected;
+    ResultRows expected;
     try {
       expected = reference.ask(query.sql());
     } catch (SQLException e) {

@@ -45,14 +45,14 @@ final class QueryGenerator {
 
   private final Random random;
   private final Expressions expressions;
-  private final JoinConditions joinConditions;
+  private final RandomJoinConditions joinConditions;
   private final Map<String, List<Kind>> definitions = new LinkedHashMap<>();
   private int aliases;
 
   QueryGenerator(long seed) {
     random = new Random(new SplittableRandom(seed).nextLong());
     expressions = new Expressions(random);
-    joinConditions = new JoinConditions(expressions);
+    joinConditions = new RandomJoinConditions(expressions);
   }
 
   Generated generate() {

@@ -35,13 +35,13 @@ public final class LoadedPact implements AutoCloseable {
     }
   }
 
-  public Rows ask(String sql, int partitions) {
+  public ResultRows ask(String sql, int partitions) {
     Plan plan = new Planner().plan(sql, SampleLogs.AS_OF);
     List<String> columns =
         plan.getColumnsList().stream()
             .map(column -> column.getName() + " " + column.getTypeName())
             .toList();
-    return Rows.parse(columns, pact.run(plan, layout(plan, partitions)));
+    return ResultRows.parse(columns, pact.run(plan, layout(plan, partitions)));
   }
 
   /** These logs are too small to have keys that the dataflow would spread, so the commonest are. */

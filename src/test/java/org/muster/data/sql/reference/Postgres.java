@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
 import org.muster.core.schema.Timestamps;
-import org.muster.testing.rivals.PostgresServer;
+import org.muster.testing.rivals.PostgresInstance;
 import org.postgresql.PGConnection;
 
 /** A throw-away PostgreSQL, with the functions that Muster adds to its SQL. */
@@ -46,7 +46,7 @@ public final class Postgres implements AutoCloseable {
           .formatted(SampleLogs.AS_OF);
 
   private final Path folder;
-  private final PostgresServer server;
+  private final PostgresInstance server;
 
   public Postgres() throws IOException, SQLException {
     folder = Files.createTempDirectory("muster-postgres-");
@@ -55,7 +55,7 @@ public final class Postgres implements AutoCloseable {
     String host =
         "127.%d.%d.%d"
             .formatted(200 + random.nextInt(50), random.nextInt(256), 1 + random.nextInt(250));
-    server = new PostgresServer(programs(), folder.resolve("data"), host);
+    server = new PostgresInstance(programs(), folder.resolve("data"), host);
     server.create(50);
     server.start();
     try (Connection connection = server.connect();
@@ -120,7 +120,7 @@ public final class Postgres implements AutoCloseable {
 
   /** A connection with its own copy of the tables. */
   public record Session(Connection connection) implements AutoCloseable {
-    public Rows ask(String sql) throws SQLException {
+    public ResultRows ask(String sql) throws SQLException {
       try (Statement statement = connection.createStatement()) {
         statement.setEscapeProcessing(false);
         statement.setMaxRows(100_001);
@@ -139,7 +139,7 @@ public final class Postgres implements AutoCloseable {
           }
           rows.add(row);
         }
-        return new Rows(header, rows);
+        return new ResultRows(header, rows);
       }
     }
 

@@ -54,7 +54,7 @@ class MuteMemberTest {
       } else {
         makeMute(pact, culprit);
       }
-      Clients clients = new Clients(pact.world());
+      SimulatedClients clients = new SimulatedClients(pact.world());
       List<Reply> replies = new ArrayList<>();
       for (Site asker : pact.sites()) {
         if (!asker.equals(culprit)) {
@@ -67,7 +67,8 @@ class MuteMemberTest {
           .hasSize(11)
           .allMatch(
               reply ->
-                  reply instanceof Reply.Answered(Answer answer) && answer.covered().size() == 11);
+                  reply instanceof Reply.Answered(SeenAnswer answer)
+                      && answer.covered().size() == 11);
     }
   }
 
@@ -115,7 +116,7 @@ class MuteMemberTest {
 
   /** Each of the others asks in turn, so many times over. */
   private static List<Wait> askAround(Pact pact, Site except, Terms terms, int turns) {
-    Clients clients = new Clients(pact.world());
+    SimulatedClients clients = new SimulatedClients(pact.world());
     List<Wait> waits = new ArrayList<>();
     for (int turn = 0; turn < turns; turn++) {
       for (Site asker : pact.sites()) {
@@ -124,7 +125,7 @@ class MuteMemberTest {
           Reply reply =
               pact.world().await(30_000, done -> clients.ask(asker, Shape.HISTOGRAM, terms, done));
           int covered =
-              reply instanceof Reply.Answered(Answer answer) ? answer.covered().size() : 0;
+              reply instanceof Reply.Answered(SeenAnswer answer) ? answer.covered().size() : 0;
           waits.add(new Wait(pact.world().now() - sentAt, covered));
         }
       }

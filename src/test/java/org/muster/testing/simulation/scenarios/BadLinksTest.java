@@ -9,9 +9,9 @@ import org.muster.core.query.MissingSite;
 import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
 import org.muster.testing.simulation.model.Shape;
-import org.muster.testing.simulation.pact.Answer;
 import org.muster.testing.simulation.pact.Faults.Outage;
 import org.muster.testing.simulation.pact.Reply;
+import org.muster.testing.simulation.pact.SeenAnswer;
 import org.muster.testing.simulation.pact.Site;
 import org.muster.testing.simulation.world.Flakiness;
 
@@ -110,7 +110,7 @@ class BadLinksTest {
           .as("after a cut of %d ms", cutMillis)
           .allMatch(
               reply ->
-                  reply instanceof Reply.Answered(Answer answer)
+                  reply instanceof Reply.Answered(SeenAnswer answer)
                       && answer.covered().stream()
                           .anyMatch(site -> site.getSite().equals(alone.name())));
     }

@@ -15,14 +15,15 @@ class ScenariosTest {
     int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
     Sweep sweep = Sweep.run(Scenario.MIXED, Setup.of(1), 200, threads, _ -> {});
     assertThat(sweep.failures()).extracting(Throwable::getMessage).isEmpty();
-    assertThat(sweep.reports().stream().mapToInt(Report::answers).sum()).isGreaterThan(5_000);
+    assertThat(sweep.reports().stream().mapToInt(ScenarioReport::answers).sum())
+        .isGreaterThan(5_000);
   }
 
   @Test
   void aSeedRunTwiceGivesTheSameTraceAndAnotherSeedDoesNot() {
     List<Long> traces = new ArrayList<>();
     for (int seed = 1; seed <= 5; seed++) {
-      Report first = Scenario.MIXED.run(Setup.of(seed), _ -> {});
+      ScenarioReport first = Scenario.MIXED.run(Setup.of(seed), _ -> {});
       assertThat(Scenario.MIXED.narrate(Setup.of(seed), _ -> {})).isEqualTo(first);
       traces.add(first.trace());
     }
@@ -40,7 +41,8 @@ class ScenariosTest {
     "GROWTH, 40, 5"
   })
   void holds(Scenario scenario, int sites, int seconds) {
-    Report report = scenario.run(Setup.of(1).withSites(sites).withSeconds(seconds), _ -> {});
+    ScenarioReport report =
+        scenario.run(Setup.of(1).withSites(sites).withSeconds(seconds), _ -> {});
     assertThat(report.answers()).isGreaterThan(10);
   }
 }

@@ -13,7 +13,7 @@ import org.muster.testing.simulation.model.Shape;
 import org.muster.testing.simulation.world.World;
 
 /** The analysts. They see what the HTTP interface would show, and show it all to the auditors. */
-public final class Clients {
+public final class SimulatedClients {
   private static final long GRACE_MILLIS = 1_000;
 
   private final World world;
@@ -22,7 +22,7 @@ public final class Clients {
   private int asked;
   private int waiting;
 
-  public Clients(World world) {
+  public SimulatedClients(World world) {
     this.world = world;
   }
 
@@ -32,7 +32,7 @@ public final class Clients {
 
   /** Calls back exactly once, a second after the deadline at the latest. */
   public void ask(Site asker, Shape shape, Terms terms, Consumer<Reply> done) {
-    Question question = new Question(++asked, shape, terms, asker, world.now());
+    AskedQuestion question = new AskedQuestion(++asked, shape, terms, asker, world.now());
     var ending =
         new Consumer<Reply>() {
           boolean ended;
@@ -89,8 +89,8 @@ public final class Clients {
     return List.copyOf(answerIds);
   }
 
-  private void audit(Question question, Reply reply) {
-    if (reply instanceof Reply.Answered(Answer answer)) {
+  private void audit(AskedQuestion question, Reply reply) {
+    if (reply instanceof Reply.Answered(SeenAnswer answer)) {
       answerIds.add(answer.id());
     }
     auditors.forEach(auditor -> auditor.replied(question, reply));
@@ -98,7 +98,7 @@ public final class Clients {
 
   private static Reply read(Outcome outcome) {
     return switch (outcome.getKindCase()) {
-      case ANSWER -> new Reply.Answered(Answer.parse(AnswerCodec.open(outcome.getAnswer())));
+      case ANSWER -> new Reply.Answered(SeenAnswer.parse(AnswerCodec.open(outcome.getAnswer())));
       case REFUSAL -> new Reply.Refused(outcome.getRefusal());
       case FAILURE -> new Reply.Failed(outcome.getFailure());
       case OVERLOADED -> new Reply.Overloaded();

@@ -12,7 +12,7 @@ import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 
 /** Makes a query's batches, and deals them into one slice for each partition. */
-final class Dealer {
+final class ModelDealer {
   private static final int BATCH_HEADER_BYTES = 200;
 
   private final Query query;
@@ -21,7 +21,7 @@ final class Dealer {
   private final RandomGenerator random;
   private final List<Bundle.Builder> slices = new ArrayList<>();
 
-  Dealer(Query query, Layout layout, RandomGenerator random) {
+  ModelDealer(Query query, Layout layout, RandomGenerator random) {
     this.query = query;
     this.layout = layout;
     this.random = random;

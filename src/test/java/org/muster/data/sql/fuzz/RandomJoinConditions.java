@@ -8,7 +8,7 @@ import java.util.Optional;
 import org.muster.data.sql.fuzz.Column.Kind;
 
 /** Writes the random conditions that tie a join, or a subquery, to its other side. */
-record JoinConditions(Expressions expressions) {
+record RandomJoinConditions(Expressions expressions) {
   /** A condition between two sets of columns. PostgreSQL wants an equality in a full join. */
   String between(List<Column> left, List<Column> right, boolean needsEquality) {
     List<String> parts = new ArrayList<>();

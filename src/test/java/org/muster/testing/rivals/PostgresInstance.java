@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** One PostgreSQL instance, on a loopback address of its own. */
-public record PostgresServer(Path programs, Path folder, String host) {
+public record PostgresInstance(Path programs, Path folder, String host) {
   static final int PORT = 5499;
 
   /** PostgreSQL refuses to run as root. */

@@ -6,18 +6,19 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /** Gives a host's line to the link with the most urgent frame, as the real transport does. */
-final class Uplink {
-  private static final Comparator<Link> MOST_URGENT = Comparator.comparing(Link::next);
+final class SimulatedUplink {
+  private static final Comparator<SimulatedLink> MOST_URGENT =
+      Comparator.comparing(SimulatedLink::next);
 
   private final Line line;
   private final SimulatedLoop loop;
   private final EventQueue events;
-  private final Set<Link> waiting = new LinkedHashSet<>();
+  private final Set<SimulatedLink> waiting = new LinkedHashSet<>();
   private boolean turnIsDue;
   private long framesQueued;
   private long unsentBytes;
 
-  Uplink(Line line, SimulatedLoop loop, EventQueue events) {
+  SimulatedUplink(Line line, SimulatedLoop loop, EventQueue events) {
     this.line = line;
     this.loop = loop;
     this.events = events;
@@ -38,7 +39,7 @@ final class Uplink {
   }
 
   /** Says whether the link may send a chunk now. If not, it is fed when its turn comes. */
-  boolean grants(Link link) {
+  boolean grants(SimulatedLink link) {
     if (!turnIsDue && busyMillis() <= 0) {
       return true;
     }
@@ -53,7 +54,7 @@ final class Uplink {
   private void takeTurns() {
     waiting.removeIf(link -> !link.canSend());
     while (!waiting.isEmpty() && busyMillis() <= 0) {
-      Link first = Collections.min(waiting, MOST_URGENT);
+      SimulatedLink first = Collections.min(waiting, MOST_URGENT);
       first.sendChunk();
       if (!first.canSend()) {
         waiting.remove(first);

@@ -8,14 +8,14 @@ import org.muster.core.runtime.Cancellable;
 import org.muster.core.transport.Frame;
 
 /** What one process has queued for one site. It feeds the wire a chunk at a time, best first. */
-final class Link {
+final class SimulatedLink {
   /** Of TCP, IP and TLS. */
   private static final int HEADER_BYTES = 80;
 
   final SimulatedTransport transport;
   final Host remote;
   private final Network network;
-  private final Uplink uplink;
+  private final SimulatedUplink uplink;
   private final PriorityQueue<Outgoing> queue = new PriorityQueue<>(2);
   private @Nullable Wire wire;
   private long lastLeftAt;
@@ -25,7 +25,7 @@ final class Link {
 
   private boolean closed;
 
-  Link(SimulatedTransport transport, Host remote, Network network) {
+  SimulatedLink(SimulatedTransport transport, Host remote, Network network) {
     this.transport = transport;
     this.remote = remote;
     this.network = network;

@@ -13,7 +13,7 @@ import org.muster.core.query.MissingSite;
 import org.muster.testing.simulation.model.Provenance;
 
 /** An answer, read from the JSON that a client would get. */
-public record Answer(
+public record SeenAnswer(
     String id,
     String sql,
     Provenance rows,
@@ -23,7 +23,7 @@ public record Answer(
     ByteString json) {
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  static Answer parse(ByteString json) {
+  static SeenAnswer parse(ByteString json) {
     JsonNode answer;
     try {
       answer = JSON.readTree(json.newInput());
@@ -50,7 +50,7 @@ public record Answer(
               .setReason(MissingSite.Reason.valueOf(reason))
               .build());
     }
-    return new Answer(
+    return new SeenAnswer(
         answer.required("id").asText(),
         answer.required("sql").asText(),
         new Provenance(row.required(0).asLong(), row.required(1).asLong()),

@@ -1,17 +1,17 @@
 package org.muster.testing.simulation.world;
 
 /** Makes a connection: one round trip for TCP and one for TLS, tried again until time runs out. */
-final class Dial {
+final class SimulatedDial {
   private static final int TIMEOUT_MILLIS = 5000;
   private static final int RETRY_MILLIS = 1000;
 
-  private final Link link;
+  private final SimulatedLink link;
   private final Network network;
   private final Host local;
   private final int roundTripMillis;
   private final long giveUpAt;
 
-  Dial(Link link, Network network) {
+  SimulatedDial(SimulatedLink link, Network network) {
     this.link = link;
     this.network = network;
     local = link.transport.host;

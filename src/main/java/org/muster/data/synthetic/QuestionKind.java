@@ -5,7 +5,7 @@ import java.util.Locale;
 import java.util.Set;
 
 /** The kinds of question that analysts ask, and how many in a hundred are of each kind. */
-public enum Shape {
+public enum QuestionKind {
   FLAGSHIP(20),
   FLAGSHIP_ANY_BLOCKLIST(20),
   TOP_TALKERS(15),
@@ -17,11 +17,11 @@ public enum Shape {
 
   private final int percent;
 
-  Shape(int percent) {
+  QuestionKind(int percent) {
     this.percent = percent;
   }
 
-  public static Set<Shape> ofAttack() {
+  public static Set<QuestionKind> ofAttack() {
     return EnumSet.complementOf(EnumSet.of(SKEWED_JOIN));
   }
 

@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
 import org.muster.core.runtime.Cancellable;
 
 /** When a site was in trouble, as the injector of faults knows it. The protocol has no say. */
-public final class Health {
+public final class SiteHealth {
   private static final class Trouble {
     final long from;
     long until = Long.MAX_VALUE;
@@ -19,7 +19,7 @@ public final class Health {
   private final LongSupplier clock;
   private final List<Trouble> troubles = new ArrayList<>();
 
-  Health(LongSupplier clock) {
+  SiteHealth(LongSupplier clock) {
     this.clock = clock;
   }
 

@@ -9,8 +9,8 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param originMillis when history ends and live ingest begins; usually when the pact was founded
  * @param historyMinutes how much a site has logged by then
  */
-public record Scenario(long seed, double scale, long originMillis, int historyMinutes) {
-  public Scenario {
+public record LogDesign(long seed, double scale, long originMillis, int historyMinutes) {
+  public LogDesign {
     checkArgument(scale > 0 && scale <= 10, "The scale must be above 0 and at most 10.");
     checkArgument(historyMinutes >= 0, "The history cannot be negative.");
   }

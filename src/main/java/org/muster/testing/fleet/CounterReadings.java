@@ -7,9 +7,9 @@ import java.util.stream.IntStream;
 import org.muster.client.MusterClient;
 
 /** The counters of the sites that replied at one time. */
-public record Counters(long millis, SortedMap<Integer, JsonNode> bySite) {
-  public static Counters read(Fleet fleet, BitSet sites) throws InterruptedException {
-    return new Counters(
+public record CounterReadings(long millis, SortedMap<Integer, JsonNode> bySite) {
+  public static CounterReadings read(Fleet fleet, BitSet sites) throws InterruptedException {
+    return new CounterReadings(
         System.currentTimeMillis(), Survey.of(fleet, sites, MusterClient::counters));
   }
 
@@ -23,12 +23,12 @@ public record Counters(long millis, SortedMap<Integer, JsonNode> bySite) {
     return counters == null ? 0 : counters.required(counter).asLong();
   }
 
-  public long growth(Counters earlier, int site, String counter) {
+  public long growth(CounterReadings earlier, int site, String counter) {
     return value(site, counter) - earlier.value(site, counter);
   }
 
   /** The sites at which a counter has grown. */
-  public IntStream grown(Counters earlier, String counter) {
+  public IntStream grown(CounterReadings earlier, String counter) {
     return sites().filter(site -> growth(earlier, site, counter) > 0);
   }
 }

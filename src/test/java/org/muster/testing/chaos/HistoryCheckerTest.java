@@ -15,22 +15,23 @@ import org.junit.jupiter.api.Test;
 import org.muster.client.Answer;
 import org.muster.client.MusterClient.Receipt;
 import org.muster.core.roster.SeededPact;
-import org.muster.data.synthetic.Question;
-import org.muster.data.synthetic.Scenario;
+import org.muster.data.synthetic.LogDesign;
+import org.muster.data.synthetic.SyntheticQuestion;
 import org.muster.testing.fleet.Fleet;
 import org.muster.testing.fleet.Health;
+import org.muster.testing.load.AskingTerms;
 import org.muster.testing.load.Inquiry;
 import org.muster.testing.load.Outcome;
-import org.muster.testing.load.Terms;
 import org.muster.testing.reference.Reference;
 
 /**
  * A checker that cannot fail proves nothing, so each is shown a history that breaks its promise.
  */
-class PromisesTest {
-  private static final Scenario SCENARIO = new Scenario(1, 0.01, 1_800_000_000_000L, 5);
+class HistoryCheckerTest {
+  private static final LogDesign SCENARIO = new LogDesign(1, 0.01, 1_800_000_000_000L, 5);
   private static final Instant AS_OF = Instant.ofEpochMilli(SCENARIO.originMillis());
-  private static final Question QUESTION = new Question.Flagship(900, 1, false, 100);
+  private static final SyntheticQuestion QUESTION =
+      new SyntheticQuestion.Flagship(900, 1, false, 100);
   private static final List<Integer> ALL = List.of(0, 1, 2, 3, 4);
   private static final List<Integer> FOUR = List.of(0, 1, 2, 3);
 
@@ -42,7 +43,7 @@ class PromisesTest {
     Outcome.Answered answer = answer(FOUR, FOUR, List.of(4));
     history.add(new History.Fetch("id", 0, "found", Optional.of(answer.digest()), true));
 
-    Promises promises = new Promises(history);
+    HistoryChecker promises = new HistoryChecker(history);
     assertThat(
             List.of(
                 exactness(),
@@ -76,21 +77,21 @@ class PromisesTest {
     history.add(new History.Stored(0, 4, new Receipt(1, "later", 4), 0));
     history.add(new History.Stored(1, 3, new Receipt(1, "other", 3), 0));
     answer(ALL, ALL, List.of());
-    assertThat(new Promises(history).snapshotsAreFreshAndRightlyNamed().text())
+    assertThat(new HistoryChecker(history).snapshotsAreFreshAndRightlyNamed().text())
         .contains("site-0000 lacks batch 4", "site-0001 has another ID");
   }
 
   @Test
   void aLostBatchIsCaught() {
     history.add(new History.Stored(0, 4, new Receipt(1, "snapshot", 3), 0));
-    assertThat(new Promises(history).batchesAreStoredOnce().holds()).isFalse();
+    assertThat(new HistoryChecker(history).batchesAreStoredOnce().holds()).isFalse();
   }
 
   @Test
   void aChangedOrLostAnswerIsCaught() {
     answer(ALL, ALL, List.of());
     history.add(new History.Fetch("id", 0, "found", Optional.of(HashCode.fromInt(1)), false));
-    assertThat(new Promises(history).idsFetchTheSameAnswer().text())
+    assertThat(new HistoryChecker(history).idsFetchTheSameAnswer().text())
         .contains("other bytes", "could not be fetched");
   }
 
@@ -98,12 +99,12 @@ class PromisesTest {
   void aHealthySiteThatIsMissingIsCaught() {
     answer(FOUR, FOUR, List.of(4));
     Health calm = new Health(new Fleet(1, List.of("a"), 5, 1, false), List.of(), 0);
-    assertThat(new Promises(history).healthySitesAreCovered(calm).text())
+    assertThat(new HistoryChecker(history).healthySitesAreCovered(calm).text())
         .contains("site-0004 is late");
   }
 
   private Finding exactness() {
-    return new Promises(history).answersAreExact(SCENARIO, ALL.size());
+    return new HistoryChecker(history).answersAreExact(SCENARIO, ALL.size());
   }
 
   private Outcome.Answered answer(
@@ -130,7 +131,7 @@ class PromisesTest {
     Outcome.Answered answer =
         Outcome.Answered.of(
             new Answer("id", QUESTION.sql(), AS_OF.toString(), List.of(), rows, manifest, "{}"));
-    history.add(new Inquiry(QUESTION, Terms.USUAL, 0, 1_000, 2_000, answer), "{}");
+    history.add(new Inquiry(QUESTION, AskingTerms.USUAL, 0, 1_000, 2_000, answer), "{}");
     return answer;
   }
 }

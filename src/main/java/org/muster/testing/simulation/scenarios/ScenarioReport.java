@@ -5,4 +5,4 @@ package org.muster.testing.simulation.scenarios;
  *
  * @param trace a digest of every frame's arrival; equal for two runs of one setup
  */
-public record Report(int sites, int queries, int answers, long frames, long trace) {}
+public record ScenarioReport(int sites, int queries, int answers, long frames, long trace) {}

@@ -1,11 +1,11 @@
 package org.muster.data.synthetic;
 
 /** A network of synthetic {@link Addresses}: the run from {@code first} to {@link #last}. */
-public record Network(long first, int bits) {
+public record AddressBlock(long first, int bits) {
   /** The network around an address. For IPv6, the length must be 128, 64, or from 16 to 48. */
-  public static Network around(long address, int version4Bits, int version6Bits) {
+  public static AddressBlock around(long address, int version4Bits, int version6Bits) {
     int bits = Addresses.isVersion6(address) ? version6Bits : version4Bits;
-    return new Network(address & ~hostMask(address, bits), bits);
+    return new AddressBlock(address & ~hostMask(address, bits), bits);
   }
 
   public long last() {

@@ -9,8 +9,8 @@ import org.muster.data.sql.syntax.Lexeme;
  *
  * @param rest what follows the last one; empty if that is only space and comments
  */
-record Statements(List<String> complete, String rest) {
-  static Statements of(String text) {
+record TypedStatements(List<String> complete, String rest) {
+  static TypedStatements of(String text) {
     List<String> complete = new ArrayList<>();
     int start = 0;
     boolean blank = true;
@@ -25,6 +25,6 @@ record Statements(List<String> complete, String rest) {
         blank = false;
       }
     }
-    return new Statements(complete, blank ? "" : text.substring(start).strip());
+    return new TypedStatements(complete, blank ? "" : text.substring(start).strip());
   }
 }

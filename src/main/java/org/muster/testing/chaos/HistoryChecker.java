@@ -12,7 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.muster.data.synthetic.Scenario;
+import org.muster.data.synthetic.LogDesign;
 import org.muster.testing.chaos.History.Fetch;
 import org.muster.testing.chaos.History.Stored;
 import org.muster.testing.fleet.Fault;
@@ -23,7 +23,7 @@ import org.muster.testing.load.Outcome;
 import org.muster.testing.load.Roll;
 
 /** Holds a history against each promise. It reads only what clients saw. */
-final class Promises {
+final class HistoryChecker {
   private static final Duration CHECKING_TIME = Duration.ofMinutes(10);
   private static final long REPLY_GRACE_MILLIS = 1_000;
   private static final long TAKING_EFFECT_MILLIS = 1_500;
@@ -35,13 +35,13 @@ final class Promises {
   private final List<Inquiry> inquiries;
   private final ImmutableListMultimap<Integer, Stored> batchesBySite;
 
-  Promises(History history) {
+  HistoryChecker(History history) {
     this.history = history;
     inquiries = history.inquiries();
     batchesBySite = Multimaps.index(history.batches(), Stored::site);
   }
 
-  Finding answersAreExact(Scenario scenario, int founders) {
+  Finding answersAreExact(LogDesign scenario, int founders) {
     Exactness exactness = Exactness.check(inquiries, scenario, founders, CHECKING_TIME);
     return new Finding(
         "Each answer names every member once, meets its minimum coverage, and is exact over its manifest",

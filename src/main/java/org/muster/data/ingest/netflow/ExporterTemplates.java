@@ -5,7 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** What exporters have said about themselves. Past a bound, the longest unused is forgotten. */
-final class Templates {
+final class ExporterTemplates {
   private static final int MOST_TEMPLATE_BYTES = 1 << 20;
   private static final int OVERHEAD_BYTES = 32;
   private static final int MOST_EXPORTERS = 10_000;

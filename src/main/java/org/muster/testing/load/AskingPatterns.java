@@ -10,14 +10,14 @@ import java.util.concurrent.Future;
 import java.util.function.LongFunction;
 
 /** Patterns of asking. Each returns when its last question has ended. */
-public final class Traffic {
+public final class AskingPatterns {
   /** After a quick error, a person does not ask again at once. */
   private static final Duration PAUSE_AFTER_MISS = Duration.ofSeconds(1);
 
   private final LongFunction<Inquiry> ask;
 
   /** The function is given the time at which its question was due. */
-  public Traffic(LongFunction<Inquiry> ask) {
+  public AskingPatterns(LongFunction<Inquiry> ask) {
     this.ask = ask;
   }
 

@@ -4,7 +4,7 @@ import org.muster.core.query.Terms;
 import org.muster.testing.simulation.model.Shape;
 
 /** What a client asked, of whom, and when by the world's clock. */
-public record Question(int number, Shape shape, Terms terms, Site asker, long sentAt) {
+public record AskedQuestion(int number, Shape shape, Terms terms, Site asker, long sentAt) {
   public String sql() {
     return shape.sql(number);
   }

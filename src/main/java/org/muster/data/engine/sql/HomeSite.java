@@ -4,4 +4,4 @@ import java.util.function.Function;
 import org.muster.core.plan.Table;
 
 /** The site at which stage 0 runs. {@code relation} gives the SQL for its snapshot of a table. */
-public record Home(String kind, String region, Function<Table, String> relation) {}
+public record HomeSite(String kind, String region, Function<Table, String> relation) {}

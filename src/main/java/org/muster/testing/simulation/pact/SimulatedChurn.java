@@ -8,14 +8,14 @@ import org.muster.testing.simulation.pact.Faults.Outage;
 import org.muster.testing.simulation.world.World;
 
 /** The attack load's churn: sites crash, lose power, stall or join, in equal parts. */
-public final class Churn {
+public final class SimulatedChurn {
   private static final double MEAN_ABSENCE_MILLIS = 60_000;
 
   private final Pact pact;
   private final Faults faults;
   private final RandomGenerator random;
 
-  public Churn(Pact pact, Faults faults) {
+  public SimulatedChurn(Pact pact, Faults faults) {
     this.pact = pact;
     this.faults = faults;
     random = pact.world().newRandom();

@@ -11,7 +11,7 @@ import org.muster.protocol.overlay.Procedure;
 import org.muster.protocol.overlay.Vigilance;
 
 /** The calls that store, find and repair answers. */
-final class Procedures {
+final class AnswerProcedures {
   static final Procedure<Copy, Kept> KEEP =
       new Procedure<>("keep", Copy.parser(), Kept.parser(), Vigilance.NORMAL);
 
@@ -32,5 +32,5 @@ final class Procedures {
   static final Procedure<ListRequest, Listing> LIST =
       new Procedure<>("list", ListRequest.parser(), Listing.parser(), Vigilance.PATIENT);
 
-  private Procedures() {}
+  private AnswerProcedures() {}
 }

@@ -10,8 +10,8 @@ import org.muster.core.plan.Type;
  * Arithmetic that fails where PostgreSQL's does. DuckDB checks whole numbers for overflow itself,
  * but gives NULL or infinity for the rest. An interval is a number of microseconds.
  */
-final class Arithmetic {
-  private Arithmetic() {}
+final class ArithmeticSql {
+  private ArithmeticSql() {}
 
   static Value add(Value left, String sign, Value right, Type type) {
     if (left.kind() == TIMESTAMP && right.kind() == TIMESTAMP) {

@@ -3,9 +3,9 @@ package org.muster.data.synthetic;
 import java.util.List;
 
 /** An analyst's question: its SQL, and its parameters for a checker that reads no SQL. */
-public sealed interface Question {
+public sealed interface SyntheticQuestion {
   /** A few that between them use most of the engine, and find rows in the smallest of pacts. */
-  static List<Question> samples() {
+  static List<SyntheticQuestion> samples() {
     return List.of(
         new Flagship(900, 0, false, 100),
         new Flagship(900, 0, true, 100),
@@ -14,7 +14,7 @@ public sealed interface Question {
         new SkewedJoin(900, 22));
   }
 
-  Shape shape();
+  QuestionKind shape();
 
   /** How far back from {@code now()} it looks. */
   int windowSeconds();
@@ -30,10 +30,10 @@ public sealed interface Question {
 
   /** Which blocklisted networks send most, among sources that touch many sites? */
   record Flagship(int windowSeconds, int threshold, boolean anyBlocklist, int limit)
-      implements Question {
+      implements SyntheticQuestion {
     @Override
-    public Shape shape() {
-      return anyBlocklist ? Shape.FLAGSHIP_ANY_BLOCKLIST : Shape.FLAGSHIP;
+    public QuestionKind shape() {
+      return anyBlocklist ? QuestionKind.FLAGSHIP_ANY_BLOCKLIST : QuestionKind.FLAGSHIP;
     }
 
     @Override
@@ -54,10 +54,10 @@ public sealed interface Question {
   }
 
   /** Who sends most to a port, over the whole pact? */
-  record TopTalkers(int windowSeconds, int port, int limit) implements Question {
+  record TopTalkers(int windowSeconds, int port, int limit) implements SyntheticQuestion {
     @Override
-    public Shape shape() {
-      return Shape.TOP_TALKERS;
+    public QuestionKind shape() {
+      return QuestionKind.TOP_TALKERS;
     }
 
     @Override
@@ -71,10 +71,11 @@ public sealed interface Question {
   }
 
   /** How has one protocol's traffic moved over time? */
-  record Histogram(int windowSeconds, int bucketSeconds, int protocol) implements Question {
+  record Histogram(int windowSeconds, int bucketSeconds, int protocol)
+      implements SyntheticQuestion {
     @Override
-    public Shape shape() {
-      return Shape.HISTOGRAM;
+    public QuestionKind shape() {
+      return QuestionKind.HISTOGRAM;
     }
 
     @Override
@@ -89,10 +90,10 @@ public sealed interface Question {
   }
 
   /** Who has seen this address, and when? */
-  record Lookup(int windowSeconds, long address) implements Question {
+  record Lookup(int windowSeconds, long address) implements SyntheticQuestion {
     @Override
-    public Shape shape() {
-      return Shape.LOOKUP;
+    public QuestionKind shape() {
+      return QuestionKind.LOOKUP;
     }
 
     @Override
@@ -107,10 +108,10 @@ public sealed interface Question {
   }
 
   /** An attacker's flows to a port, paired with what other sites' firewalls did about it. */
-  record HotJoin(int windowSeconds, long address, int port) implements Question {
+  record HotJoin(int windowSeconds, long address, int port) implements SyntheticQuestion {
     @Override
-    public Shape shape() {
-      return Shape.HOT_JOIN;
+    public QuestionKind shape() {
+      return QuestionKind.HOT_JOIN;
     }
 
     @Override
@@ -130,10 +131,10 @@ public sealed interface Question {
    * Flows that came after some firewall had rejected their source. Comparing times keeps the flows
    * from being merged before the join, and the attackers make 30% of them share ten keys.
    */
-  record SkewedJoin(int windowSeconds, int port) implements Question {
+  record SkewedJoin(int windowSeconds, int port) implements SyntheticQuestion {
     @Override
-    public Shape shape() {
-      return Shape.SKEWED_JOIN;
+    public QuestionKind shape() {
+      return QuestionKind.SKEWED_JOIN;
     }
 
     @Override

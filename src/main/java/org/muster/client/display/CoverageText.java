@@ -16,10 +16,10 @@ import org.muster.client.Answer.Manifest;
 import org.muster.client.Answer.Missing;
 
 /** Says which sites an answer is about. */
-public final class Coverage {
+public final class CoverageText {
   private static final int NAMES_SHOWN = 8;
 
-  private Coverage() {}
+  private CoverageText() {}
 
   /** The line that goes with every answer, and under it who is missing, by reason. */
   public static String summary(Answer answer) {

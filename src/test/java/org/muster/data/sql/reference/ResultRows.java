@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** A result: each column as "name type", and the rows as an answer shows them. */
-public record Rows(List<String> columns, List<List<JsonNode>> rows) {
+public record ResultRows(List<String> columns, List<List<JsonNode>> rows) {
   private static final BigDecimal TOLERANCE = new BigDecimal("1e-9");
   private static final ObjectMapper JSON =
       JsonMapper.builder()
@@ -25,9 +25,9 @@ public record Rows(List<String> columns, List<List<JsonNode>> rows) {
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .build();
 
-  public static Rows parse(List<String> columns, String json) {
+  public static ResultRows parse(List<String> columns, String json) {
     try {
-      return new Rows(columns, JSON.readValue(json, new TypeReference<>() {}));
+      return new ResultRows(columns, JSON.readValue(json, new TypeReference<>() {}));
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }
@@ -40,15 +40,15 @@ public record Rows(List<String> columns, List<List<JsonNode>> rows) {
     return lines;
   }
 
-  public Rows sorted() {
-    return new Rows(columns, rows.stream().sorted(Rows::compare).toList());
+  public ResultRows sorted() {
+    return new ResultRows(columns, rows.stream().sorted(ResultRows::compare).toList());
   }
 
   /**
    * How these rows differ from the reference's. There is a tolerance only for doubles, for numbers
    * with a fraction, and in a column named "inexact".
    */
-  public Optional<String> differenceFrom(Rows reference, boolean ordered) {
+  public Optional<String> differenceFrom(ResultRows reference, boolean ordered) {
     if (!columns.equals(reference.columns)) {
       return Optional.of("the columns are " + columns + ", not " + reference.columns);
     }

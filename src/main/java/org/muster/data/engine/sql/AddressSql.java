@@ -4,10 +4,10 @@ import java.util.List;
 import org.muster.core.plan.Type;
 
 /** Addresses and networks in SQL. An IPv4 address has a high half of zero. */
-final class Addresses {
+final class AddressSql {
   private static final String ALL_ONES = Literals.unsigned(-1);
 
-  private Addresses() {}
+  private AddressSql() {}
 
   /** The bits of the high half that a network of this length fixes. */
   static String highMask(String bits) {
