@@ -6,36 +6,24 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.dataflow.context.Context;
 import org.muster.protocol.dataflow.context.Counters.Counter;
-import org.muster.protocol.dataflow.rules.Procedures;
 import org.muster.protocol.dataflow.rules.Sealed;
-import org.muster.protocol.dataflow.wire.CollectReply;
 import org.muster.protocol.dataflow.wire.CollectRequest;
 import org.muster.protocol.dataflow.wire.Round;
-import org.muster.protocol.dataflow.wire.Seal;
 import org.muster.protocol.dataflow.wire.SealId;
-import org.muster.protocol.overlay.ReplyListener;
 import org.muster.protocol.overlay.Succession;
 
 /**
  * The root's hold on one cell: it keeps a live custodian there, and has that custodian's newest
  * seal.
  *
- * <p>A call for the next seal stays open until the query ends. It is the custodian's lease, and the
- * root's way of watching it. A silent custodian is succeeded but not dismissed, since it may be
- * back before its successor is done.
+ * <p>A silent custodian is succeeded but not dismissed, since it may be back before its successor is
+ * done.
  */
 final class CellSeat implements Cancellable {
-  /** A custodian that was away for longer may have restarted, and be far behind its stand-in. */
-  private static final long BRIEF_DOUBT_MILLIS = 3_000;
-
-  private static final long ASK_AGAIN_MILLIS = 200;
-
   /** The root. */
   interface Listener {
     void changed();
@@ -52,7 +40,7 @@ final class CellSeat implements Cancellable {
   private final Supplier<CollectRequest.Builder> request;
   private final Listener listener;
   private final Succession succession;
-  private final List<Custodian> custodians = new ArrayList<>();
+  private final List<Appointee> custodians = new ArrayList<>();
   private boolean lookedAgain;
   private int secondLooks;
   private boolean cancelled;
@@ -83,9 +71,9 @@ final class CellSeat implements Cancellable {
     }
     if (!isFilled()) {
       custodians.stream()
-          .filter(Custodian::mayBeAskedAgain)
+          .filter(Appointee::mayBeAskedAgain)
           .findFirst()
-          .ifPresent(Custodian::askAgain);
+          .ifPresent(Appointee::ask);
     }
     if (!isFilled() && !lookedAgain) {
       // A whole cell is too much to leave out on a suspicion that may be seconds old.
@@ -113,15 +101,15 @@ final class CellSeat implements Cancellable {
    */
   void releaseNeedlessStandIns() {
     for (int at = 1; at < custodians.size(); at++) {
-      Custodian standIn = custodians.get(at);
-      if (standIn.live && standIn.seal == null && custodians.get(at - 1).wasWronglyDoubted()) {
+      Appointee standIn = custodians.get(at);
+      if (standIn.isCollecting() && custodians.get(at - 1).wasWronglyDoubted()) {
         standIn.release();
       }
     }
   }
 
   long liveCustodians() {
-    return custodians.stream().filter(custodian -> custodian.live).count();
+    return custodians.stream().filter(Appointee::isLive).count();
   }
 
   /** Whether a seal is still to come. */
@@ -139,22 +127,22 @@ final class CellSeat implements Cancellable {
   }
 
   boolean isFilled() {
-    return custodians.stream().anyMatch(custodian -> custodian.live);
+    return custodians.stream().anyMatch(Appointee::isLive);
   }
 
   /** Whether a custodian has fallen silent, and not come back since on a direct link. */
   boolean hasMetSilence() {
     var liveness = context.overlay().liveness();
-    List<Custodian> silenced = custodians.stream().filter(each -> each.wasSilent).toList();
+    List<Appointee> silenced = custodians.stream().filter(Appointee::wasSilent).toList();
     return !silenced.isEmpty()
-        && silenced.stream().noneMatch(each -> liveness.isLinkedDirectly(each.site));
+        && silenced.stream().noneMatch(each -> liveness.isLinkedDirectly(each.site()));
   }
 
   /** The widest seal of a live custodian. */
   Optional<Sealed> sealed() {
     return custodians.stream()
-        .filter(custodian -> custodian.live)
-        .flatMap(custodian -> custodian.sealed().stream())
+        .filter(Appointee::isLive)
+        .flatMap(this::sealOf)
         .max(Comparator.comparingInt(held -> held.seal().getCoveredCount()));
   }
 
@@ -164,9 +152,9 @@ final class CellSeat implements Cancellable {
   }
 
   void promise(String site, SealId seal) {
-    for (Custodian custodian : custodians) {
-      if (custodian.site.equals(site)) {
-        custodian.promise = Round.Source.newBuilder().setCustodian(site).setSeal(seal).build();
+    for (Appointee custodian : custodians) {
+      if (custodian.site().equals(site)) {
+        custodian.promise(seal);
       }
     }
   }
@@ -179,7 +167,7 @@ final class CellSeat implements Cancellable {
   /** That seal, for as long as it is its custodian's newest. */
   Optional<Sealed> find(Round.Source source) {
     return custodians.stream()
-        .flatMap(custodian -> custodian.sealed().stream())
+        .flatMap(this::sealOf)
         .filter(held -> held.source().equals(source))
         .findFirst();
   }
@@ -188,19 +176,16 @@ final class CellSeat implements Cancellable {
   boolean stillHolds(Sealed chosen) {
     long custody = chosen.seal().getId().getCustody();
     return custodians.stream()
-        .anyMatch(
-            custodian ->
-                custodian.live
-                    && custodian.seal != null
-                    && custodian.seal.getId().getCustody() == custody);
+        .filter(Appointee::isLive)
+        .flatMap(custodian -> custodian.seal().stream())
+        .anyMatch(seal -> seal.getId().getCustody() == custody);
   }
 
   /** Replaces a custodian that the root can reach, and the other custodians cannot. */
   void dismiss(String site) {
-    for (Custodian custodian : List.copyOf(custodians)) {
-      if (custodian.site.equals(site)) {
-        custodian.dismissed = true;
-        custodian.lose();
+    for (Appointee custodian : List.copyOf(custodians)) {
+      if (custodian.site().equals(site)) {
+        custodian.dismiss();
       }
     }
   }
@@ -208,13 +193,15 @@ final class CellSeat implements Cancellable {
   @Override
   public void cancel() {
     cancelled = true;
-    custodians.forEach(custodian -> custodian.call.cancel());
+    custodians.forEach(Appointee::cancel);
   }
 
   private Stream<Round.Source> promises() {
-    return custodians.stream()
-        .filter(custodian -> custodian.live && custodian.seal == null)
-        .flatMap(custodian -> Stream.ofNullable(custodian.promise));
+    return custodians.stream().flatMap(custodian -> custodian.promised().stream());
+  }
+
+  private Stream<Sealed> sealOf(Appointee custodian) {
+    return custodian.seal().map(seal -> new Sealed(cell, custodian.site(), seal)).stream();
   }
 
   private void secondLookEnded() {
@@ -229,115 +216,36 @@ final class CellSeat implements Cancellable {
     if (!custodians.isEmpty()) {
       context.counters().add(Counter.CUSTODIAN_FAILOVERS, 1);
     }
-    Custodian custodian = new Custodian(site);
+    Appointee custodian = new Appointee(context, query, site, request, new News());
     custodians.add(custodian);
-    custodian.askForNextSeal();
+    custodian.ask();
   }
 
-  private final class Custodian implements ReplyListener<CollectReply> {
-    private final String site;
-    private boolean live = true;
-    private boolean dismissed;
-    private boolean wasSilent;
-    private long doubtedAt = Long.MIN_VALUE;
-    private long resignedAt = Long.MAX_VALUE;
-    private Round.@Nullable Source promise;
-    private @Nullable Seal seal;
-    private Cancellable call = Cancellable.NOTHING;
-
-    Custodian(String site) {
-      this.site = site;
+  private final class News implements Appointee.Listener {
+    @Override
+    public void changed() {
+      listener.changed();
     }
 
     @Override
-    public void replied(CollectReply reply) {
-      switch (reply.getKindCase()) {
-        case SEAL -> {
-          if (!context.attestations().isSealedBy(site, query, reply.getSeal())) {
-            lose();
-            return;
-          }
-          live = !dismissed;
-          seal = reply.getSeal();
-          askForNextSeal();
-          listener.changed();
-        }
-        case FAILURE -> listener.failed(reply.getFailure());
-        case RESIGNED, KIND_NOT_SET -> {
-          resignedAt = context.loop().now();
-          lose();
-        }
-      }
-    }
-
-    @Override
-    public void silent() {
-      wasSilent = true;
-      doubtedAt = context.loop().now();
-      lose();
-    }
-
-    /** A peer also resigns while it is starting, and a whole cell may start at once. */
-    private boolean mayBeAskedAgain() {
-      return seal == null
-          && !dismissed
-          && resignedAt <= context.loop().now() - ASK_AGAIN_MILLIS
-          && !context.overlay().liveness().suspects(site);
-    }
-
-    private boolean wasWronglyDoubted() {
-      return live
-          && doubtedAt > context.loop().now() - BRIEF_DOUBT_MILLIS
-          && context.overlay().liveness().hasHeardSince(site, doubtedAt);
-    }
-
-    /** It can be asked again, like one that resigned. */
-    private void release() {
-      call.cancel();
-      live = false;
-      promise = null;
-      resignedAt = context.loop().now();
-    }
-
-    private void askAgain() {
-      resignedAt = Long.MAX_VALUE;
-      live = true;
-      askForNextSeal();
-    }
-
-    private void lose() {
-      live = false;
+    public void lost() {
       fill();
       listener.changed();
     }
 
     /** A needless successor costs one cell's work; a late one costs the whole query its time. */
     @Override
-    public void overdue() {
-      if (live && listener.mayHedge()) {
-        doubtedAt = context.loop().now();
+    public void overdue(Appointee custodian) {
+      if (listener.mayHedge()) {
+        custodian.doubt();
         addUnderstudy();
         listener.changed();
       }
     }
 
     @Override
-    public void back() {
-      live = !dismissed;
-      listener.changed();
-    }
-
-    private Optional<Sealed> sealed() {
-      return Optional.ofNullable(seal).map(newest -> new Sealed(cell, site, newest));
-    }
-
-    private void askForNextSeal() {
-      CollectRequest.Builder next = request.get();
-      if (seal != null) {
-        next.setKnown(seal.getId());
-      }
-      call =
-          context.calls().call(site, Procedures.COLLECT, next.build(), Precedence.of(query), this);
+    public void failed(String message) {
+      listener.failed(message);
     }
   }
 }

@@ -2,12 +2,9 @@ package org.muster.protocol.dataflow.root;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Precedence;
@@ -16,6 +13,7 @@ import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.context.Context;
 import org.muster.protocol.dataflow.context.Counters.Counter;
+import org.muster.protocol.dataflow.root.Lineup.Part;
 import org.muster.protocol.dataflow.rules.Analysis;
 import org.muster.protocol.dataflow.rules.Choice;
 import org.muster.protocol.dataflow.rules.Deputies;
@@ -24,8 +22,6 @@ import org.muster.protocol.dataflow.rules.Sealed;
 import org.muster.protocol.dataflow.wire.ReduceReply;
 import org.muster.protocol.dataflow.wire.ReduceRequest;
 import org.muster.protocol.dataflow.wire.Round;
-import org.muster.protocol.overlay.Calls;
-import org.muster.protocol.overlay.ReplyListener;
 
 /**
  * The rounds of one root. Each is exact over the seals that it names, so all are left running, the
@@ -36,82 +32,11 @@ import org.muster.protocol.overlay.ReplyListener;
  * Only its partition is wanting, which a deputy takes over.
  */
 final class Rounds implements Cancellable {
-  private static final long LEAST_PATIENCE_MILLIS = 2_000;
-
   /** The root. */
   interface Listener {
     Choice choose(List<Sealed> offered);
 
     void answered(Choice choice, ByteString rows);
-  }
-
-  /** One cell's part in a round. */
-  private static final class Part {
-    final CellSeat seat;
-    final Round.Source source;
-    final int appointments;
-
-    /** Null while it is only promised. */
-    @Nullable Sealed sealed;
-
-    Part(CellSeat seat, Round.Source source) {
-      this.seat = seat;
-      this.source = source;
-      this.appointments = seat.appointments();
-      this.sealed = seat.find(source).orElse(null);
-    }
-
-    boolean isLost() {
-      return sealed == null ? !seat.awaits(source) : !seat.stillHolds(sealed);
-    }
-
-    boolean isInDoubt() {
-      return seat.appointments() > appointments || isLost();
-    }
-  }
-
-  /** One choice of seals, with its round and perhaps a deputy's. */
-  private static final class Lineup {
-    final List<Part> parts;
-    final Layout layout;
-    final boolean prompt;
-
-    /** As of the start: a round that began on a promise fetches its rows, however few they are. */
-    final boolean rowsAreHere;
-
-    @Nullable Choice choice;
-    @Nullable ReduceReply result;
-
-    /** Until one has been called on. A round with few reducers is light, and soon run again. */
-    boolean hasDeputies;
-
-    Lineup(List<Part> parts, Layout layout, boolean prompt) {
-      this.hasDeputies = prompt && Layouts.isFull(layout, parts.size());
-      this.parts = parts;
-      this.layout = layout;
-      this.prompt = prompt;
-      this.rowsAreHere =
-          layout.getPartitions() == 1
-              && parts.stream()
-                  .allMatch(part -> part.sealed != null && part.sealed.seal().getWhole());
-    }
-
-    boolean isSealed() {
-      return parts.stream().allMatch(part -> part.sealed != null);
-    }
-
-    List<Sealed> seals() {
-      return parts.stream().flatMap(part -> Optional.ofNullable(part.sealed).stream()).toList();
-    }
-
-    /** The parts whose custodians it cannot finish without. */
-    List<Part> needed() {
-      return rowsAreHere ? parts.subList(0, 1) : parts;
-    }
-
-    boolean canFinish() {
-      return needed().stream().noneMatch(Part::isLost);
-    }
   }
 
   private final Context context;
@@ -120,10 +45,9 @@ final class Rounds implements Cancellable {
   private final List<CellSeat> seats;
   private final Listener listener;
   private final List<Lineup> lineups = new ArrayList<>();
-  private final Set<String> complainers = new HashSet<>();
   private final Scope calls = new Scope();
+  private final Holdups holdups;
   private int started;
-  private boolean blamed;
 
   /** The seats are by cell. */
   Rounds(Context context, Query query, long attempt, List<CellSeat> seats, Listener listener) {
@@ -132,6 +56,7 @@ final class Rounds implements Cancellable {
     this.attempt = attempt;
     this.seats = seats;
     this.listener = listener;
+    this.holdups = new Holdups(context, query, calls);
   }
 
   /** Takes in the seats' news. Says whether a round has finished, or still can with no help. */
@@ -201,11 +126,7 @@ final class Rounds implements Cancellable {
   /** Rows are an answer only once every seal that they were made of is here, and will do. */
   private void settle(Lineup lineup) {
     if (lineup.choice == null) {
-      for (Part part : lineup.parts) {
-        if (part.sealed == null) {
-          part.sealed = part.seat.find(part.source).orElse(null);
-        }
-      }
+      lineup.takeInPromisedSeals();
       if (!lineup.isSealed()) {
         return;
       }
@@ -260,40 +181,15 @@ final class Rounds implements Cancellable {
           context
               .calls()
               .call(
-                  reducer.source.getCustodian(),
+                  reducer.custodian(),
                   Procedures.REDUCE,
                   request.setPartition(partition).build(),
                   Precedence.of(query),
                   reply -> replied(lineup, reducer, reply)));
     }
     if (lineup.prompt) {
-      ReduceRequest inquiry = request.setPartition(0).clearSlices().setInquiry(true).build();
-      long patience =
-          Math.max(LEAST_PATIENCE_MILLIS, query.getTerms().getDeadlineMillis() * 3 / 10);
-      calls.add(context.loop().schedule(patience, () -> findHoldup(lineup, inquiry)));
+      holdups.watch(lineup, request);
     }
-  }
-
-  /**
-   * A custodian whose engine hangs still answers probes. Partition 0 runs every stage, so it can
-   * say whom the round waits for; if for nobody, then for itself. The round may be only heavy, so
-   * just one custodian is ever replaced for this.
-   */
-  private void findHoldup(Lineup lineup, ReduceRequest inquiry) {
-    String first = lineup.parts.getFirst().source.getCustodian();
-    ReplyListener<ReduceReply> blame =
-        reply -> {
-          String culprit = reply.getSilentSourcesList().stream().findFirst().orElse(first);
-          if (reply.getSilentSourcesCount() <= 1
-              && !blamed
-              && lineup.isSealed()
-              && lineup.canFinish()
-              && !context.backlogs().areManyBehind()) {
-            blamed = true;
-            lineup.parts.forEach(part -> part.seat.dismiss(culprit));
-          }
-        };
-    calls.add(context.calls().call(first, Procedures.REDUCE, inquiry, Calls.URGENT, blame));
   }
 
   private void replied(Lineup lineup, Part reducer, ReduceReply reply) {
@@ -301,24 +197,7 @@ final class Rounds implements Cancellable {
       lineup.result = reply;
       settle(lineup);
     } else {
-      mend(lineup, reducer, reply.getSilentSourcesList());
-    }
-  }
-
-  /**
-   * A reducer cannot reach custodians that the root can, so one end has to go. If it misses
-   * several, or complains again, it is the one that is cut off.
-   */
-  private void mend(Lineup lineup, Part reducer, List<String> silentSources) {
-    List<Part> silent =
-        lineup.needed().stream()
-            .filter(part -> silentSources.contains(part.source.getCustodian()))
-            .toList();
-    if (!silent.isEmpty() && lineup.canFinish()) {
-      boolean again = !complainers.add(reducer.source.getCustodian());
-      boolean isRoot = silent.getFirst().source.getCustodian().equals(context.overlay().self());
-      Part culprit = again || silent.size() > 1 || isRoot ? reducer : silent.getFirst();
-      culprit.seat.dismiss(culprit.source.getCustodian());
+      holdups.complained(lineup, reducer, reply.getSilentSourcesList());
     }
   }
 

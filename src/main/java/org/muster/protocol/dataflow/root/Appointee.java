@@ -1,0 +1,197 @@
+package org.muster.protocol.dataflow.root;
+
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Precedence;
+import org.muster.core.query.Query;
+import org.muster.core.runtime.Cancellable;
+import org.muster.protocol.dataflow.context.Context;
+import org.muster.protocol.dataflow.rules.Procedures;
+import org.muster.protocol.dataflow.wire.CollectReply;
+import org.muster.protocol.dataflow.wire.CollectRequest;
+import org.muster.protocol.dataflow.wire.Round;
+import org.muster.protocol.dataflow.wire.Seal;
+import org.muster.protocol.dataflow.wire.SealId;
+import org.muster.protocol.overlay.ReplyListener;
+
+/**
+ * One custodian as the root sees it: whether it is live, and what it has promised and sealed.
+ *
+ * <p>A call for the next seal stays open until the query ends. It is the custodian's lease, and the
+ * root's way of watching it.
+ */
+final class Appointee implements ReplyListener<CollectReply>, Cancellable {
+  /** A custodian that was away for longer may have restarted, and be far behind its stand-in. */
+  private static final long BRIEF_DOUBT_MILLIS = 3_000;
+
+  private static final long ASK_AGAIN_MILLIS = 200;
+
+  /** The seat. */
+  interface Listener {
+    void changed();
+
+    void lost();
+
+    /** The custodian is live, but has not answered a probe as soon as it should have. */
+    void overdue(Appointee custodian);
+
+    void failed(String message);
+  }
+
+  private final Context context;
+  private final Query query;
+  private final String site;
+  private final Supplier<CollectRequest.Builder> request;
+  private final Listener listener;
+  private boolean live = true;
+  private boolean dismissed;
+  private boolean wasSilent;
+  private long doubtedAt = Long.MIN_VALUE;
+  private long resignedAt = Long.MAX_VALUE;
+  private Round.@Nullable Source promise;
+  private @Nullable Seal seal;
+  private Cancellable call = Cancellable.NOTHING;
+
+  Appointee(
+      Context context,
+      Query query,
+      String site,
+      Supplier<CollectRequest.Builder> request,
+      Listener listener) {
+    this.context = context;
+    this.query = query;
+    this.site = site;
+    this.request = request;
+    this.listener = listener;
+  }
+
+  String site() {
+    return site;
+  }
+
+  boolean isLive() {
+    return live;
+  }
+
+  boolean wasSilent() {
+    return wasSilent;
+  }
+
+  /** Whether it is live, and has yet to send its first seal. */
+  boolean isCollecting() {
+    return live && seal == null;
+  }
+
+  /** The newest. */
+  Optional<Seal> seal() {
+    return Optional.ofNullable(seal);
+  }
+
+  /** The seal that it has promised, for as long as that can be hoped for and has not come. */
+  Optional<Round.Source> promised() {
+    return Optional.ofNullable(promise).filter(_ -> isCollecting());
+  }
+
+  /** A peer also resigns while it is starting, and a whole cell may start at once. */
+  boolean mayBeAskedAgain() {
+    return seal == null
+        && !dismissed
+        && resignedAt <= context.loop().now() - ASK_AGAIN_MILLIS
+        && !context.overlay().liveness().suspects(site);
+  }
+
+  boolean wasWronglyDoubted() {
+    return live
+        && doubtedAt > context.loop().now() - BRIEF_DOUBT_MILLIS
+        && context.overlay().liveness().hasHeardSince(site, doubtedAt);
+  }
+
+  /** Puts it to work, for the first time or after it resigned. */
+  void ask() {
+    resignedAt = Long.MAX_VALUE;
+    live = true;
+    askForNextSeal();
+  }
+
+  void promise(SealId id) {
+    promise = Round.Source.newBuilder().setCustodian(site).setSeal(id).build();
+  }
+
+  void doubt() {
+    doubtedAt = context.loop().now();
+  }
+
+  /** It can be asked again, like one that resigned. */
+  void release() {
+    call.cancel();
+    live = false;
+    promise = null;
+    resignedAt = context.loop().now();
+  }
+
+  /** For good, whatever is heard from it. */
+  void dismiss() {
+    dismissed = true;
+    lose();
+  }
+
+  @Override
+  public void cancel() {
+    call.cancel();
+  }
+
+  @Override
+  public void replied(CollectReply reply) {
+    switch (reply.getKindCase()) {
+      case SEAL -> {
+        if (!context.attestations().isSealedBy(site, query, reply.getSeal())) {
+          lose();
+          return;
+        }
+        live = !dismissed;
+        seal = reply.getSeal();
+        askForNextSeal();
+        listener.changed();
+      }
+      case FAILURE -> listener.failed(reply.getFailure());
+      case RESIGNED, KIND_NOT_SET -> {
+        resignedAt = context.loop().now();
+        lose();
+      }
+    }
+  }
+
+  @Override
+  public void silent() {
+    wasSilent = true;
+    doubt();
+    lose();
+  }
+
+  @Override
+  public void overdue() {
+    if (live) {
+      listener.overdue(this);
+    }
+  }
+
+  @Override
+  public void back() {
+    live = !dismissed;
+    listener.changed();
+  }
+
+  private void lose() {
+    live = false;
+    listener.lost();
+  }
+
+  private void askForNextSeal() {
+    CollectRequest.Builder next = request.get();
+    if (seal != null) {
+      next.setKnown(seal.getId());
+    }
+    call = context.calls().call(site, Procedures.COLLECT, next.build(), Precedence.of(query), this);
+  }
+}

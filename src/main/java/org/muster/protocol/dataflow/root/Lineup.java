@@ -1,0 +1,90 @@
+package org.muster.protocol.dataflow.root;
+
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Layout;
+import org.muster.protocol.dataflow.rules.Choice;
+import org.muster.protocol.dataflow.rules.Sealed;
+import org.muster.protocol.dataflow.wire.ReduceReply;
+import org.muster.protocol.dataflow.wire.Round;
+
+/** One choice of seals, some perhaps only promised. It has one round, and perhaps a deputy's. */
+final class Lineup {
+  /** One cell's part in a round. */
+  static final class Part {
+    final CellSeat seat;
+    final Round.Source source;
+    private final int appointments;
+
+    /** Null while it is only promised. */
+    @Nullable Sealed sealed;
+
+    Part(CellSeat seat, Round.Source source) {
+      this.seat = seat;
+      this.source = source;
+      this.appointments = seat.appointments();
+      this.sealed = seat.find(source).orElse(null);
+    }
+
+    String custodian() {
+      return source.getCustodian();
+    }
+
+    boolean isInDoubt() {
+      return seat.appointments() > appointments || isLost();
+    }
+
+    private boolean isLost() {
+      return sealed == null ? !seat.awaits(source) : !seat.stillHolds(sealed);
+    }
+  }
+
+  final List<Part> parts;
+  final Layout layout;
+  final boolean prompt;
+
+  /** As of the start: a round that began on a promise fetches its rows, however few they are. */
+  final boolean rowsAreHere;
+
+  @Nullable Choice choice;
+  @Nullable ReduceReply result;
+
+  /** Until one has been called on. A round with few reducers is light, and soon run again. */
+  boolean hasDeputies;
+
+  Lineup(List<Part> parts, Layout layout, boolean prompt) {
+    this.hasDeputies = prompt && Layouts.isFull(layout, parts.size());
+    this.parts = parts;
+    this.layout = layout;
+    this.prompt = prompt;
+    this.rowsAreHere =
+        layout.getPartitions() == 1
+            && parts.stream().allMatch(part -> part.sealed != null && part.sealed.seal().getWhole());
+  }
+
+  void takeInPromisedSeals() {
+    for (Part part : parts) {
+      if (part.sealed == null) {
+        part.sealed = part.seat.find(part.source).orElse(null);
+      }
+    }
+  }
+
+  boolean isSealed() {
+    return parts.stream().allMatch(part -> part.sealed != null);
+  }
+
+  List<Sealed> seals() {
+    return parts.stream().flatMap(part -> Optional.ofNullable(part.sealed).stream()).toList();
+  }
+
+  /** The parts whose custodians it cannot finish without. */
+  List<Part> needed() {
+    return rowsAreHere ? parts.subList(0, 1) : parts;
+  }
+
+  boolean canFinish() {
+    return needed().stream().noneMatch(Part::isLost);
+  }
+}
