@@ -20,8 +20,8 @@ import org.muster.protocol.overlay.Succession;
  * The root's hold on one cell: it keeps a live custodian there, and has that custodian's newest
  * seal.
  *
- * <p>A silent custodian is succeeded but not dismissed, since it may be back before its successor is
- * done.
+ * <p>A silent custodian is succeeded but not dismissed, since it may be back before its successor
+ * is done.
  */
 final class CellSeat implements Cancellable {
   /** The root. */
@@ -70,10 +70,7 @@ final class CellSeat implements Cancellable {
       succession.next(context.sparing()::isBehindOthers).ifPresent(this::appoint);
     }
     if (!isFilled()) {
-      custodians.stream()
-          .filter(Appointee::mayBeAskedAgain)
-          .findFirst()
-          .ifPresent(Appointee::ask);
+      custodians.stream().filter(Appointee::mayBeAskedAgain).findFirst().ifPresent(Appointee::ask);
     }
     if (!isFilled() && !lookedAgain) {
       // A whole cell is too much to leave out on a suspicion that may be seconds old.

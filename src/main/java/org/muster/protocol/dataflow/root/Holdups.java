@@ -8,10 +8,10 @@ import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.context.Context;
 import org.muster.protocol.dataflow.root.Lineup.Part;
 import org.muster.protocol.dataflow.rules.Procedures;
+import org.muster.protocol.dataflow.wire.ReduceReply;
 import org.muster.protocol.dataflow.wire.ReduceRequest;
 import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.ReplyListener;
-import org.muster.protocol.dataflow.wire.ReduceReply;
 
 /** Finds, and dismisses, a custodian that holds up a round although the root can hear it. */
 final class Holdups {

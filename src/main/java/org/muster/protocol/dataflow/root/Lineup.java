@@ -60,7 +60,8 @@ final class Lineup {
     this.prompt = prompt;
     this.rowsAreHere =
         layout.getPartitions() == 1
-            && parts.stream().allMatch(part -> part.sealed != null && part.sealed.seal().getWhole());
+            && parts.stream()
+                .allMatch(part -> part.sealed != null && part.sealed.seal().getWhole());
   }
 
   void takeInPromisedSeals() {

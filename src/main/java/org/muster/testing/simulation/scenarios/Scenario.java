@@ -14,7 +14,8 @@ public enum Scenario {
   DURABILITY(Durability::run),
   OVERLOAD(Overload::run),
   ATTACK(Attack::run),
-  GROWTH(Growth::run);
+  GROWTH(Growth::run),
+  GROUP_LOSSES(GroupLosses::run);
 
   /** A run broke a promise, or threw. The message ends with the command that replays it. */
   public static final class Failure extends AssertionError {

@@ -38,7 +38,8 @@ class ScenariosTest {
     "DURABILITY, 40, 900",
     "OVERLOAD, 12, 60",
     "ATTACK, 40, 10",
-    "GROWTH, 40, 5"
+    "GROWTH, 40, 5",
+    "GROUP_LOSSES, 60, 10"
   })
   void holds(Scenario scenario, int sites, int seconds) {
     ScenarioReport report =
