@@ -2,6 +2,7 @@ package org.muster.testing.fleet;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.math.IntMath;
 import com.google.common.net.HostAndPort;
 import java.net.URI;
 import java.util.BitSet;
@@ -59,10 +60,20 @@ public record Fleet(
 
   /** The place in {@link #hosts} of the machine that runs a process. */
   public int machineOf(int process) {
-    // Each round starts one host further on, or every fifth site's thin link could meet on a few.
-    // With one host more than a multiple of five, that very step would bring them together.
-    int step = hosts.size() % 5 == 1 ? 0 : 1;
-    return (process + step * (process / hosts.size())) % hosts.size();
+    int round = process / hosts.size();
+    return Math.floorMod(process - round * stride(), hosts.size());
+  }
+
+  /**
+   * About how far apart one machine's processes are. It shares no factor with the period of the
+   * thin links, or they would meet on a few machines.
+   */
+  private int stride() {
+    int period = PactDesign.Network.WIDE_AREA.thinEvery();
+    return IntStream.iterate(hosts.size() - 1, stride -> stride + 1)
+        .filter(stride -> IntMath.gcd(stride, period) == 1)
+        .findFirst()
+        .orElseThrow();
   }
 
   public String host(int site) {
