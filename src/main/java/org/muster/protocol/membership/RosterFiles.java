@@ -2,7 +2,6 @@ package org.muster.protocol.membership;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -11,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.muster.core.roster.Bucket;
 import org.muster.core.roster.Directory;
 import org.muster.core.roster.InvalidRecordException;
@@ -26,11 +24,9 @@ import org.slf4j.LoggerFactory;
 /**
  * The roster on disk: a file for each bucket that has records, and one for all that is newer. So a
  * save is one small write, however many sites have changed, until that file has grown too large.
- * Each file is a checksum, a version and a message. A damaged one is passed over, as if lost.
  */
 final class RosterFiles {
   private static final Logger LOG = LoggerFactory.getLogger(RosterFiles.class);
-  private static final int VERSION = 1;
   private static final String BUCKET = "roster-";
   private static final String RECENT = "roster-recent";
   private static final int MOST_RECENT_BYTES = 64 << 10;
@@ -38,7 +34,7 @@ final class RosterFiles {
   private static final String STANDING = "standing";
 
   private final Loop loop;
-  private final Disk disk;
+  private final CheckedFiles checked;
   private final Directory directory;
   private final SharedRounds<Consumer<Boolean>> saves = new SharedRounds<>(this::save);
 
@@ -55,20 +51,20 @@ final class RosterFiles {
 
   RosterFiles(Loop loop, Disk disk, Directory directory) {
     this.loop = loop;
-    this.disk = disk;
+    this.checked = new CheckedFiles(disk, directory.site());
     this.directory = directory;
   }
 
   /** Blocks. */
   void load() throws IOException {
-    List<String> names = disk.names();
+    List<String> names = checked.disk().names();
     for (int index = 0; index < Bucket.COUNT; index++) {
       if (names.contains(BUCKET + index)) {
         loadBucket(index);
       }
     }
     storedRecent = recall(RECENT);
-    storedStanding = Standing.parseFrom(read(STANDING).orElse(ByteString.EMPTY));
+    storedStanding = Standing.parseFrom(checked.read(STANDING).orElse(ByteString.EMPTY));
     standing = storedStanding;
   }
 
@@ -108,7 +104,7 @@ final class RosterFiles {
   }
 
   private ByteString recall(String name) throws IOException {
-    ByteString content = read(name).orElse(ByteString.EMPTY);
+    ByteString content = checked.read(name).orElse(ByteString.EMPTY);
     try {
       directory.recall(RecordSet.parseFrom(content).getSitesList());
       return content;
@@ -177,46 +173,11 @@ final class RosterFiles {
   private Optional<IOException> writeAll(Map<String, ByteString> files) {
     try {
       for (Map.Entry<String, ByteString> file : files.entrySet()) {
-        write(file.getKey(), file.getValue());
+        checked.write(file.getKey(), file.getValue());
       }
       return Optional.empty();
     } catch (IOException e) {
       return Optional.of(e);
     }
-  }
-
-  private void write(String name, ByteString message) throws IOException {
-    ByteString checked = encode(VERSION).concat(message);
-    disk.write(name, checksum(checked).concat(checked));
-  }
-
-  private Optional<ByteString> read(String name) throws IOException {
-    Optional<ByteString> file = disk.read(name);
-    if (file.isEmpty()) {
-      return file;
-    }
-    ByteString content = file.get();
-    if (content.size() < 2 * Integer.BYTES
-        || !content.startsWith(checksum(content.substring(Integer.BYTES)))) {
-      LOG.warn("{}: the file {} is damaged; other members will refill it", directory.site(), name);
-      return Optional.empty();
-    }
-    int version = content.substring(Integer.BYTES).asReadOnlyByteBuffer().getInt();
-    if (version != VERSION) {
-      throw new IOException(
-          "The stored roster has format %d, and this Muster reads format %d: run the release that wrote it."
-              .formatted(version, VERSION));
-    }
-    return Optional.of(content.substring(2 * Integer.BYTES));
-  }
-
-  private static ByteString checksum(ByteString content) {
-    CRC32C checksum = new CRC32C();
-    content.asReadOnlyByteBufferList().forEach(checksum::update);
-    return encode((int) checksum.getValue());
-  }
-
-  private static ByteString encode(int number) {
-    return ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES).putInt(number).array());
   }
 }

@@ -20,6 +20,9 @@ final class OpenQueries {
   private static final int MOST_OPEN = 4_096;
   private static final long MEMORY_MILLIS = 10_000;
 
+  /** Fewer may be slow by nature, and are needed to measure the rate. */
+  private static final int LEAST_OPEN = 8;
+
   /** The steps in the middle must be longer than a burst takes to arrive. */
   private static final int STEPS = 4;
 
@@ -79,9 +82,13 @@ final class OpenQueries {
     return byKey.values().stream().mapToLong(Open::deadlineMillis).average().orElseThrow();
   }
 
-  /** The oldest has place 1. */
-  long ageMillis(int place) {
-    return loop.now() - byKey.values().stream().skip(place - 1).findFirst().orElseThrow().since();
+  boolean areEnoughToJudge() {
+    return size() >= LEAST_OPEN;
+  }
+
+  /** Not that of the very oldest: it may be a query whose end this peer did not hear of. */
+  long longWaitMillis() {
+    return ageMillis(LEAST_OPEN);
   }
 
   double expectedMillis() {
@@ -119,6 +126,11 @@ final class OpenQueries {
       peak = next;
     }
     return true;
+  }
+
+  /** The oldest has place 1. */
+  private long ageMillis(int place) {
+    return loop.now() - byKey.values().stream().skip(place - 1).findFirst().orElseThrow().since();
   }
 
   /** Before the oldest came, the pact may have been idle, which says nothing of its speed. */

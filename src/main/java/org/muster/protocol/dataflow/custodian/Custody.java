@@ -33,7 +33,7 @@ import org.muster.protocol.overlay.Responder;
  * computes each thing once and keeps it to its end. So every reader of a slice sees the same
  * execution, and attempts cannot mix, even where SQL would let two executions differ.
  */
-public final class Custody {
+final class Custody {
   /** Merged rows up to this size ride with their seal, which may save the round two hops. */
   private static final int WHOLE_SEAL_BYTES = 32 << 10;
 

@@ -31,7 +31,7 @@ import org.muster.protocol.overlay.Cells;
  *
  * <p>When a round loses a custodian, that one cell is collected again and another round begins.
  */
-public final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
+final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
   public static final Outcome RESIGNATION =
       Outcome.newBuilder().setRefusal(Outcome.Refusal.newBuilder().setResigned(true)).build();
 

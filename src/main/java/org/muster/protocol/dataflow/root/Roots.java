@@ -1,0 +1,127 @@
+package org.muster.protocol.dataflow.root;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import java.util.HashMap;
+import java.util.Map;
+import org.muster.core.query.Outcome;
+import org.muster.core.query.Progress;
+import org.muster.core.query.Query;
+import org.muster.protocol.dataflow.context.Context;
+import org.muster.protocol.dataflow.context.Counters.Counter;
+import org.muster.protocol.dataflow.seams.Archive;
+import org.muster.protocol.dataflow.wire.ProgressRequest;
+import org.muster.protocol.dataflow.wire.Promise;
+import org.muster.protocol.dataflow.wire.RunRequest;
+import org.muster.protocol.overlay.Responder;
+import org.muster.protocol.overlay.SoftTable;
+
+/** The queries that this peer leads. It decides whether to take one on, and passes calls to it. */
+public final class Roots {
+  private static final int MOST_ROOTS = 512;
+  private static final long OUTCOME_KEPT_MILLIS = 8_000;
+
+  private static final Outcome UNSOUND_QUERY =
+      Outcome.newBuilder().setFailure("The query is malformed, or not signed by a member.").build();
+
+  public static final Outcome OVERLOADED =
+      Outcome.newBuilder()
+          .setOverloaded(
+              "The pact has more queries than it can finish by this deadline. Try again shortly.")
+          .build();
+
+  private final Context context;
+  private final Archive archive;
+  private final Map<Long, Root> rootsByKey = new HashMap<>();
+
+  /** By signature. If a reply is lost, running the query again would often be too late. */
+  private final SoftTable<ByteString, Outcome> outcomes;
+
+  public Roots(Context context, Archive archive) {
+    this.context = context;
+    this.archive = archive;
+    this.outcomes = new SoftTable<>(context.loop(), _ -> {});
+  }
+
+  public int size() {
+    return rootsByKey.size();
+  }
+
+  public void run(RunRequest request, Responder<Outcome> responder) {
+    context
+        .signatures()
+        .open(request.getQuery(), responder, UNSOUND_QUERY)
+        .ifPresent(query -> consider(query, aged(request, responder.ageMillis()), responder));
+  }
+
+  public void promised(Promise promise, Responder<Empty> sender) {
+    Root root = rootsByKey.get(promise.getKey());
+    if (root != null) {
+      root.promised(sender.caller(), promise.getSeal());
+    }
+    sender.reply(Empty.getDefaultInstance());
+  }
+
+  public void progress(ProgressRequest request, Responder<Progress> responder) {
+    Root root = rootsByKey.get(request.getKey());
+    if (root == null) {
+      responder.putOff();
+    } else {
+      responder.reply(root.progress());
+    }
+  }
+
+  private void consider(Query query, RunRequest request, Responder<Outcome> responder) {
+    Outcome known = outcomes.get(request.getQuery().getSignature());
+    if (!responder.caller().equals(query.getAskingSite())) {
+      responder.reply(UNSOUND_QUERY);
+    } else if (known != null && (request.getMayResign() || !known.getRefusal().getResigned())) {
+      responder.reply(known);
+    } else if (rootsByKey.containsKey(query.getKey())) {
+      responder.putOff();
+    } else if (request.getMayResign()
+        && context.admission().isItselfTooFarBehind(request.getRemainingMillis())) {
+      responder.reply(Root.RESIGNATION);
+    } else if (rootsByKey.size() >= MOST_ROOTS
+        || (!request.getResumed()
+            && !context.admission().admits(query, request.getRemainingMillis()))) {
+      context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);
+      responder.reply(OVERLOADED);
+    } else {
+      start(query, request, responder);
+    }
+  }
+
+  private void start(Query query, RunRequest request, Responder<Outcome> responder) {
+    long key = query.getKey();
+    ByteString signature = request.getQuery().getSignature();
+    Root root =
+        new Root(
+            context,
+            archive,
+            query,
+            request,
+            outcome -> {
+              rootsByKey.remove(key);
+              if (!outcome.getRefusal().getResigned()) {
+                context.admission().tellOfEnd(query, outcome.hasAnswer());
+              }
+              if (outcomes.size() < MOST_ROOTS) {
+                outcomes.put(signature, outcome, OUTCOME_KEPT_MILLIS);
+              }
+              responder.reply(outcome);
+            });
+    rootsByKey.put(key, root);
+    responder.onAbandoned(
+        () -> {
+          rootsByKey.remove(key);
+          root.cancel();
+          context.admission().tellOfEnd(query, false);
+        });
+    root.start();
+  }
+
+  private static RunRequest aged(RunRequest request, long ageMillis) {
+    return request.toBuilder().setRemainingMillis(request.getRemainingMillis() - ageMillis).build();
+  }
+}

@@ -1,0 +1,108 @@
+package org.muster.protocol.membership;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.muster.core.roster.Member;
+import org.muster.core.runtime.SharedRounds;
+import org.muster.protocol.membership.Gathering.Patience;
+import org.muster.protocol.membership.Summoning.Candidates;
+import org.muster.protocol.membership.Summoning.Waiter;
+import org.muster.protocol.overlay.Cells;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.overlay.Procedure;
+import org.muster.protocol.overlay.Vigilance;
+
+/** Holds a roll call of the whole pact, through one {@link Delegate} in each cell. */
+final class Convener {
+  static final Procedure<Summons, Tally> CONVENE =
+      new Procedure<>("roll.convene", Summons.parser(), Tally.parser(), Vigilance.NORMAL);
+
+  /** Its owners keep links to one another, so a roll call dials nobody. */
+  static final int TRACK = 0;
+
+  /** In one round. Later rounds skip the suspected, and so get further down the ranks. */
+  private static final int DELEGATES_TRIED = 3;
+
+  private static final long HOPELESS_GAP_MILLIS = 30_000;
+  private static final Patience PACT_PATIENCE = new Patience(5_000, Attempt.LONGEST_MILLIS);
+
+  private final Overlay overlay;
+  private final Gossip gossip;
+  private final Summoning summoning;
+  private final SharedRounds<Waiter<Tally>> rounds = new SharedRounds<>(this::callPact);
+  private long pactCalledAt;
+
+  Convener(Overlay overlay, Gossip gossip, Summoning summoning) {
+    this.overlay = overlay;
+    this.gossip = gossip;
+    this.summoning = summoning;
+    this.pactCalledAt = overlay.loop().now();
+  }
+
+  void join(Waiter<Tally> waiter) {
+    rounds.join(waiter);
+  }
+
+  private void callPact(List<Waiter<Tally>> waiters, Runnable finished) {
+    Cells cells = Cells.of(overlay.roster());
+    Tally sample = sampleOwnCell(cells);
+    if (isHopeless(sample)) {
+      waiters.forEach(waiter -> waiter.responder().reply(sample));
+      finished.run();
+      return;
+    }
+    pactCalledAt = overlay.loop().now();
+    Summons summons = summoning.summonsFor(waiters);
+    List<Gathering.Party> parties = new ArrayList<>();
+    for (int cell = 0; cell < cells.count(); cell++) {
+      Stream<Member> delegates =
+          cells.ranked(TRACK, cell).stream()
+              .filter(member -> summoning.seemsAlive(member.site()))
+              .sorted(Comparator.comparing(member -> summoning.wasOverdue(member.site())));
+      parties.add(
+          new Candidates(
+              delegates.limit(DELEGATES_TRIED).iterator(),
+              summons.toBuilder().setCellBits(cells.bits()).setCell(cell).build()));
+    }
+    Consumer<Attendance> report =
+        attendance -> {
+          Quorum quorum = new Quorum(overlay.roster(), attendance);
+          for (Waiter<Tally> waiter : waiters) {
+            waiter
+                .responder()
+                .reply(
+                    quorum
+                        .tallyFor(waiter.responder().caller())
+                        .setDigest(gossip.digest())
+                        .build());
+          }
+          finished.run();
+        };
+    summoning.gathering(Delegate.CALL_CELL, report).start(parties, PACT_PATIENCE);
+  }
+
+  /**
+   * A large cell is a fair sample of the pact. While it is mostly down, as when the pact is just
+   * starting, rounds would only dial one dead delegate after another. A sample can mislead, though,
+   * so a round is still held now and then.
+   */
+  private boolean isHopeless(Tally sample) {
+    return sample.getAnswered() + sample.getSilent() >= Summoning.FAIR_SAMPLE
+        && sample.getSilent() > 2 * sample.getAnswered()
+        && overlay.loop().now() - pactCalledAt < HOPELESS_GAP_MILLIS;
+  }
+
+  private Tally sampleOwnCell(Cells cells) {
+    List<Member> mates = cells.members(cells.cellOf(summoning.ownId()));
+    int linked =
+        (int) mates.stream().map(Member::site).filter(overlay.liveness()::isLinked).count();
+    return Tally.newBuilder()
+        .setAnswered(linked)
+        .setSilent(mates.size() - linked)
+        .setDigest(gossip.digest())
+        .build();
+  }
+}

@@ -1,0 +1,78 @@
+package org.muster.protocol.membership;
+
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.muster.core.roster.Member;
+import org.muster.core.roster.Roster;
+import org.muster.core.roster.SiteRecords;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.overlay.Procedure;
+import org.muster.protocol.overlay.Responder;
+
+/** What conveners and delegates share: making a summons, sending it out, and whom not to ask. */
+final class Summoning {
+  /** A cell of so many says how the whole pact is doing. */
+  static final int FAIR_SAMPLE = 16;
+
+  private static final long PASSED_OVER_MILLIS = 600_000;
+
+  record Waiter<R>(Summons summons, Responder<R> responder) {}
+
+  record Candidates(Iterator<Member> members, Summons summons) implements Gathering.Party {
+    @Override
+    public Optional<String> nextSite() {
+      return members.hasNext() ? Optional.of(members.next().site()) : Optional.empty();
+    }
+  }
+
+  private final Overlay overlay;
+  private final Gossip gossip;
+
+  /** A site that keeps its link up and never replies is not suspected, but must not lead again. */
+  private final Map<String, Long> overdueAt = new HashMap<>();
+
+  Summoning(Overlay overlay, Gossip gossip) {
+    this.overlay = overlay;
+    this.gossip = gossip;
+  }
+
+  Gathering gathering(Procedure<Summons, Attendance> procedure, Consumer<Attendance> report) {
+    return new Gathering(overlay, gossip, procedure, this::noteOverdue, report);
+  }
+
+  /** Carries this peer's newest records of every site that any of the waiters named. */
+  <R> Summons summonsFor(List<Waiter<R>> waiters) {
+    Roster roster = overlay.roster();
+    return Summons.newBuilder()
+        .setDigest(gossip.digest())
+        .addAllRecords(
+            waiters.stream()
+                .flatMap(waiter -> waiter.summons().getRecordsList().stream())
+                .map(SiteRecords::getSite)
+                .distinct()
+                .flatMap(site -> roster.recordsOf(site).stream())
+                .toList())
+        .build();
+  }
+
+  boolean seemsAlive(String site) {
+    return !overlay.liveness().suspects(site);
+  }
+
+  void noteOverdue(String site) {
+    overdueAt.put(site, overlay.loop().now());
+  }
+
+  boolean wasOverdue(String site) {
+    Long at = overdueAt.get(site);
+    return at != null && overlay.loop().now() - at < PASSED_OVER_MILLIS;
+  }
+
+  long ownId() {
+    return Member.idOf(overlay.self());
+  }
+}
