@@ -2,15 +2,8 @@ package org.muster.data.engine;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.WeakHashMap;
-import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
@@ -22,28 +15,15 @@ import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
-import org.muster.data.engine.duckdb.AddedFunctions;
-import org.muster.data.engine.duckdb.Interruption;
-import org.muster.data.engine.duckdb.Workspace;
-import org.muster.data.engine.rows.QueryException;
 import org.muster.data.engine.rows.differences.Differences;
 import org.muster.data.engine.rows.differences.Restoration;
 import org.muster.data.engine.run.Computation;
-import org.muster.data.engine.run.SiteData;
 import org.muster.data.store.SiteStore;
-import org.muster.data.store.Snapshot;
 import org.muster.protocol.dataflow.seams.Computed;
 import org.muster.protocol.dataflow.seams.Engine;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** One peer's engine. It hands each step to the workers, and says whose fault a failure is. */
+/** One peer's engine. It hands each step to the workers, as a {@link Task}. */
 public final class DuckDbEngine implements Engine {
-  private static final Logger LOG = LoggerFactory.getLogger(DuckDbEngine.class);
-  private static final String OVERLOADED = "too much work is waiting";
-
-  private static final String SNAPSHOT_GONE = "This site no longer holds that snapshot.";
-
   /** As a place in the queue: issued before any real query. */
   private static final Query AHEAD_OF_ALL = Query.getDefaultInstance();
 
@@ -51,21 +31,16 @@ public final class DuckDbEngine implements Engine {
     T compute(Computation computation) throws SQLException, IOException;
   }
 
-  private interface Calculation<T> {
-    T compute(Workspace workspace, Interruption interruption) throws SQLException, IOException;
-  }
-
   private final Loop loop;
   private final Workers workers;
-  private final SiteStore store;
-  private final SiteProfile profile;
-  private final Set<Connection> equipped = Collections.newSetFromMap(new WeakHashMap<>());
+  private final String site;
+  private final Contributions contributions;
 
   public DuckDbEngine(Loop loop, Workers workers, SiteStore store, SiteProfile profile) {
     this.loop = loop;
     this.workers = workers;
-    this.store = store;
-    this.profile = profile;
+    this.site = profile.site();
+    this.contributions = new Contributions(store, profile, workers.memory());
   }
 
   @Override
@@ -79,7 +54,7 @@ public final class DuckDbEngine implements Engine {
         query,
         computation -> {
           started.run();
-          return contribution(query, computation);
+          return contributions.ofNewest(query, computation);
         },
         (Computed<Contribution> computed) ->
             done.accept(
@@ -88,8 +63,8 @@ public final class DuckDbEngine implements Engine {
                   case Computed.QueryFault(String message) ->
                       Contribution.newBuilder().setFailure(message).build();
                   case Computed.PeerFault(String message) ->
-                      absent(
-                          message.equals(OVERLOADED)
+                      Contributions.absent(
+                          message.equals(Task.OVERLOADED)
                               ? MissingSite.Reason.OVERLOADED
                               : MissingSite.Reason.FAILED);
                 }));
@@ -97,14 +72,7 @@ public final class DuckDbEngine implements Engine {
 
   /** Computes a contribution again, from an earlier snapshot. May be called from any thread. */
   public void replay(Query query, CoveredSite earlier, Consumer<Computed<Contribution.Rows>> done) {
-    Step<Contribution.Rows> step =
-        computation -> {
-          Optional<Snapshot> pinned = store.pin(earlier);
-          try (Snapshot snapshot = pinned.orElseThrow(() -> new QueryException(SNAPSHOT_GONE))) {
-            return rows(snapshot, computation);
-          }
-        };
-    var _ = submit(query, step, done);
+    var _ = submit(query, computation -> contributions.ofEarlier(earlier, computation), done);
   }
 
   @Override
@@ -151,52 +119,6 @@ public final class DuckDbEngine implements Engine {
     return workers.backlogMillis();
   }
 
-  private Contribution contribution(Query query, Computation computation)
-      throws SQLException, IOException {
-    try (Snapshot snapshot = store.pin()) {
-      if (isStale(snapshot.covered(), query)) {
-        return absent(MissingSite.Reason.STALE);
-      }
-      return Contribution.newBuilder().setRows(rows(snapshot, computation)).build();
-    }
-  }
-
-  private Contribution.Rows rows(Snapshot snapshot, Computation computation) throws SQLException {
-    equip(snapshot.connection());
-    Bundle bundle =
-        computation.contribute(
-            new SiteData(
-                profile.site(),
-                profile.kind(),
-                profile.region(),
-                store,
-                snapshot,
-                workers.memory()));
-    return Contribution.Rows.newBuilder().setSnapshot(snapshot.covered()).setBundle(bundle).build();
-  }
-
-  private synchronized void equip(Connection connection) throws SQLException {
-    if (equipped.add(connection)) {
-      try (Statement statement = connection.createStatement()) {
-        statement.execute("SELECT finite(NULL)");
-      } catch (SQLException missing) {
-        AddedFunctions.register(connection);
-      }
-    }
-  }
-
-  /** A site with no record at all cannot show that it is up to date. */
-  private static boolean isStale(CoveredSite snapshot, Query query) {
-    return query.getTerms().hasMaxLagMillis()
-        && (!snapshot.hasNewestRecordMillis()
-            || query.getAsOfMillis() - snapshot.getNewestRecordMillis()
-                > query.getTerms().getMaxLagMillis());
-  }
-
-  private static Contribution absent(MissingSite.Reason reason) {
-    return Contribution.newBuilder().setAbsent(reason).build();
-  }
-
   private <T> Cancellable submit(Query query, Step<T> step, Consumer<Computed<T>> done) {
     return queue(
         query,
@@ -206,56 +128,12 @@ public final class DuckDbEngine implements Engine {
   }
 
   private <T> Cancellable queue(
-      Query query, Calculation<T> calculation, Consumer<Computed<T>> done) {
-    Task<T> task = new Task<>(calculation, done);
+      Query query, Task.Calculation<T> calculation, Consumer<Computed<T>> done) {
+    Task<T> task = new Task<>(loop, site, calculation, done);
     Cancellable queued = workers.submit(query, task);
     return () -> {
-      task.cancelled = true;
+      task.cancel();
       queued.cancel();
     };
-  }
-
-  private final class Task<T> implements Workers.Work {
-    private final Calculation<T> calculation;
-    private final Consumer<Computed<T>> done;
-
-    /** Only the loop touches it. */
-    private boolean cancelled;
-
-    Task(Calculation<T> calculation, Consumer<Computed<T>> done) {
-      this.calculation = calculation;
-      this.done = done;
-    }
-
-    @Override
-    public void run(Workspace workspace, Interruption interruption) {
-      try {
-        deliver(new Computed.Value<>(calculation.compute(workspace, interruption)));
-      } catch (QueryException e) {
-        deliver(new Computed.QueryFault<>(String.valueOf(e.getMessage())));
-      } catch (CancellationException e) {
-        deliver(new Computed.PeerFault<>("the work was stopped"));
-      } catch (SQLException | IOException | RuntimeException | VirtualMachineError e) {
-        LOG.warn("{} could not do its part of a query: {}", profile.site(), e.toString());
-        LOG.debug("The failure in full", e);
-        // After some errors a database refuses all further statements.
-        workspace.close();
-        deliver(new Computed.PeerFault<>(e.toString()));
-      }
-    }
-
-    @Override
-    public void shed() {
-      deliver(new Computed.PeerFault<>(OVERLOADED));
-    }
-
-    private void deliver(Computed<T> computed) {
-      loop.execute(
-          () -> {
-            if (!cancelled) {
-              done.accept(computed);
-            }
-          });
-    }
   }
 }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.muster.site.postgres.PreparedStatements.Prepared;
 import org.muster.site.postgres.statement.Interpreter;
 import org.muster.site.postgres.statement.ParameterLiterals;
 import org.muster.site.postgres.statement.Result;
@@ -22,17 +23,12 @@ import org.muster.site.postgres.wire.ValueType;
 
 /** The simple and the extended query protocol, with a client that has logged in. */
 final class Conversation {
-  private static final int MOST_STATEMENTS = 1_024;
   private static final int MOST_PORTALS = 16;
   private static final int MOST_CHARACTERS = 256 << 10;
-  private static final int MOST_PREPARED_CHARACTERS = 4 << 20;
-
-  /** A parameter's type is 0 where the client left it open. Kept as text: tokens are bulky. */
-  private record Prepared(String sql, List<Integer> types) {}
 
   private final Interpreter interpreter;
   private final Outgoing output;
-  private final Map<String, Prepared> statements = new HashMap<>();
+  private final PreparedStatements statements = new PreparedStatements();
   private final Map<String, Portal> portals = new HashMap<>();
 
   /** After an error in the extended protocol, all is passed over until the next Sync. */
@@ -107,21 +103,13 @@ final class Conversation {
     for (int count = statement.parameterCount(); types.size() < count; ) {
       types.add(0);
     }
-    statements.remove(name);
-    long held =
-        statements.values().stream()
-            .mapToLong(one -> one.sql().length() + one.types().size())
-            .sum();
-    if (statements.size() >= MOST_STATEMENTS || held > MOST_PREPARED_CHARACTERS) {
-      throw new SqlError(State.OVER_LIMIT, "This connection has too many prepared statements.");
-    }
     statements.put(name, new Prepared(statement.toString(), types));
     output.signal(Signal.PARSED);
   }
 
   private void bind(Incoming message) throws IOException, SqlError {
     String name = message.text();
-    Prepared prepared = statement(message.text());
+    Prepared prepared = statements.get(message.text());
     Formats formats = message.formats();
     if (message.int16() != prepared.types().size()) {
       throw new SqlError(
@@ -149,7 +137,7 @@ final class Conversation {
       sendFields(portal.statement.isEmpty() ? List.of() : portal.result().fields(), portal.formats);
       return;
     }
-    Prepared prepared = statement(name);
+    Prepared prepared = statements.get(name);
     SqlText statement =
         new SqlText(prepared.sql())
             .bind(prepared.types().stream().map(ParameterLiterals::nullOf).toList());
@@ -168,16 +156,12 @@ final class Conversation {
   }
 
   private void close(char kind, String name) throws IOException {
-    (kind == 'P' ? portals : statements).remove(name);
-    output.signal(Signal.CLOSED);
-  }
-
-  private Prepared statement(String name) throws SqlError {
-    Prepared prepared = statements.get(name);
-    if (prepared == null) {
-      throw new SqlError(State.UNKNOWN_STATEMENT, "No statement \"" + name + "\" is prepared.");
+    if (kind == 'P') {
+      portals.remove(name);
+    } else {
+      statements.removeIf(name::equals);
     }
-    return prepared;
+    output.signal(Signal.CLOSED);
   }
 
   private Portal portal(String name) throws SqlError {
@@ -214,7 +198,7 @@ final class Conversation {
     Result result() throws IOException, SqlError {
       if (result == null) {
         result = interpreter.run(statement);
-        statements.keySet().removeIf(statement::deallocates);
+        statements.removeIf(statement::deallocates);
         if (result.notice().isPresent()) {
           output.notice(result.notice().get());
         }

@@ -1,44 +1,27 @@
 package org.muster.data.engine.duckdb;
 
-import static org.duckdb.DuckDBColumnType.BIGINT;
 import static org.duckdb.DuckDBColumnType.BOOLEAN;
-import static org.duckdb.DuckDBColumnType.DOUBLE;
 import static org.duckdb.DuckDBColumnType.INTEGER;
 import static org.duckdb.DuckDBColumnType.UBIGINT;
 import static org.duckdb.DuckDBColumnType.UTINYINT;
 import static org.duckdb.DuckDBColumnType.VARCHAR;
+import static org.muster.data.engine.duckdb.ValueFunctions.scalar;
 
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.DateTimeException;
 import java.util.List;
-import java.util.function.Function;
-import java.util.function.ToLongFunction;
-import java.util.function.UnaryOperator;
 import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBDataChunkReader;
 import org.duckdb.DuckDBFunctions;
-import org.duckdb.DuckDBScalarFunctionBuilder;
 import org.duckdb.DuckDBWritableVector;
-import org.muster.core.schema.IntervalText;
-import org.muster.core.schema.IpAddress;
-import org.muster.core.schema.IpNetwork;
-import org.muster.core.schema.TimeText;
 import org.muster.data.engine.rows.Field;
-import org.muster.data.engine.rows.JsonRows;
-import org.muster.data.engine.rows.Numerics;
-import org.muster.data.engine.rows.QueryException;
 import org.muster.data.engine.rows.Rows;
 import org.muster.data.engine.rows.Vector;
 
-/** The functions that our statements call and DuckDB does not have. */
+/**
+ * The functions by which our statements take rows in and give them out, and {@link ValueFunctions}.
+ */
 public final class AddedFunctions {
-  private interface RowFunction {
-    void apply(DuckDBDataChunkReader arguments, int row, DuckDBWritableVector result);
-  }
-
   private AddedFunctions() {}
 
   /** Once for each database. */
@@ -63,34 +46,7 @@ public final class AddedFunctions {
       siteName.withVolatile().withVectorizedFunction(AddedFunctions::siteName).register(connection);
       listed.withVolatile().withVectorizedFunction(AddedFunctions::listed).register(connection);
     }
-    rowWise(connection, scalar("finite", DOUBLE, DOUBLE), AddedFunctions::finite);
-    rowWise(
-        connection,
-        scalar("quotient_digits", VARCHAR, VARCHAR, VARCHAR),
-        (arguments, row, result) ->
-            result.setString(
-                row,
-                Numerics.divide(number(arguments, 0, row), number(arguments, 1, row))
-                    .toPlainString()));
-    spread(connection, "variance_digits", variance -> variance);
-    spread(connection, "deviation_digits", Numerics::root);
-    rowWise(
-        connection,
-        scalar("address_text", VARCHAR, UTINYINT, UBIGINT, UBIGINT),
-        AddedFunctions::addressText);
-    rowWise(
-        connection,
-        scalar("interval_text", VARCHAR, BIGINT),
-        (arguments, row, result) ->
-            result.setString(row, JsonRows.interval(arguments.vector(0).getLong(row))));
-    rowWise(
-        connection,
-        scalar("address_part", UBIGINT, VARCHAR, INTEGER),
-        part(text -> IpNetwork.holding(IpAddress.parse(text), IpAddress.parse(text).width())));
-    rowWise(connection, scalar("network_part", UBIGINT, VARCHAR, INTEGER), part(IpNetwork::parse));
-    reader(connection, "read_date", TimeText::date);
-    reader(connection, "read_timestamp", TimeText::timestamp);
-    reader(connection, "read_interval", IntervalText::parse);
+    ValueFunctions.register(connection);
   }
 
   private static void emit(DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
@@ -120,119 +76,5 @@ public final class AddedFunctions {
       Vector held = Execution.current().networkSet(arguments.vector(0).getInt(0)).holds(addresses);
       VectorMemory.write(held, 0, held.size(), result, 0);
     }
-  }
-
-  private static void finite(
-      DuckDBDataChunkReader arguments, int row, DuckDBWritableVector result) {
-    double value = arguments.vector(0).getDouble(row);
-    if (Double.isNaN(value)) {
-      throw new QueryException("the result is not a real number");
-    }
-    if (Double.isInfinite(value)) {
-      throw new QueryException("value out of range: overflow");
-    }
-    result.setDouble(row, value);
-  }
-
-  private static void spread(Connection connection, String name, UnaryOperator<BigDecimal> finish)
-      throws SQLException {
-    rowWise(
-        connection,
-        scalar(name, VARCHAR, BIGINT, BIGINT, VARCHAR, VARCHAR, VARCHAR, VARCHAR, INTEGER),
-        (arguments, row, result) -> {
-          int scale = arguments.vector(6).getInt(row);
-          if (scale < 0 || scale > Numerics.MAX_SCALE) {
-            throw QueryException.invalidPlan("a scale that no number has");
-          }
-          BigDecimal squares =
-              Numerics.joinSquares(
-                  number(arguments, 3, row), number(arguments, 4, row), number(arguments, 5, row));
-          BigDecimal variance =
-              Numerics.variance(
-                  arguments.vector(0).getLong(row),
-                  arguments.vector(1).getLong(row),
-                  number(arguments, 2, row).movePointLeft(scale),
-                  squares.movePointLeft(2 * scale));
-          result.setString(row, finish.apply(variance).toPlainString());
-        });
-  }
-
-  private static void reader(Connection connection, String name, ToLongFunction<String> read)
-      throws SQLException {
-    rowWise(
-        connection,
-        scalar(name, BIGINT, VARCHAR),
-        (arguments, row, result) ->
-            result.setLong(row, read.applyAsLong(arguments.vector(0).getString(row))));
-  }
-
-  private static BigDecimal number(DuckDBDataChunkReader arguments, int position, int row) {
-    return Numerics.parse(arguments.vector(position).getString(row));
-  }
-
-  private static void addressText(
-      DuckDBDataChunkReader arguments, int row, DuckDBWritableVector result) {
-    IpAddress address =
-        new IpAddress(
-            arguments.vector(0).getUint8(row),
-            arguments.vector(1).getUint64(row).longValue(),
-            arguments.vector(2).getUint64(row).longValue());
-    result.setString(row, address.toString());
-  }
-
-  private static RowFunction part(Function<String, IpNetwork> parser) {
-    return (arguments, row, result) -> {
-      IpNetwork network = parser.apply(arguments.vector(0).getString(row));
-      IpAddress address = network.address();
-      long[] parts = {address.family(), address.high(), address.low(), network.bits()};
-      long part = parts[arguments.vector(1).getInt(row)];
-      result.setUint64(row, new BigInteger(Long.toUnsignedString(part)));
-    };
-  }
-
-  private static DuckDBScalarFunctionBuilder scalar(
-      String name, DuckDBColumnType result, DuckDBColumnType... parameters) throws SQLException {
-    return DuckDBFunctions.scalarFunction()
-        .withName(name)
-        .withParameters(parameters)
-        .withReturnType(result);
-  }
-
-  /** The result is NULL where any argument is. */
-  private static void rowWise(
-      Connection connection, DuckDBScalarFunctionBuilder builder, RowFunction function)
-      throws SQLException {
-    try (builder) {
-      builder
-          .withVectorizedFunction(
-              (arguments, result) ->
-                  Execution.current().inFunction(() -> applyToRows(function, arguments, result)))
-          .register(connection);
-    }
-  }
-
-  private static boolean anyNull(DuckDBDataChunkReader arguments, int row) {
-    for (int position = 0; position < arguments.columnCount(); position++) {
-      if (arguments.vector(position).isNull(row)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private static boolean applyToRows(
-      RowFunction function, DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
-    for (int row = 0; row < arguments.rowCount(); row++) {
-      if (anyNull(arguments, row)) {
-        result.setNull(row);
-        continue;
-      }
-      try {
-        function.apply(arguments, row, result);
-      } catch (IllegalArgumentException | DateTimeException e) {
-        throw new QueryException(String.valueOf(e.getMessage()));
-      }
-    }
-    return true;
   }
 }

@@ -7,17 +7,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.muster.core.plan.Table;
 import org.muster.data.ingest.DropReason;
 import org.muster.data.ingest.MalformedException;
 import org.muster.data.ingest.lines.LineParser;
-import org.muster.data.store.Bookmark;
-import org.muster.data.store.LogBatch;
 import org.muster.data.store.SiteStore;
 
 /**
@@ -29,14 +25,13 @@ import org.muster.data.store.SiteStore;
 final class FileFollower implements Closeable {
   private static final int LINES_PER_BATCH = 25_000;
   private static final int BYTES_PER_BATCH = 8 << 20;
-  private static final int FINISHED_FILES_REMEMBERED = 8;
 
   private final Path live;
   private final Supplier<LineParser> parsers;
-  private final SiteStore store;
   private final SourceStatus status;
   private final Duration quietTime;
   private final Rotations rotations;
+  private final Positions positions;
   private @Nullable Reading reading;
   private @Nullable Position betweenFiles;
 
@@ -65,10 +60,10 @@ final class FileFollower implements Closeable {
       Duration quietTime) {
     this.live = live;
     this.parsers = parsers;
-    this.store = store;
     this.status = status;
     this.quietTime = quietTime;
     rotations = new Rotations(live);
+    positions = new Positions(live, rotations, store, status);
   }
 
   /** Stores one batch at most. Returns true if there may be more to read at once. */
@@ -96,7 +91,7 @@ final class FileFollower implements Closeable {
   }
 
   private @Nullable Reading open() throws IOException {
-    Position position = betweenFiles != null ? betweenFiles : committedPosition();
+    Position position = betweenFiles != null ? betweenFiles : positions.committed();
     Optional<FileStart> liveStart =
         Files.exists(live) ? Optional.of(FileStart.of(live)) : Optional.empty();
     if (position.hasFile()) {
@@ -112,8 +107,8 @@ final class FileFollower implements Closeable {
       status.malformed(
           live + ":" + position.getLines(),
           new MalformedException(DropReason.TRUNCATED, "the file is gone, with any later lines"));
-      position = finished(position);
-      commit(new RowList(status), position);
+      position = positions.finished(position);
+      positions.commit(new RowList(status), position);
     }
     betweenFiles = position;
     Optional<Rotations.Rotated> unread = rotations.nextUnread(position, liveStart);
@@ -160,12 +155,12 @@ final class FileFollower implements Closeable {
             .setHeader(current.parser.header().orElse(""))
             .build();
     if (ending && atEnd) {
-      commit(batch, finished(position));
+      positions.commit(batch, positions.finished(position));
       close();
       return true;
     }
     if (!batch.rows.isEmpty()) {
-      commit(batch, position);
+      positions.commit(batch, position);
     }
     return !atEnd;
   }
@@ -210,38 +205,5 @@ final class FileFollower implements Closeable {
       current.parser.accept(line, place, batch);
     }
     return batch;
-  }
-
-  /** Files that are forgotten fall behind the horizon, so they are still never read again. */
-  private Position finished(Position position) throws IOException {
-    List<Fingerprint> finished = new ArrayList<>(position.getFinishedList());
-    finished.add(position.getFile());
-    long horizon = position.getHorizonMillis();
-    if (finished.size() > FINISHED_FILES_REMEMBERED) {
-      Optional<Rotations.Rotated> forgotten = rotations.find(finished.removeFirst());
-      horizon = Math.max(horizon, forgotten.map(file -> file.modifiedMillis() + 1).orElse(0L));
-    }
-    return Position.newBuilder().addAllFinished(finished).setHorizonMillis(horizon).build();
-  }
-
-  private Position committedPosition() throws IOException {
-    Optional<String> saved = store.position(sourceName());
-    if (saved.isPresent()) {
-      return Position.parseFrom(Base64.getDecoder().decode(saved.get()));
-    }
-    Position first = Position.newBuilder().setHorizonMillis(rotations.horizonMillis()).build();
-    commit(new RowList(status), first);
-    return first;
-  }
-
-  private void commit(RowList batch, Position position) throws IOException {
-    Table table = batch.rows.isEmpty() ? Table.FLOWS : batch.rows.getFirst().table();
-    String text = Base64.getEncoder().encodeToString(position.toByteArray());
-    store.append(LogBatch.of(table, batch.rows).withBookmark(new Bookmark(sourceName(), text)));
-    status.tally().addStored(batch.rows.size());
-  }
-
-  private String sourceName() {
-    return "file " + live;
   }
 }

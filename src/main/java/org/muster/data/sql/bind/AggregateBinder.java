@@ -69,7 +69,7 @@ final class AggregateBinder {
     List<Syntax> children = call.children("children");
     distinct = call.flag("distinct");
     boolean countsRows =
-        name.equals("count") && children.size() == 1 && TermBinder.isRow(children.getFirst());
+        name.equals("count") && children.size() == 1 && ComparisonBinder.isRow(children.getFirst());
     List<Term> terms =
         binder.bindAll(countsRows ? children.getFirst().children("children") : children);
     int most = countsRows ? terms.size() : arity(name);

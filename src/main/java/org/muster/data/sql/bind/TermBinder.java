@@ -1,12 +1,7 @@
 package org.muster.data.sql.bind;
 
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Call.Operator;
 import org.muster.data.sql.decorrelate.Decorrelation;
@@ -20,23 +15,12 @@ import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
 import org.muster.data.sql.tree.Variable;
-import org.muster.data.sql.typing.Comparisons;
 import org.muster.data.sql.typing.Conversions;
 
 /**
  * Binds expressions. Subqueries, aggregates and windows are allowed where they have a collector.
  */
 final class TermBinder {
-  private static final Map<String, Operator> COMPARISONS =
-      ImmutableMap.of(
-          "COMPARE_EQUAL", Operator.EQUAL,
-          "COMPARE_NOTEQUAL", Operator.NOT_EQUAL,
-          "COMPARE_LESSTHAN", Operator.LESS,
-          "COMPARE_LESSTHANOREQUALTO", Operator.LESS_OR_EQUAL,
-          "COMPARE_GREATERTHAN", Operator.GREATER,
-          "COMPARE_GREATERTHANOREQUALTO", Operator.GREATER_OR_EQUAL,
-          "COMPARE_NOT_DISTINCT_FROM", Operator.IS_NOT_DISTINCT_FROM);
-
   private final NameScope scope;
   private final @Nullable Subqueries subqueries;
   private final @Nullable Grouping grouping;
@@ -74,23 +58,22 @@ final class TermBinder {
     return scope;
   }
 
+  Subqueries subqueries() {
+    return allowed(subqueries, "a subquery");
+  }
+
   Term bind(Syntax syntax) {
     try {
       return switch (syntax.text("class")) {
         case "CONSTANT" -> LiteralBinder.read(syntax);
         case "COLUMN_REF" -> column(syntax.texts("column_names"));
         case "CAST" -> CastBinder.bind(syntax, this);
-        case "COMPARISON" -> comparison(syntax);
+        case "COMPARISON" -> comparisons().comparison(syntax);
         case "CONJUNCTION" -> {
           List<Term> parts = syntax.children("children").stream().map(this::condition).toList();
           yield syntax.is("type", "CONJUNCTION_AND") ? Terms.and(parts) : Terms.or(parts);
         }
-        case "BETWEEN" -> {
-          Term input = bind(syntax.child("input"));
-          yield Terms.and(
-              Comparisons.compare(Operator.GREATER_OR_EQUAL, input, bind(syntax.child("lower"))),
-              Comparisons.compare(Operator.LESS_OR_EQUAL, input, bind(syntax.child("upper"))));
-        }
+        case "BETWEEN" -> comparisons().between(syntax);
         case "CASE" -> cases(syntax);
         case "OPERATOR" -> operator(syntax);
         case "FUNCTION" -> function(syntax);
@@ -160,22 +143,6 @@ final class TermBinder {
     return scope.owns(column) ? column : Decorrelation.outerReference(column);
   }
 
-  private Term comparison(Syntax syntax) {
-    boolean negated = syntax.is("type", "COMPARE_DISTINCT_FROM");
-    Operator operator = negated ? Operator.IS_NOT_DISTINCT_FROM : comparisonOf(syntax.text("type"));
-    Term result =
-        Comparisons.compareRows(operator, row(syntax.child("left")), row(syntax.child("right")));
-    return negated ? Terms.not(result) : result;
-  }
-
-  private List<Term> row(Syntax syntax) {
-    return bindAll(isRow(syntax) ? syntax.children("children") : List.of(syntax));
-  }
-
-  static boolean isRow(Syntax syntax) {
-    return syntax.is("function_name", "row");
-  }
-
   private Term cases(Syntax syntax) {
     List<Syntax> checks = syntax.children("case_checks");
     List<Term> values = new ArrayList<>();
@@ -197,8 +164,8 @@ final class TermBinder {
       case "OPERATOR_NOT" -> Terms.not(condition(children.getFirst()));
       case "OPERATOR_IS_NULL" -> Terms.isNull(Conversions.settle(bind(children.getFirst())));
       case "OPERATOR_IS_NOT_NULL" -> Terms.isNotNull(Conversions.settle(bind(children.getFirst())));
-      case "COMPARE_IN" -> in(children);
-      case "COMPARE_NOT_IN" -> Terms.not(in(children));
+      case "COMPARE_IN" -> comparisons().in(children);
+      case "COMPARE_NOT_IN" -> Terms.not(comparisons().in(children));
       case "OPERATOR_COALESCE" -> {
         List<Term> values = Conversions.unify(bindAll(children));
         yield Apply.of(Operator.COALESCE, values.getFirst().type(), values);
@@ -210,18 +177,6 @@ final class TermBinder {
     };
   }
 
-  private Term in(List<Syntax> children) {
-    List<Term> sought = row(children.getFirst());
-    List<Syntax> candidates = children.subList(1, children.size());
-    if (sought.size() == 1) {
-      return Comparisons.in(sought.getFirst(), bindAll(candidates));
-    }
-    return Terms.or(
-        candidates.stream()
-            .map(each -> Comparisons.compareRows(Operator.EQUAL, sought, row(each)))
-            .toList());
-  }
-
   private Term function(Syntax call) {
     if (AggregateBinder.isAggregate(call)) {
       Grouping groups = allowed(grouping, "an aggregate function");
@@ -231,52 +186,16 @@ final class TermBinder {
   }
 
   private Term subquery(Syntax syntax) {
-    Syntax query = syntax.child("subquery").child("node");
-    if (!syntax.is("subquery_type", "ANY")) {
-      Subqueries collector = allowed(subqueries, "a subquery");
-      BoundQuery bound = QueryBinder.bindNested(query, scope);
-      return syntax.is("subquery_type", "EXISTS")
-          ? collector.exists(bound)
-          : collector.scalar(bound);
+    if (syntax.is("subquery_type", "ANY")) {
+      return comparisons().any(syntax);
     }
-    List<Term> sought = row(syntax.child("child"));
-    Function<List<Term>, Term> test = candidate -> quantified(syntax, sought, candidate);
-    List<Syntax> results = query.children("select_list");
-    // This is how the parser writes ANY (array).
-    if (results.size() == 1
-        && results.getFirst().is("function_name", "unnest")
-        && results.getFirst().has("children")
-        && query.child("from_table").is("type", "EMPTY")) {
-      List<Term> candidates = array(results.getFirst().children("children").getFirst());
-      return sought.size() == 1
-              && syntax.is("comparison_type", "COMPARE_EQUAL")
-              && !syntax.has("function_name")
-          ? Comparisons.in(sought.getFirst(), candidates)
-          : Terms.or(candidates.stream().map(List::of).map(test).toList());
-    }
-    return allowed(subqueries, "a subquery")
-        .any(sought, test, QueryBinder.bindNested(query, scope));
+    Subqueries collector = subqueries();
+    BoundQuery bound = QueryBinder.bindNested(syntax.child("subquery").child("node"), scope);
+    return syntax.is("subquery_type", "EXISTS") ? collector.exists(bound) : collector.scalar(bound);
   }
 
-  /** One test of an ANY. The parser writes ALL as NOT ANY, with the opposite comparison. */
-  private Term quantified(Syntax any, List<Term> sought, List<Term> candidate) {
-    Operator comparison = comparisonOf(any.text("comparison_type"));
-    if (!any.has("function_name")) {
-      return Comparisons.compareRows(comparison, sought, candidate);
-    }
-    List<Term> operands = ImmutableList.copyOf(Iterables.concat(sought, candidate));
-    Term result =
-        Conversions.coerce(
-            FunctionCalls.apply(arguments(any.text("function_name"), operands)), SqlType.BOOLEAN);
-    return comparison == Operator.EQUAL ? result : Terms.not(result);
-  }
-
-  private static Operator comparisonOf(String name) {
-    Operator operator = COMPARISONS.get(name);
-    if (operator == null) {
-      throw new Rejection("this comparison is not supported");
-    }
-    return operator;
+  private ComparisonBinder comparisons() {
+    return new ComparisonBinder(this);
   }
 
   private static <T> T allowed(@Nullable T collector, String what) {

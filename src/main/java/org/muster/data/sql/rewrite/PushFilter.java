@@ -25,16 +25,12 @@ final class PushFilter implements Rule {
       case Node.Sort sort when sort.keepsAllRows() ->
           sort.mapInputs(input -> new Node.Filter(input, condition));
       case Node.Union union ->
-          new Node.Union(
-              union.outputs(),
-              union.branches().stream()
-                  .map(
-                      branch ->
-                          new Node.Union.Branch(
-                              new Node.Filter(
-                                  branch.input(), condition.substitute(union.definitions(branch))),
-                              branch.values()))
-                  .toList());
+          union.mapBranches(
+              branch ->
+                  new Node.Union.Branch(
+                      new Node.Filter(
+                          branch.input(), condition.substitute(union.definitions(branch))),
+                      branch.values()));
       case Node.Aggregate aggregate when aggregate.step() != Node.Aggregate.Step.SCALAR ->
           pushWholeGroups(filter, aggregate.keys());
       case Node.Window window -> pushWholeGroups(filter, Terms.identity(window.partition()));

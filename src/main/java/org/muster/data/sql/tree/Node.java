@@ -127,6 +127,10 @@ public sealed interface Node {
     /** An input, and its value for each output of the union. */
     public record Branch(Node input, List<Term> values) {}
 
+    public Union mapBranches(UnaryOperator<Branch> change) {
+      return new Union(outputs, branches.stream().map(change).toList());
+    }
+
     /** What each output means within the branch. */
     public Map<Variable, Term> definitions(Branch branch) {
       Map<Variable, Term> definitions = new LinkedHashMap<>();

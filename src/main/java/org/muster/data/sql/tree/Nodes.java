@@ -127,14 +127,10 @@ public final class Nodes {
       case Node.Sort sort ->
           new Node.Sort(sort.input(), Order.map(sort.order(), change), sort.offset(), sort.limit());
       case Node.Union union ->
-          new Node.Union(
-              union.outputs(),
-              union.branches().stream()
-                  .map(
-                      branch ->
-                          new Node.Union.Branch(
-                              branch.input(), branch.values().stream().map(change).toList()))
-                  .toList());
+          union.mapBranches(
+              branch ->
+                  new Node.Union.Branch(
+                      branch.input(), branch.values().stream().map(change).toList()));
       case Node.Window window -> mapWindow(window, change);
     };
   }

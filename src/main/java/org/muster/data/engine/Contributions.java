@@ -1,0 +1,85 @@
+package org.muster.data.engine;
+
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Collections;
+import java.util.Set;
+import java.util.WeakHashMap;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Contribution;
+import org.muster.core.query.CoveredSite;
+import org.muster.core.query.MissingSite;
+import org.muster.core.query.Query;
+import org.muster.data.engine.duckdb.AddedFunctions;
+import org.muster.data.engine.memory.Memory;
+import org.muster.data.engine.rows.QueryException;
+import org.muster.data.engine.run.Computation;
+import org.muster.data.engine.run.SiteData;
+import org.muster.data.store.SiteStore;
+import org.muster.data.store.Snapshot;
+
+/** Runs stage 0 on a pinned snapshot of this site's store. For the workers' threads. */
+final class Contributions {
+  private static final String SNAPSHOT_GONE = "This site no longer holds that snapshot.";
+
+  private final SiteStore store;
+  private final SiteProfile profile;
+  private final Memory memory;
+  private final Set<Connection> equipped = Collections.newSetFromMap(new WeakHashMap<>());
+
+  Contributions(SiteStore store, SiteProfile profile, Memory memory) {
+    this.store = store;
+    this.profile = profile;
+    this.memory = memory;
+  }
+
+  static Contribution absent(MissingSite.Reason reason) {
+    return Contribution.newBuilder().setAbsent(reason).build();
+  }
+
+  Contribution ofNewest(Query query, Computation computation) throws SQLException, IOException {
+    try (Snapshot snapshot = store.pin()) {
+      if (isStale(snapshot.covered(), query)) {
+        return absent(MissingSite.Reason.STALE);
+      }
+      return Contribution.newBuilder().setRows(rows(snapshot, computation)).build();
+    }
+  }
+
+  Contribution.Rows ofEarlier(CoveredSite earlier, Computation computation)
+      throws SQLException, IOException {
+    try (Snapshot snapshot =
+        store.pin(earlier).orElseThrow(() -> new QueryException(SNAPSHOT_GONE))) {
+      return rows(snapshot, computation);
+    }
+  }
+
+  private Contribution.Rows rows(Snapshot snapshot, Computation computation) throws SQLException {
+    equip(snapshot.connection());
+    Bundle bundle =
+        computation.contribute(
+            new SiteData(
+                profile.site(), profile.kind(), profile.region(), store, snapshot, memory));
+    return Contribution.Rows.newBuilder().setSnapshot(snapshot.covered()).setBundle(bundle).build();
+  }
+
+  private synchronized void equip(Connection connection) throws SQLException {
+    if (equipped.add(connection)) {
+      try (Statement statement = connection.createStatement()) {
+        statement.execute("SELECT finite(NULL)");
+      } catch (SQLException missing) {
+        AddedFunctions.register(connection);
+      }
+    }
+  }
+
+  /** A site with no record at all cannot show that it is up to date. */
+  private static boolean isStale(CoveredSite snapshot, Query query) {
+    return query.getTerms().hasMaxLagMillis()
+        && (!snapshot.hasNewestRecordMillis()
+            || query.getAsOfMillis() - snapshot.getNewestRecordMillis()
+                > query.getTerms().getMaxLagMillis());
+  }
+}
