@@ -14,7 +14,7 @@ public final class TextTable {
     return of(heading, rows, _ -> false);
   }
 
-  public static String of(List<String> heading, List<List<String>> rows, IntPredicate toTheRight) {
+  static String of(List<String> heading, List<List<String>> rows, IntPredicate toTheRight) {
     List<List<String>> lines = new ArrayList<>();
     lines.add(heading.stream().map(TextTable::harmless).toList());
     rows.forEach(row -> lines.add(row.stream().map(TextTable::harmless).toList()));

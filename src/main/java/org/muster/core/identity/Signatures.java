@@ -30,7 +30,7 @@ public final class Signatures {
   private Signatures() {}
 
   /** Empty on platforms that the native library was not built for. */
-  public static Optional<Provider> nativeProvider() {
+  static Optional<Provider> nativeProvider() {
     AmazonCorrettoCryptoProvider provider = AmazonCorrettoCryptoProvider.INSTANCE;
     return provider.getLoadingError() == null ? Optional.of(provider) : Optional.empty();
   }

@@ -81,7 +81,7 @@ public final class SigningKey {
   }
 
   /** For TLS. */
-  public KeyPair keyPair() {
+  KeyPair keyPair() {
     try {
       KeyFactory factory = KeyFactory.getInstance("Ed25519");
       return new KeyPair(

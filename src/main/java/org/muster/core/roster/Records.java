@@ -60,7 +60,7 @@ public final class Records {
                     publicKey, PURPOSE, record.getStatement(), signature.getSignature()));
   }
 
-  public static long stewardsWhoSigned(SignedRecord record, Charter charter) {
+  static long stewardsWhoSigned(SignedRecord record, Charter charter) {
     return charter.getStewardsList().stream()
         .filter(steward -> isSignedBy(record, steward.getPublicKey()))
         .count();

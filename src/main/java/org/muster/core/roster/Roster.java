@@ -132,7 +132,7 @@ public final class Roster {
   }
 
   /** As {@link #with}, for records from this peer's own disk: no signature is checked again. */
-  public Roster withStored(List<SiteRecords> records) {
+  Roster withStored(List<SiteRecords> records) {
     return withDossiers(records.stream().map(lineage.examiner()::recall).toList());
   }
 

@@ -7,7 +7,7 @@ public final class InvalidQueryException extends RuntimeException {
   private final int line;
   private final int column;
 
-  public InvalidQueryException(String reason, int line, int column) {
+  InvalidQueryException(String reason, int line, int column) {
     super("line " + line + ", column " + column + ": " + reason);
     this.line = line;
     this.column = column;

@@ -153,7 +153,7 @@ public final class SiteStore implements Closeable {
   }
 
   /** {@link Head#chain} as it was after an earlier batch; empty once retention has forgotten it. */
-  public Optional<ByteString> chainAt(long sequence) throws StoreException {
+  Optional<ByteString> chainAt(long sequence) throws StoreException {
     return storage.exclusively(open -> open.ledger().headAt(sequence).map(Head::chain));
   }
 

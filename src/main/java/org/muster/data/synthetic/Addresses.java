@@ -30,7 +30,7 @@ public final class Addresses {
     return VERSION_6 | (network & 0xFFFFFFFFL) << 16 | (host & 0xFFFF);
   }
 
-  public static boolean isVersion6(long address) {
+  static boolean isVersion6(long address) {
     return address >= VERSION_6;
   }
 

@@ -15,7 +15,7 @@ public record Batch(Table table, long firstSlice, long endSlice) {
   private static final int SLICES_PER_MINUTE = 60_000 / SLICE_MILLIS;
   private static final int HISTORY_STEP_MINUTES = 5;
 
-  public static Batch numbered(long sequence, LogDesign scenario) {
+  static Batch numbered(long sequence, LogDesign scenario) {
     if (sequence == 1) {
       return new Batch(Table.BLOCKLIST, 0, 0);
     }

@@ -47,7 +47,7 @@ public final class Event {
     return site.source(sourceRoll, millis);
   }
 
-  public long destination() {
+  long destination() {
     long host = bits(0, 8);
     return Addresses.isVersion6(source())
         ? Addresses.version6(site.number(), host)
@@ -59,7 +59,7 @@ public final class Event {
     return draw == 0 ? ICMP : draw < 4 ? UDP : TCP;
   }
 
-  public int sourcePort() {
+  int sourcePort() {
     return protocol() == ICMP ? ABSENT : 32_768 + bits(12, 15);
   }
 
@@ -72,7 +72,7 @@ public final class Event {
     return (long) (40 + bits(31, 8)) << Integer.numberOfTrailingZeros(bits(39, 20) | 1 << 20);
   }
 
-  public long packets() {
+  long packets() {
     return 1 + bytes() / 1400;
   }
 
@@ -80,7 +80,7 @@ public final class Event {
     return bits(59, 3) == 0 ? ABSENT : (int) (Dice.roll(roll, 0) >>> 50) * (bits(59, 3) / 2);
   }
 
-  public int tcpFlags() {
+  int tcpFlags() {
     return protocol() == TCP ? TCP_FLAGS[bits(62, 2)] : ABSENT;
   }
 
@@ -88,7 +88,7 @@ public final class Event {
     return ACTIONS[bits(59, 3)];
   }
 
-  public @Nullable String rule() {
+  @Nullable String rule() {
     return RULES[bits(62, 2)];
   }
 

@@ -25,7 +25,7 @@ public enum QuestionKind {
     return EnumSet.complementOf(EnumSet.of(SKEWED_JOIN));
   }
 
-  public int percent() {
+  int percent() {
     return percent;
   }
 

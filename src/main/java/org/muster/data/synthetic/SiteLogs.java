@@ -73,7 +73,7 @@ public final class SiteLogs {
   }
 
   /** Visits a batch of flows or firewall rows, in order of time. */
-  public void scan(Batch batch, Consumer<Event> visitor) {
+  void scan(Batch batch, Consumer<Event> visitor) {
     scan(batch, Long.MIN_VALUE, visitor);
   }
 

@@ -4,7 +4,8 @@
  *
  * <ol>
  *   <li>{@link org.muster.protocol.dataflow.asking.Asking} signs the query and puts it at its root.
- *   <li>{@code Root} has a custodian collect each cell ({@code CellSeat}).
+ *   <li>{@code Roots} takes it on there. Its {@code Root} has a custodian collect each cell ({@code
+ *       CellSeat}).
  *   <li>The custodian's {@code Turnout} asks each site, where {@code Contributor} runs stage 0. Its
  *       {@code CellCollection} merges the contributions and seals them.
  *   <li>{@code Choice} makes the manifest of one seal from each cell, and the root starts a round.

@@ -12,6 +12,7 @@ import java.util.function.ToLongFunction;
 import org.muster.core.roster.Bucket;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
+import org.muster.core.runtime.SplitMix;
 
 /**
  * A roster divided into about √N cells, by the leading bits of the members' IDs.
@@ -145,10 +146,7 @@ public record Cells(Roster roster, int bits) {
 
   /** A rendezvous hash, so that a site that leaves moves few tracks. */
   private static long liking(int track, long id) {
-    long hash = id + (track + 1) * 0x9e3779b97f4a7c15L;
-    hash = (hash ^ (hash >>> 30)) * 0xbf58476d1ce4e5b9L;
-    hash = (hash ^ (hash >>> 27)) * 0x94d049bb133111ebL;
-    return (hash ^ (hash >>> 31)) >>> 2;
+    return SplitMix.at(id, track) >>> 2;
   }
 
   private int firstIndex(int cell) {

@@ -56,7 +56,7 @@ public final class SoftTable<K, V> {
    *
    * @param leastLifetime for an entry of a given age
    */
-  public @Nullable V renew(K key, LongUnaryOperator leastLifetime) {
+  @Nullable V renew(K key, LongUnaryOperator leastLifetime) {
     Entry<V> entry = entries.get(key);
     if (entry == null) {
       return null;
@@ -83,7 +83,7 @@ public final class SoftTable<K, V> {
   }
 
   /** Oldest first. */
-  public List<K> keys() {
+  List<K> keys() {
     return List.copyOf(entries.keySet());
   }
 

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 /** Decides this site's {@link Standing}, and serves as a witness for others. Runs on the loop. */
 public final class Recovery {
   /** The longest that a batch's acknowledgement waits for witnesses. */
-  public static final long ACKNOWLEDGE_WITHIN_MILLIS = 1_000;
+  static final long ACKNOWLEDGE_WITHIN_MILLIS = 1_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
   private static final long CHECK_EVERY_MILLIS = 100;

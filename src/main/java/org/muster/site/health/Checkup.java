@@ -65,7 +65,7 @@ public final class Checkup {
   }
 
   /** From any thread. */
-  public CompletableFuture<Vitals> vitals() {
+  CompletableFuture<Vitals> vitals() {
     CompletableFuture<Vitals> vitals = new CompletableFuture<>();
     overlay
         .loop()

@@ -3,7 +3,7 @@ package org.muster.site.health;
 import java.util.Locale;
 
 /** Something that the operator should mend. The message says how. */
-public record Problem(Kind kind, String message) {
+record Problem(Kind kind, String message) {
   /** Each is also a label of the metric {@code muster_problem}. */
   public enum Kind {
     DEPARTED,
@@ -17,7 +17,7 @@ public record Problem(Kind kind, String message) {
     SOURCE_FAILING,
     DISK_NEARLY_FULL;
 
-    public String code() {
+    String code() {
       return name().toLowerCase(Locale.ROOT);
     }
   }

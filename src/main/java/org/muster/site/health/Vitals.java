@@ -9,7 +9,7 @@ import org.muster.protocol.membership.Tally;
 import org.muster.site.health.Problem.Kind;
 
 /** What one peer can see of itself at one moment. */
-public record Vitals(String site, Standing standing, Network network, Storage storage) {
+record Vitals(String site, Standing standing, Network network, Storage storage) {
   private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(5);
   private static final Duration LONGEST_QUIET = Duration.ofMinutes(10);
   private static final long LEAST_FREE_BYTES = 1L << 30;
@@ -49,13 +49,13 @@ public record Vitals(String site, Standing standing, Network network, Storage st
       List<String> failingSources) {}
 
   /** By the median, so that a few wrong clocks elsewhere accuse nobody here. */
-  public Duration clockAhead() {
+  Duration clockAhead() {
     List<Long> sorted = network.clocksAheadMillis().stream().sorted().toList();
     return Duration.ofMillis(sorted.isEmpty() ? 0 : -sorted.get(sorted.size() / 2));
   }
 
   /** The gravest first. */
-  public List<Problem> problems() {
+  List<Problem> problems() {
     List<Problem> problems = new ArrayList<>();
     if (standing.address().isEmpty()) {
       problems.add(

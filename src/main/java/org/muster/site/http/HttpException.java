@@ -19,7 +19,7 @@ public final class HttpException extends Exception {
     return new HttpException(400, "bad_request", message);
   }
 
-  public int status() {
+  int status() {
     return status;
   }
 
@@ -28,7 +28,7 @@ public final class HttpException extends Exception {
     return error;
   }
 
-  public ObjectNode body() {
+  ObjectNode body() {
     return body;
   }
 }

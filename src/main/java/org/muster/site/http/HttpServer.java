@@ -82,7 +82,7 @@ public final class HttpServer implements AutoCloseable {
             new HttpConnection(router, settings.spoolFolder(), settings.patience()));
   }
 
-  public InetSocketAddress address() {
+  InetSocketAddress address() {
     return (InetSocketAddress) listener.localAddress();
   }
 

@@ -44,7 +44,7 @@ public enum Resource {
   }
 
   /** As in the configuration file. */
-  public String key() {
+  String key() {
     return Ascii.toLowerCase(name());
   }
 }

@@ -13,7 +13,7 @@ import org.muster.core.schema.Schema;
  * @param name as in {@code flows.src_ip}
  * @param bit stands for it in a set of columns
  */
-public record StoredColumn(String name, Type.Kind kind, long bit) {
+record StoredColumn(String name, Type.Kind kind, long bit) {
   private static final ImmutableList<ImmutableList<StoredColumn>> BY_TABLE = number();
 
   static List<StoredColumn> of(Table table) {

@@ -55,7 +55,7 @@ public final class PostgresServer implements Closeable {
     return server;
   }
 
-  public int port() {
+  int port() {
     return listener.getLocalPort();
   }
 

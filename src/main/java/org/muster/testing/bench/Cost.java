@@ -18,7 +18,7 @@ import org.muster.testing.fleet.Fleet;
  * @param busiestByBytes the peer that sent and received most, against the mean
  * @param counters how much each of the peers' counters grew, summed over those peers
  */
-public record Cost(
+record Cost(
     int peersMeasured,
     double cpuSecondsPerAnswer,
     double coresPerSite,

@@ -23,7 +23,7 @@ import org.muster.testing.load.Roll;
  * @param healthyButMissing how often a healthy site was missing, by the reason given
  * @param meanIngestLagMillis how old the snapshots were; about 5 s when ingest keeps up
  */
-public record Coverage(
+record Coverage(
     double meanOfSites,
     double leastOfSites,
     double meanOfRows,

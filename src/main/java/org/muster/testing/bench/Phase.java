@@ -21,7 +21,7 @@ import org.muster.testing.load.Outcome;
  * @param misses by their error's code
  * @param missExamples one message for each code
  */
-public record Phase(
+record Phase(
     String name,
     String load,
     double seconds,

@@ -4,7 +4,7 @@ import java.util.List;
 import org.muster.testing.load.Inquiry;
 
 /** How long some questions waited. A miss counts as its whole deadline, however soon it came. */
-public record Waits(int asked, int missed, long p50Millis, long p99Millis, long worstMillis) {
+record Waits(int asked, int missed, long p50Millis, long p99Millis, long worstMillis) {
   static Waits of(List<Inquiry> inquiries) {
     long[] sorted = inquiries.stream().mapToLong(Waits::counted).sorted().toArray();
     int missed = (int) inquiries.stream().filter(inquiry -> !inquiry.answered()).count();

@@ -27,7 +27,7 @@ import org.muster.testing.load.Inquiry;
 import org.muster.testing.load.Outcome;
 
 /** The clients of an empty pact. They ingest, ask and fetch, and write it all in a history. */
-public final class Clients implements AutoCloseable {
+final class Clients implements AutoCloseable {
   /** Over a half, so that the two sides of a partition cannot both answer. */
   private static final double MIN_COVERAGE = 0.6;
 
@@ -45,7 +45,7 @@ public final class Clients implements AutoCloseable {
   private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
   private int sitesFed;
 
-  public Clients(Fleet fleet, LogDesign founding, History history) {
+  Clients(Fleet fleet, LogDesign founding, History history) {
     this.fleet = fleet;
     this.history = history;
     clock = LogClock.of(founding);

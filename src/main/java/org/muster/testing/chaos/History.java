@@ -16,7 +16,7 @@ import org.muster.testing.load.Inquiry;
 import org.muster.testing.load.Outcome;
 
 /** What the clients sent and got, in memory and as lines of JSON. Thread-safe. */
-public final class History implements Closeable {
+final class History implements Closeable {
   /** A batch that a site acknowledged. It was the site's {@code number}th. */
   record Stored(int site, long number, Receipt receipt, long acknowledgedMillis) {}
 
@@ -36,7 +36,7 @@ public final class History implements Closeable {
   private final List<Outcome.Answered> answers = new ArrayList<>();
   private final List<Fetch> fetches = new ArrayList<>();
 
-  public History(Writer lines) {
+  History(Writer lines) {
     this.lines = lines;
   }
 

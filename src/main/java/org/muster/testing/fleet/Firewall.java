@@ -11,7 +11,7 @@ import org.muster.testing.testpact.Children;
  * Cuts a loopback "machine" off from the others, with nftables. Packets vanish without a reset, as
  * in a flood. Clients connect from 127.0.0.1, so they still reach it.
  */
-public final class Firewall implements AutoCloseable {
+final class Firewall implements AutoCloseable {
   private final String table;
 
   private Firewall(String table) {
@@ -19,7 +19,7 @@ public final class Firewall implements AutoCloseable {
   }
 
   /** Empty where nftables is missing or this user may not use it. */
-  public static Optional<Firewall> around(Fleet fleet) {
+  static Optional<Firewall> around(Fleet fleet) {
     String table = "ip muster_" + fleet.hosts().getFirst().replace('.', '_');
     try {
       run(
@@ -41,11 +41,11 @@ public final class Firewall implements AutoCloseable {
     }
   }
 
-  public void cut(String host) throws IOException {
+  void cut(String host) throws IOException {
     run("add element %s cut { %s }\n".formatted(table, host));
   }
 
-  public void heal(String host) throws IOException {
+  void heal(String host) throws IOException {
     run("delete element %s cut { %s }\n".formatted(table, host));
   }
 

@@ -76,7 +76,7 @@ public record Fleet(
         .orElseThrow();
   }
 
-  public String host(int site) {
+  String host(int site) {
     return hosts.get(machineOf(processOf(site)));
   }
 

@@ -26,7 +26,7 @@ public final class Survey {
   private Survey() {}
 
   /** The replies that came in a few seconds, by site. */
-  public static <T> SortedMap<Integer, T> of(Fleet fleet, BitSet sites, Call<T> call)
+  static <T> SortedMap<Integer, T> of(Fleet fleet, BitSet sites, Call<T> call)
       throws InterruptedException {
     SortedMap<Integer, T> replies = new ConcurrentSkipListMap<>();
     try (ExecutorService callers =

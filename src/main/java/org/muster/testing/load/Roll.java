@@ -30,7 +30,7 @@ public final class Roll {
     snapshotHashes = new int[highestSite + 1];
   }
 
-  public static Roll of(Answer.Manifest manifest) {
+  static Roll of(Answer.Manifest manifest) {
     Stream<String> sites = manifest.covered().stream().map(Answer.Covered::site);
     Roll roll = new Roll(manifest.members(), sites.mapToInt(LogDesign::siteNumber).max().orElse(0));
     for (Answer.Covered entry : manifest.covered()) {
@@ -53,12 +53,12 @@ public final class Roll {
   }
 
   /** What is wrong with the manifest in itself, if anything. */
-  public Optional<String> flaw(int founders) {
+  Optional<String> flaw(int founders) {
     int unnamed = named.nextClearBit(0);
     return unnamed < founders ? Optional.of("it leaves out " + SeededPact.siteName(unnamed)) : flaw;
   }
 
-  public double coverage() {
+  double coverage() {
     return (double) covered.cardinality() / members;
   }
 

@@ -44,7 +44,7 @@ public final class Founding {
     this.pact = new SeededPact(design.seed(), design.founders(), this::details);
   }
 
-  public String token(int number) {
+  String token(int number) {
     return token(design.seed(), number);
   }
 

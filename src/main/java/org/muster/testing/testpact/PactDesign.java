@@ -74,7 +74,7 @@ public record PactDesign(
   }
 
   /** 0 where the site's link has no limit. */
-  public int limitMegabits(int siteNumber) {
+  int limitMegabits(int siteNumber) {
     if (network == null || network.thinEvery() == 0) {
       return 0;
     }

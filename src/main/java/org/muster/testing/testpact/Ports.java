@@ -20,15 +20,15 @@ import java.util.concurrent.ThreadLocalRandom;
  * lie below the range from which the kernel picks ports for outgoing connections, and each lease is
  * a link to a file of the pact. It ends when that file is deleted.
  */
-public final class Ports {
-  public static final int BLOCK_SIZE = 60;
+final class Ports {
+  static final int BLOCK_SIZE = 60;
   private static final int FIRST = 10_000;
   private static final int BLOCKS = (firstOutgoingPort() - FIRST) / BLOCK_SIZE;
 
   private Ports() {}
 
   /** The first port of each block. The file {@code holder} is made if need be. */
-  public static synchronized List<Integer> lease(int count, Path holder) throws IOException {
+  static synchronized List<Integer> lease(int count, Path holder) throws IOException {
     Files.write(holder, new byte[0]);
     // Not java.io.tmpdir, which can differ between pacts that share the ports.
     Path leases = Path.of("/tmp", "muster-ports-" + System.getProperty("user.name"));

@@ -24,7 +24,7 @@ public record SiteProcess(List<String> command, Path pidFile, Path logFile) {
   }
 
   /** In a session of its own, so that it outlives the caller's terminal. */
-  public Process startDetached() throws IOException {
+  Process startDetached() throws IOException {
     List<String> detached = new ArrayList<>(command);
     detached.addFirst(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
     return launch(detached);

@@ -122,7 +122,7 @@ public final class TestPact implements AutoCloseable {
     return folder;
   }
 
-  public PactDesign design() {
+  PactDesign design() {
     return file.design();
   }
 

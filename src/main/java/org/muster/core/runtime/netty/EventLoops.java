@@ -66,7 +66,7 @@ public final class EventLoops implements AutoCloseable {
     return newLoop(Clock.systemUTC());
   }
 
-  public NettyLoop newLoop(Clock wallClock) {
+  NettyLoop newLoop(Clock wallClock) {
     return new NettyLoop(group.next(), offload, wallClock);
   }
 

@@ -14,7 +14,7 @@ import com.google.common.hash.Hashing;
  */
 public record Emulation(
     long seed, int minRoundTripMillis, int maxRoundTripMillis, int downlinkMegabits) {
-  public static final Emulation NONE = new Emulation(0, 0, 0, 0);
+  static final Emulation NONE = new Emulation(0, 0, 0, 0);
 
   public Emulation {
     checkArgument(
@@ -26,7 +26,7 @@ public record Emulation(
   }
 
   /** Spread evenly over the range, and the same from either end. */
-  public int roundTripMillis(String one, String other) {
+  int roundTripMillis(String one, String other) {
     if (minRoundTripMillis == maxRoundTripMillis) {
       return minRoundTripMillis;
     }

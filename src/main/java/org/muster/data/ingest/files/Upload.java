@@ -13,7 +13,7 @@ import org.muster.core.schema.Row;
 import org.muster.core.schema.RowText;
 
 /** One table's rows on their way to a peer, as batches of CSV. */
-public final class Upload {
+final class Upload {
   private static final int BATCH_BYTES = 4 << 20;
   private static final int LARGEST_BLOCKLIST_BYTES = 64 << 20;
 
@@ -29,14 +29,14 @@ public final class Upload {
   private HashCode sentOfThisFile = HashCode.fromInt(0);
   private int rows;
 
-  public Upload(Table table, Destination destination) {
+  Upload(Table table, Destination destination) {
     this.table = table;
     this.destination = destination;
     writer = newBatch();
   }
 
   /** Returns how many rows have been sent by this call. */
-  public int add(Row row) throws IOException {
+  int add(Row row) throws IOException {
     writer.writeRecord(RowText.format(row));
     rows++;
     if (table == Table.BLOCKLIST && csv.size() > LARGEST_BLOCKLIST_BYTES) {
@@ -46,7 +46,7 @@ public final class Upload {
   }
 
   /** Sends the rest of a file's log records, or the whole blocklist. Returns how many rows. */
-  public int finish() throws IOException {
+  int finish() throws IOException {
     int sent = rows > 0 || table == Table.BLOCKLIST ? send() : 0;
     sentOfThisFile = HashCode.fromInt(0);
     return sent;

@@ -47,7 +47,7 @@ public final class Home {
   }
 
   /** The assigned columns that are plain copies of the given ones. */
-  public static Set<Variable> carried(Map<Variable, Term> assignments, Set<Variable> columns) {
+  static Set<Variable> carried(Map<Variable, Term> assignments, Set<Variable> columns) {
     return new LinkedHashSet<>(
         Maps.filterValues(
                 assignments,

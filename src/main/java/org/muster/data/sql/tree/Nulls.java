@@ -111,7 +111,7 @@ public final class Nulls {
   }
 
   /** Whether the operator gives NULL whenever an argument is NULL. */
-  public static boolean isStrict(Operator operator) {
+  static boolean isStrict(Operator operator) {
     return switch (operator) {
       case AND, OR, IS_NULL, IS_NOT_DISTINCT_FROM, IN, CASE, COALESCE -> false;
       default -> true;

@@ -51,7 +51,7 @@ public record SqlType(Kind kind, int scale) {
   public static final SqlType CIDR = new SqlType(Kind.CIDR, 0);
   public static final SqlType PREFIXED = new SqlType(Kind.PREFIXED, 0);
 
-  public static final int MAX_DIGITS = 38;
+  static final int MAX_DIGITS = 38;
 
   /** This leaves 20 digits before the point, which is room for any bigint. */
   public static final int MAX_SCALE = 18;

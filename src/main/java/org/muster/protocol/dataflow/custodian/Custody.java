@@ -57,8 +57,7 @@ final class Custody {
   private @Nullable CollectReply newest;
   private Cancellable unclaimed = Cancellable.NOTHING;
 
-  public Custody(
-      Context context, Query query, String root, CollectRequest request, Runnable onEnd) {
+  Custody(Context context, Query query, String root, CollectRequest request, Runnable onEnd) {
     this.id = context.loop().random().nextLong();
     this.root = root;
     this.job = new Job(context, query, this::report);
@@ -67,13 +66,13 @@ final class Custody {
     this.reducer = new Reducer(job, request.getAttempt());
   }
 
-  public void start() {
+  void start() {
     job.context().counters().add(Counter.CELLS_COLLECTED, 1);
     collection.start();
     doubtPredecessor();
   }
 
-  public void collect(CollectRequest request, Responder<CollectReply> responder) {
+  void collect(CollectRequest request, Responder<CollectReply> responder) {
     rootCalls.add(responder);
     unclaimed.cancel();
     responder.onAbandoned(
@@ -89,7 +88,7 @@ final class Custody {
     }
   }
 
-  public void reduce(ReduceRequest request, Responder<ReduceReply> responder) {
+  void reduce(ReduceRequest request, Responder<ReduceReply> responder) {
     Round round = request.getRound();
     int partitions = round.getLayout().getPartitions();
     int partition = request.getPartition();
@@ -108,7 +107,7 @@ final class Custody {
     }
   }
 
-  public void slice(SliceRequest request, Responder<SliceReply> responder) {
+  void slice(SliceRequest request, Responder<SliceReply> responder) {
     int partitions = request.getLayout().getPartitions();
     int partition = request.getPartition();
     if (!holds(request.getSeal())

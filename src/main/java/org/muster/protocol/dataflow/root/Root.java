@@ -32,7 +32,7 @@ import org.muster.protocol.overlay.Cells;
  * <p>When a round loses a custodian, that one cell is collected again and another round begins.
  */
 final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
-  public static final Outcome RESIGNATION =
+  static final Outcome RESIGNATION =
       Outcome.newBuilder().setRefusal(Outcome.Refusal.newBuilder().setResigned(true)).build();
 
   /** How often the ceilings are looked at, and cells without a custodian tried again. */
@@ -77,8 +77,7 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
   private boolean hadLaggards;
   private long healingUntil = Long.MIN_VALUE;
 
-  public Root(
-      Context context, Archive archive, Query query, RunRequest request, Consumer<Outcome> done) {
+  Root(Context context, Archive archive, Query query, RunRequest request, Consumer<Outcome> done) {
     this.context = context;
     this.archive = archive;
     this.query = query;
@@ -95,7 +94,7 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     this.rounds = new Rounds(context, query, attempt, seats, this);
   }
 
-  public void start() {
+  void start() {
     context.counters().add(Counter.QUERIES_ROOTED, 1);
     scope.add(computing);
     computing.add(rounds);
@@ -110,11 +109,11 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     review();
   }
 
-  public Progress progress() {
+  Progress progress() {
     return (answered == null ? choice() : answered).progress();
   }
 
-  public void promised(String custodian, SealId seal) {
+  void promised(String custodian, SealId seal) {
     seats.get(cells().cellOf(custodian)).promise(custodian, seal);
     changed();
   }

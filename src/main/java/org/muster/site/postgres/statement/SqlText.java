@@ -35,7 +35,7 @@ public final class SqlText {
     }
   }
 
-  public static String quote(String value) {
+  static String quote(String value) {
     return "'" + value.replace("'", "''") + "'";
   }
 

@@ -55,7 +55,7 @@ public record Provenance(long checksum, long count) {
   }
 
   /** As an answer's rows. */
-  public ByteString toJson() {
+  ByteString toJson() {
     return ByteString.copyFromUtf8("[[" + checksum + "," + count + "]]");
   }
 }

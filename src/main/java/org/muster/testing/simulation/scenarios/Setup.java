@@ -5,19 +5,19 @@ import java.util.OptionalInt;
 
 /** All that decides a run. What is left out, the scenario chooses. */
 public record Setup(long seed, OptionalInt sites, OptionalInt seconds, OptionalDouble cores) {
-  public static Setup of(long seed) {
+  static Setup of(long seed) {
     return new Setup(seed, OptionalInt.empty(), OptionalInt.empty(), OptionalDouble.empty());
   }
 
-  public Setup withSeed(long other) {
+  Setup withSeed(long other) {
     return new Setup(other, sites, seconds, cores);
   }
 
-  public Setup withSites(int count) {
+  Setup withSites(int count) {
     return new Setup(seed, OptionalInt.of(count), seconds, cores);
   }
 
-  public Setup withSeconds(int duration) {
+  Setup withSeconds(int duration) {
     return new Setup(seed, sites, OptionalInt.of(duration), cores);
   }
 

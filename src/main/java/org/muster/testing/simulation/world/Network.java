@@ -86,7 +86,7 @@ public final class Network {
     flakiness = Flakiness.NONE;
   }
 
-  public int roundTripMillis(String one, String other) {
+  int roundTripMillis(String one, String other) {
     long pair = mix(mix(geography + one.hashCode()) + mix(geography + other.hashCode()));
     return shortestRoundTripMillis
         + Math.floorMod(pair, longestRoundTripMillis - shortestRoundTripMillis + 1);

@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Prefixes;
+import org.muster.core.runtime.SplitMix;
 import org.muster.data.engine.rows.Field;
 import org.muster.data.engine.rows.QueryException;
 import org.muster.data.engine.rows.Rows;
@@ -15,8 +16,6 @@ import org.muster.data.engine.rows.Vector;
  */
 public final class KeyHashes {
   private static final long OF_NULL = 0x6e756c6c6e756c6cL;
-
-  private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
   private final int[] keys;
   private final boolean byPrefix;
@@ -96,7 +95,7 @@ public final class KeyHashes {
   }
 
   private static long include(long hash, long value) {
-    long product = (hash + value) * GOLDEN_RATIO;
+    long product = (hash + value) * SplitMix.GOLDEN_RATIO;
     return product ^ (product >>> Integer.SIZE);
   }
 
@@ -130,11 +129,7 @@ public final class KeyHashes {
     return numbers;
   }
 
-  /** SplitMix64's step. Guava's hashers would allocate for every row. */
   private static long mix(long value) {
-    long mixed = value + GOLDEN_RATIO;
-    mixed = (mixed ^ (mixed >>> 30)) * 0xbf58476d1ce4e5b9L;
-    mixed = (mixed ^ (mixed >>> 27)) * 0x94d049bb133111ebL;
-    return mixed ^ (mixed >>> 31);
+    return SplitMix.at(value, 0);
   }
 }
