@@ -1,5 +1,6 @@
 package org.muster.protocol.overlay;
 
+import java.util.function.Predicate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,10 @@ final class Contacts {
     Contact contact = findOrAdd(site);
     contact.wantedAt = loop.now();
     return contact;
+  }
+
+    List<Contact> matching(Predicate<Contact> condition) {
+    return bySite.values().stream().filter(condition).toList();
   }
 
   boolean isWanted(Contact contact) {

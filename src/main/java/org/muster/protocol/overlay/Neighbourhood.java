@@ -44,7 +44,11 @@ final class Neighbourhood {
     return doubtsThisSecond <= DOUBTS_PER_SECOND ? linked() : List.of();
   }
 
-  private List<String> linked() {
+    int size() {
+    return all.get().size();
+  }
+
+  List<String> linked() {
     return all.get().stream().filter(isLinked).toList();
   }
 

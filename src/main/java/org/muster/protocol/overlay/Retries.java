@@ -46,6 +46,7 @@ final class Retries {
     }
   }
 
+    boolean ack(Contact c) { return transport.isAcknowledged(c.site); }
   boolean isRedialDue(Contact contact) {
     return loop.now() - contact.triedSince > REDIAL_AFTER_MILLIS;
   }
@@ -59,6 +60,7 @@ final class Retries {
 
   private void retry(Contact contact, int retry) {
     Absence absence = Absence.of(contact, loop.now(), transport, neighbours);
+        contact.absence = absence;
     if (absence != Absence.STALLED && isRedialDue(contact)) {
       redial(contact);
     } else if (absence.triesDirectly(retry)) {

@@ -65,6 +65,10 @@ final class Router {
     send(route, Frame.newBuilder().setDoubt(silent).build(), Transport.URGENT, IGNORE);
   }
 
+    void tellHealed(Route route) {
+    send(route, Frame.newBuilder().setHealed(true).build(), Transport.URGENT, IGNORE);
+  }
+
   /** Passes on a frame for which this peer is the relay. */
   void forward(String origin, Frame.Relayed relayed) {
     Frame frame = Frame.newBuilder().setFromRelay(relayed.toBuilder().setSite(origin)).build();

@@ -18,7 +18,9 @@ final class Verdicts {
   private final Neighbourhood neighbours;
   private final Patience patience;
   private final Retries retries;
+    private final Healing healing;
   private final Liveness.Listener listener;
+
 
   Verdicts(
       Loop loop,
@@ -34,7 +36,9 @@ final class Verdicts {
     this.neighbours = neighbours;
     this.patience = patience;
     this.retries = retries;
+        this.healing = new Healing(loop, router, contacts, neighbours, retries, this::pardon);
     this.listener = listener;
+
   }
 
   /** Asks for a sign of life, and suspects the site if none comes. */
@@ -109,19 +113,32 @@ final class Verdicts {
     }
   }
 
+    void healedElsewhere() {
+    healing.lookAgain();
+  }
+
+  /** Treats a site that is being dialled afresh like one that was never tried. */
+  private void pardon(Contact contact) {
+    contact.stopTimer();
+    contact.suspected = false;
+    await(contact);
+    listener.reconnected(contact.site);
+  }
+
   private void await(Contact contact) {
     if (contact.awaited || contact.suspected) {
       return;
     }
     long wait = patience.millis(contact, loop.now());
     long due = loop.now() + wait;
-    contact.awaited = true;
+        contact.awaited = true;
+    contact.awaitedSince = loop.now();
     contact.timer = loop.schedule(wait, () -> runOutOfPatience(contact, due));
   }
 
   private void runOutOfPatience(Contact contact, long due) {
     contact.awaited = false;
-    if (loop.now() - due > OWN_STALL_MILLIS) {
+    if (loop.now() - due > OWN_STALL_MILLIS || healing.givesAnotherChance(contact)) {
       await(contact);
       return;
     }
@@ -165,7 +182,9 @@ final class Verdicts {
   }
 
   private void clear(Contact contact, boolean newWay) {
-    boolean wasSuspected = contact.suspected;
+        boolean wasSuspected = contact.suspected;
+    boolean wasCutOff = contact.heardAt != Contact.NEVER && healing.seemsCutOff(contact);
+
     if (contact.heardAt == Contact.NEVER
         || (wasSuspected && loop.now() - contact.suspectedAt > ABSENCE_MILLIS)) {
       contact.arrivedAt = loop.now();
@@ -175,6 +194,9 @@ final class Verdicts {
     contact.refused = false;
     contact.doubted = false;
     contact.stopTimer();
+        if (wasCutOff) {
+      healing.cameBack(contact);
+    }
     if (wasSuspected || newWay) {
       listener.reconnected(contact.site);
       contact.endSecondLook();
