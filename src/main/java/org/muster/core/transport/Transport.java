@@ -50,6 +50,14 @@ public interface Transport {
     return false;
   }
 
+  /**
+   * Whether there is a link on which TCP has had to send again, and is still waiting. False where
+   * that cannot be told.
+   */
+  default boolean isBackingOff(String site) {
+    return false;
+  }
+
   /** Hears from the links. A site's name has been proved by its key. */
   interface Receiver {
     void received(String site, Frame frame);

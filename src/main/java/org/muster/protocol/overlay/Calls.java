@@ -128,7 +128,7 @@ public final class Calls {
         case REPLY -> withCallsTo(site, calls -> calls.replied(frame.getReply()));
         case PROBE_REPLY ->
             withCallsTo(site, calls -> calls.unknown(frame.getProbeReply().getUnknownCallsList()));
-        case DOUBT, HEALED,  TO_RELAY, FROM_RELAY, KIND_NOT_SET -> {}
+        case DOUBT, HEALED, TO_RELAY, FROM_RELAY, KIND_NOT_SET -> {}
       }
     }
 

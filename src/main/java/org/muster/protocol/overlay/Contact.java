@@ -20,13 +20,11 @@ final class Contact {
   /** A neighbour has found it silent since it was last heard, and has told the others. */
   boolean doubted;
 
-    /** While it is suspected: how it looked at the last retry. */
+  /** While it is suspected: how it looked at the last retry. */
   Absence absence = Absence.UNEXPLAINED;
 
   long heardAt = NEVER;
   long hurriedAt = NEVER;
-    long lookedAt = NEVER;
-  long awaitedSince;
   long wantedAt;
   long suspectedAt;
 

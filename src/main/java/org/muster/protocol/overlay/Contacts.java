@@ -1,9 +1,9 @@
 package org.muster.protocol.overlay;
 
-import java.util.function.Predicate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Loop;
 
@@ -32,7 +32,7 @@ final class Contacts {
     return contact;
   }
 
-    List<Contact> matching(Predicate<Contact> condition) {
+  List<Contact> matching(Predicate<Contact> condition) {
     return bySite.values().stream().filter(condition).toList();
   }
 

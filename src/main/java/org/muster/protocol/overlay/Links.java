@@ -79,7 +79,7 @@ public final class Links {
       }
       switch (frame.getKindCase()) {
         case DOUBT -> liveness.verdicts().doubted(frame.getDoubt());
-                case HEALED -> liveness.verdicts().healedElsewhere();
+        case HEALED -> liveness.verdicts().healedElsewhere();
         case TO_RELAY -> {
           if (!liveness.suspects(frame.getToRelay().getSite())) {
             router.forward(site, frame.getToRelay());

@@ -44,8 +44,10 @@ final class Neighbourhood {
     return doubtsThisSecond <= DOUBTS_PER_SECOND ? linked() : List.of();
   }
 
-    int size() {
-    return all.get().size();
+  /** What part of the neighbours these are. */
+  double shareOf(List<Contact> some) {
+    return some.stream().filter(contact -> has(contact.site)).count()
+        / Math.max(1.0, all.get().size());
   }
 
   List<String> linked() {

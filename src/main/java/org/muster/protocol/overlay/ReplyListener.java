@@ -10,6 +10,6 @@ public interface ReplyListener<R> {
   /** The callee is suspected, perhaps since before the call. The call stays open. */
   default void silent() {}
 
-  /** The callee has been heard again after {@link #silent}. */
+  /** The callee is no longer suspected, after {@link #silent}. */
   default void back() {}
 }

@@ -46,7 +46,11 @@ final class Retries {
     }
   }
 
-    boolean ack(Contact c) { return transport.isAcknowledged(c.site); }
+  /** Whether TCP is waiting to try again, as far as can be told: on the link, or on a dial. */
+  boolean isStuck(Contact contact) {
+    return contact.linked ? transport.isBackingOff(contact.site) : contact.awaited;
+  }
+
   boolean isRedialDue(Contact contact) {
     return loop.now() - contact.triedSince > REDIAL_AFTER_MILLIS;
   }
@@ -60,7 +64,7 @@ final class Retries {
 
   private void retry(Contact contact, int retry) {
     Absence absence = Absence.of(contact, loop.now(), transport, neighbours);
-        contact.absence = absence;
+    contact.absence = absence;
     if (absence != Absence.STALLED && isRedialDue(contact)) {
       redial(contact);
     } else if (absence.triesDirectly(retry)) {

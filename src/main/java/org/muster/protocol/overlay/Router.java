@@ -65,7 +65,7 @@ final class Router {
     send(route, Frame.newBuilder().setDoubt(silent).build(), Transport.URGENT, IGNORE);
   }
 
-    void tellHealed(Route route) {
+  void tellHealed(Route route) {
     send(route, Frame.newBuilder().setHealed(true).build(), Transport.URGENT, IGNORE);
   }
 

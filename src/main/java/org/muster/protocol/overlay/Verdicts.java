@@ -18,9 +18,8 @@ final class Verdicts {
   private final Neighbourhood neighbours;
   private final Patience patience;
   private final Retries retries;
-    private final Healing healing;
+  private final Healing healing;
   private final Liveness.Listener listener;
-
 
   Verdicts(
       Loop loop,
@@ -36,9 +35,8 @@ final class Verdicts {
     this.neighbours = neighbours;
     this.patience = patience;
     this.retries = retries;
-        this.healing = new Healing(loop, router, contacts, neighbours, retries, this::pardon);
+    this.healing = new Healing(loop, router, contacts, neighbours, retries, this::pardon);
     this.listener = listener;
-
   }
 
   /** Asks for a sign of life, and suspects the site if none comes. */
@@ -113,11 +111,11 @@ final class Verdicts {
     }
   }
 
-    void healedElsewhere() {
+  /** Another site has seen a cut heal. */
+  void healedElsewhere() {
     healing.lookAgain();
   }
 
-  /** Treats a site that is being dialled afresh like one that was never tried. */
   private void pardon(Contact contact) {
     contact.stopTimer();
     contact.suspected = false;
@@ -131,14 +129,13 @@ final class Verdicts {
     }
     long wait = patience.millis(contact, loop.now());
     long due = loop.now() + wait;
-        contact.awaited = true;
-    contact.awaitedSince = loop.now();
+    contact.awaited = true;
     contact.timer = loop.schedule(wait, () -> runOutOfPatience(contact, due));
   }
 
   private void runOutOfPatience(Contact contact, long due) {
     contact.awaited = false;
-    if (loop.now() - due > OWN_STALL_MILLIS || healing.givesAnotherChance(contact)) {
+    if (loop.now() - due > OWN_STALL_MILLIS) {
       await(contact);
       return;
     }
@@ -182,8 +179,9 @@ final class Verdicts {
   }
 
   private void clear(Contact contact, boolean newWay) {
-        boolean wasSuspected = contact.suspected;
-    boolean wasCutOff = contact.heardAt != Contact.NEVER && healing.seemsCutOff(contact);
+    boolean wasSuspected = contact.suspected;
+    boolean wasCutOff =
+        wasSuspected && contact.heardAt != Contact.NEVER && healing.seemsCutOff(contact);
 
     if (contact.heardAt == Contact.NEVER
         || (wasSuspected && loop.now() - contact.suspectedAt > ABSENCE_MILLIS)) {
@@ -194,7 +192,7 @@ final class Verdicts {
     contact.refused = false;
     contact.doubted = false;
     contact.stopTimer();
-        if (wasCutOff) {
+    if (wasCutOff) {
       healing.cameBack(contact);
     }
     if (wasSuspected || newWay) {

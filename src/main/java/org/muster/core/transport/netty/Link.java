@@ -152,13 +152,19 @@ final class Link {
   }
 
   boolean isAcknowledged() {
-    if (writer != null
-        && writer.channel() instanceof EpollSocketChannel socket
-        && socket.isActive()) {
-      EpollTcpInfo tcp = socket.tcpInfo();
-      return tcp.unacked() == 0 && tcp.backoff() == 0;
-    }
-    return false;
+    return tcpInfo().filter(tcp -> tcp.unacked() == 0 && tcp.backoff() == 0).isPresent();
+  }
+
+  boolean isBackingOff() {
+    return tcpInfo().filter(tcp -> tcp.retransmits() > 0).isPresent();
+  }
+
+  private Optional<EpollTcpInfo> tcpInfo() {
+    return writer != null
+            && writer.channel() instanceof EpollSocketChannel socket
+            && socket.isActive()
+        ? Optional.of(socket.tcpInfo())
+        : Optional.empty();
   }
 
   Connection writer() {

@@ -110,6 +110,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   @Override
+  public boolean isBackingOff(String site) {
+    Link link = links.get(site);
+    return link != null && link.isBackingOff();
+  }
+
+  @Override
   public void greet(String address) {
     new Dial(loop, greeter, settings, null, result -> result.ifPresent(this::adopt)).start(address);
   }

@@ -53,6 +53,10 @@ final class SimulatedLink {
     return wire != null && wire.isAcknowledged();
   }
 
+  boolean isBackingOff() {
+    return wire != null && wire.isBackingOff();
+  }
+
   boolean uses(Wire candidate) {
     return candidate.equals(wire);
   }

@@ -79,6 +79,12 @@ public final class SimulatedTransport implements Transport {
     return link != null && link.isAcknowledged();
   }
 
+  @Override
+  public boolean isBackingOff(String site) {
+    SimulatedLink link = links.get(site);
+    return link != null && link.isBackingOff();
+  }
+
   boolean wouldAccept(String site) {
     return receiver != null && !loop.isStopped() && accepts.test(site);
   }

@@ -24,6 +24,7 @@ final class Wire {
   private final ArrayDeque<Chunk> stuck = new ArrayDeque<>(0);
   private Wire reverse = this;
   private long lastArrival;
+  private long firstRetryAt;
   private long unreadBytes;
   private boolean severed;
 
@@ -50,6 +51,10 @@ final class Wire {
 
   boolean isAcknowledged() {
     return stuck.isEmpty() && hasRoom() && reverse.passes();
+  }
+
+  boolean isBackingOff() {
+    return !stuck.isEmpty() && network.events.now() >= firstRetryAt;
   }
 
   void carry(long leavesAt, long size, @Nullable Frame frame) {
@@ -89,6 +94,7 @@ final class Wire {
       return;
     }
     if (stuck.isEmpty()) {
+      firstRetryAt = network.events.now() + FIRST_RETRY_MILLIS;
       retryAfter(FIRST_RETRY_MILLIS, network.events.now() + GIVE_UP_MILLIS);
     }
     stuck.add(chunk);

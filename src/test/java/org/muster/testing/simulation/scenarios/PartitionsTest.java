@@ -1,0 +1,46 @@
+package org.muster.testing.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.query.Terms;
+import org.muster.core.runtime.Cancellable;
+import org.muster.testing.simulation.model.Shape;
+import org.muster.testing.simulation.pact.Reply;
+import org.muster.testing.simulation.pact.SeenAnswer;
+import org.muster.testing.simulation.pact.Site;
+
+/** The end of a partition. The questions are content with few sites, so none has to wait. */
+class PartitionsTest {
+  private static final Terms FEW = Trial.TERMS.toBuilder().setMinCoverage(0.1).build();
+
+  private final Trial trial = new Run(Setup.of(1), _ -> {}, false).found(60, 0.05);
+  private final List<Site> sites = trial.pact.sites();
+
+  @ParameterizedTest
+  @ValueSource(ints = {2_000, 4_000, 7_000})
+  void everySiteIsCoveredHalfASecondAfterAPartition(int cutMillis) {
+    Cancellable cut = trial.faults.cutOff(sites.subList(0, 20), true, true);
+    askFor(cutMillis);
+    cut.cancel();
+    askFor(500);
+    List<Reply> replies = askFor(4_000);
+    trial.awaitReplies();
+    assertThat(replies)
+        .hasSize(40)
+        .allMatch(
+            reply -> reply instanceof Reply.Answered(SeenAnswer seen) && seen.missing().isEmpty());
+  }
+
+  private List<Reply> askFor(int millis) {
+    List<Reply> replies = new ArrayList<>();
+    for (int passed = 0; passed < millis; passed += 100) {
+      trial.clients.ask(trial.anyServing(), Shape.HISTOGRAM, FEW, replies::add);
+      trial.world.runFor(100);
+    }
+    return replies;
+  }
+}
