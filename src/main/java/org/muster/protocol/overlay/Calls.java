@@ -38,6 +38,7 @@ public final class Calls {
 
   private final Loop loop;
   private final Links links;
+  private final Bridges bridges;
   private final Runnable onSuspicion;
   private final IncomingCalls incoming;
   private final Map<String, OutgoingCalls> outgoing = new HashMap<>();
@@ -48,9 +49,11 @@ public final class Calls {
       Loop loop,
       Transport transport,
       Supplier<List<String>> neighbours,
+      Bridges bridges,
       Runnable onSuspicion) {
     this.onSuspicion = onSuspicion;
     this.loop = loop;
+    this.bridges = bridges;
     this.links = new Links(self, loop, transport, new Inbound(), neighbours);
     this.incoming = new IncomingCalls(loop, links);
     // Random, so that a reply meant for this peer before a restart matches no call made after it.
@@ -72,7 +75,7 @@ public final class Calls {
       String site, Procedure<Q, R> procedure, Q request, long order, ReplyListener<R> listener) {
     return outgoing
         .computeIfAbsent(
-            site, _ -> new OutgoingCalls(site, loop, links, () -> outgoing.remove(site)))
+            site, _ -> new OutgoingCalls(site, loop, links, bridges, () -> outgoing.remove(site)))
         .open(procedure, request(++lastNumber, procedure, request, order), listener);
   }
 
@@ -81,7 +84,9 @@ public final class Calls {
     if (!links.liveness().suspects(site)) {
       Frame frame =
           Frame.newBuilder().setRequest(request(NOTICE, procedure, request, URGENT)).build();
-      links.send(site, frame, URGENT);
+      Route usual = links.liveness().routeTo(site);
+      Route route = procedure.hurried() ? bridges.to(site).orElse(usual) : usual;
+      links.sendBy(route, frame, URGENT, Router.IGNORE);
     }
   }
 

@@ -20,18 +20,18 @@ final class OutgoingCalls {
   private final Loop loop;
   private final Links links;
   private final Liveness liveness;
-
+  private final Bridges bridges;
   private final Runnable onIdle;
   private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
   private Cancellable renewal = Cancellable.NOTHING;
   private long renewalDue = Long.MAX_VALUE;
 
-  OutgoingCalls(String site, Loop loop, Links links, Runnable onIdle) {
+  OutgoingCalls(String site, Loop loop, Links links, Bridges bridges, Runnable onIdle) {
     this.site = site;
     this.loop = loop;
     this.links = links;
     this.liveness = links.liveness();
-
+    this.bridges = bridges;
     this.onIdle = onIdle;
   }
 
@@ -194,6 +194,12 @@ final class OutgoingCalls {
               .setRequest(age == 0 ? request : request.toBuilder().setAgeMillis(age).build())
               .build();
       queued = links.sendBy(route, frame, orderOfRequest(), () -> sent(sending));
+      if (procedure.hurried() && route.relay() == null) {
+        // The dial goes on. It is what tells soonest of a dead site, and a bridge can fail too.
+        bridges
+            .to(site)
+            .ifPresent(way -> links.sendBy(way, frame, orderOfRequest(), Router.IGNORE));
+      }
     }
 
     private long orderOfRequest() {
@@ -215,6 +221,10 @@ final class OutgoingCalls {
       try {
         R reply = Messages.parse(procedure.reply(), body);
         close();
+        if (stage == Stage.QUEUED) {
+          // The reply is to a copy that took a bridge.
+          queued.cancel();
+        }
         listener.replied(reply);
       } catch (InvalidProtocolBufferException malformed) {
         LoggerFactory.getLogger(Calls.class)

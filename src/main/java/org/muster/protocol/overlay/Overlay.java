@@ -37,7 +37,13 @@ public final class Overlay {
     this.loop = loop;
     this.roster = roster;
     this.calls =
-        new Calls(self, loop, transport, this::neighbours, new Inheritance(this)::reviewSoon);
+        new Calls(
+            self,
+            loop,
+            transport,
+            this::neighbours,
+            new Bridges(this),
+            new Inheritance(this)::reviewSoon);
   }
 
   public void start() {

@@ -7,6 +7,17 @@ import com.google.protobuf.Parser;
  * Something that one peer can ask of another. Its handler must be safe to run twice for one call.
  *
  * @param name short, since it travels with every request
+ * @param hurried whether a request to a site that has to be dialled is also sent over a {@link
+ *     Bridges bridge}
  */
 public record Procedure<Q extends MessageLite, R extends MessageLite>(
-    String name, Parser<Q> request, Parser<R> reply, Vigilance vigilance) {}
+    String name, Parser<Q> request, Parser<R> reply, Vigilance vigilance, boolean hurried) {
+
+  public Procedure(String name, Parser<Q> request, Parser<R> reply, Vigilance vigilance) {
+    this(name, request, reply, vigilance, false);
+  }
+
+  public Procedure<Q, R> inAHurry() {
+    return new Procedure<>(name, request, reply, vigilance, true);
+  }
+}

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.muster.core.roster.Member;
 
 /** Hands a key's role in one cell to one owner after another, as they fail. */
@@ -52,6 +53,7 @@ public final class Succession {
         .filter(first -> isFree.test(first.site()))
         .map(first -> isWarm(first.site()) ? first : warmHeir(cells, isFree).orElse(first))
         .or(() -> linkedHeir(cells, isFree))
+        .or(() -> bridgedHeir(cells, isFree))
         .or(() -> cells.owner(track, cell, isFree))
         // A thin link is worse than any queue.
         .filter(Cells::isFast)
@@ -70,11 +72,21 @@ public final class Succession {
 
   /** An heir that has dialled this peer knows better whether those before it are there. */
   private Optional<Member> linkedHeir(Cells cells, Predicate<String> isFree) {
+    return heirs(cells, isFree)
+        .filter(heir -> overlay.liveness().isLinked(heir.site()))
+        .findFirst();
+  }
+
+  private Optional<Member> bridgedHeir(Cells cells, Predicate<String> isFree) {
+    Bridges bridges = new Bridges(overlay);
+
+    return heirs(cells, isFree).filter(heir -> bridges.to(heir.site()).isPresent()).findFirst();
+  }
+
+  private Stream<Member> heirs(Cells cells, Predicate<String> isFree) {
     return cells.ranked(track, cell).stream()
         .filter(member -> Cells.isFast(member) && isFree.test(member.site()))
-        .limit(HEIRS_CONSIDERED)
-        .filter(member -> overlay.liveness().isLinked(member.site()))
-        .findFirst();
+        .limit(HEIRS_CONSIDERED);
   }
 
   /**

@@ -70,6 +70,10 @@ final class Custody {
     job.context().counters().add(Counter.CELLS_COLLECTED, 1);
     collection.start();
     doubtPredecessor();
+    // In a busy pact no round starts ahead, so it would be one more frame for nothing.
+    if (!job.context().backlogs().areManyBehind()) {
+      promise(true);
+    }
   }
 
   void collect(CollectRequest request, Responder<CollectReply> responder) {
@@ -194,8 +198,12 @@ final class Custody {
   private void turnedHeavy() {
     job.context().backlogs().tookHeavyRole();
     linkToOtherCustodians();
+    promise(false);
+  }
+
+  private void promise(boolean fewRows) {
     if (newest == null) {
-      var promise = Promise.newBuilder().setKey(job.query().getKey());
+      var promise = Promise.newBuilder().setKey(job.query().getKey()).setFewRows(fewRows);
       promise.getSealBuilder().setCustody(id).setVersion(0);
       job.context().calls().notice(root, Procedures.PROMISE, promise.build());
     }

@@ -10,9 +10,9 @@ import org.muster.protocol.dataflow.context.Context;
 import org.muster.protocol.dataflow.rules.Procedures;
 import org.muster.protocol.dataflow.wire.CollectReply;
 import org.muster.protocol.dataflow.wire.CollectRequest;
+import org.muster.protocol.dataflow.wire.Promise;
 import org.muster.protocol.dataflow.wire.Round;
 import org.muster.protocol.dataflow.wire.Seal;
-import org.muster.protocol.dataflow.wire.SealId;
 import org.muster.protocol.overlay.ReplyListener;
 
 /**
@@ -49,7 +49,7 @@ final class Appointee implements ReplyListener<CollectReply>, Cancellable {
   private boolean wasSilent;
   private long doubtedAt = Long.MIN_VALUE;
   private long resignedAt = Long.MAX_VALUE;
-  private Round.@Nullable Source promise;
+  private @Nullable Promise promise;
   private @Nullable Seal seal;
   private Cancellable call = Cancellable.NOTHING;
 
@@ -90,7 +90,13 @@ final class Appointee implements ReplyListener<CollectReply>, Cancellable {
 
   /** The seal that it has promised, for as long as that can be hoped for and has not come. */
   Optional<Round.Source> promised() {
-    return Optional.ofNullable(promise).filter(_ -> isCollecting());
+    return Optional.ofNullable(promise)
+        .filter(_ -> isCollecting())
+        .map(made -> Round.Source.newBuilder().setCustodian(site).setSeal(made.getSeal()).build());
+  }
+
+  boolean hasPromisedManyRows() {
+    return isCollecting() && promise != null && !promise.getFewRows();
   }
 
   /** A peer also resigns while it is starting, and a whole cell may start at once. */
@@ -114,8 +120,11 @@ final class Appointee implements ReplyListener<CollectReply>, Cancellable {
     askForNextSeal();
   }
 
-  void promise(SealId id) {
-    promise = Round.Source.newBuilder().setCustodian(site).setSeal(id).build();
+  void promise(Promise made) {
+    // The two promises may have taken different routes.
+    if (promise == null || !made.getFewRows() || !made.getSeal().equals(promise.getSeal())) {
+      promise = made;
+    }
   }
 
   void doubt() {

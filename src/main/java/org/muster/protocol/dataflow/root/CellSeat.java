@@ -12,8 +12,8 @@ import org.muster.protocol.dataflow.context.Context;
 import org.muster.protocol.dataflow.context.Counters.Counter;
 import org.muster.protocol.dataflow.rules.Sealed;
 import org.muster.protocol.dataflow.wire.CollectRequest;
+import org.muster.protocol.dataflow.wire.Promise;
 import org.muster.protocol.dataflow.wire.Round;
-import org.muster.protocol.dataflow.wire.SealId;
 import org.muster.protocol.overlay.Succession;
 
 /**
@@ -148,10 +148,14 @@ final class CellSeat implements Cancellable {
     return promises().findFirst();
   }
 
-  void promise(String site, SealId seal) {
+  boolean awaitsManyRows() {
+    return custodians.stream().anyMatch(Appointee::hasPromisedManyRows);
+  }
+
+  void promise(String site, Promise promise) {
     for (Appointee custodian : custodians) {
       if (custodian.site().equals(site)) {
-        custodian.promise(seal);
+        custodian.promise(promise);
       }
     }
   }

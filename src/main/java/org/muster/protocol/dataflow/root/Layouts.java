@@ -56,11 +56,14 @@ final class Layouts {
   /**
    * The layout for this many seals, if the sizes of some already settle it. They do not where keys
    * may be split, since one cell can make a key hot.
+   *
+   * @param restIsSlight whether the other seals are unlikely to add many rows
    */
-  static Optional<Layout> foresee(Plan plan, List<Bundle> sizesSoFar, int seals) {
+  static Optional<Layout> foresee(
+      Plan plan, List<Bundle> sizesSoFar, int seals, boolean restIsSlight) {
     int partitions = new Layouts(plan, sizesSoFar).partitions(seals);
     return Optional.of(Layout.newBuilder().setPartitions(partitions).build())
-        .filter(layout -> isFull(layout, seals))
+        .filter(layout -> restIsSlight || isFull(layout, seals))
         .filter(_ -> plan.getExchangesList().stream().noneMatch(Exchange::hasSpreadAgainst));
   }
 

@@ -1,5 +1,7 @@
 package org.muster.protocol.dataflow.root;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,10 @@ final class Lineup {
       return seat.appointments() > appointments || isLost();
     }
 
+    private boolean isLatecomer() {
+      return sealed == null || appointments > 1;
+    }
+
     private boolean isLost() {
       return sealed == null ? !seat.awaits(source) : !seat.stillHolds(sealed);
     }
@@ -55,13 +61,32 @@ final class Lineup {
 
   Lineup(List<Part> parts, Layout layout, boolean prompt) {
     this.hasDeputies = prompt && Layouts.isFull(layout, parts.size());
-    this.parts = parts;
+    this.parts = sparingLatecomers(parts, layout.getPartitions());
     this.layout = layout;
     this.prompt = prompt;
     this.rowsAreHere =
         layout.getPartitions() == 1
             && parts.stream()
                 .allMatch(part -> part.sealed != null && part.sealed.seal().getWhole());
+  }
+
+  /**
+   * The first parts' custodians are the reducers. A latecomer would hold them all up, so it changes
+   * places with one from the end. The others keep their partitions, and the slices that they have.
+   */
+  private static List<Part> sparingLatecomers(List<Part> parts, int partitions) {
+    List<Part> order = new ArrayList<>(parts);
+
+    int spare = order.size() - 1;
+    for (int partition = 1; partition < partitions; partition++) {
+      while (spare >= partitions && order.get(spare).isLatecomer()) {
+        spare--;
+      }
+      if (spare >= partitions && order.get(partition).isLatecomer()) {
+        Collections.swap(order, partition, spare--);
+      }
+    }
+    return order;
   }
 
   void takeInPromisedSeals() {

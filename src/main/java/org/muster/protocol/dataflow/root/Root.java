@@ -21,8 +21,8 @@ import org.muster.protocol.dataflow.rules.Sealed;
 import org.muster.protocol.dataflow.rules.Timetable;
 import org.muster.protocol.dataflow.seams.Archive;
 import org.muster.protocol.dataflow.wire.CollectRequest;
+import org.muster.protocol.dataflow.wire.Promise;
 import org.muster.protocol.dataflow.wire.RunRequest;
-import org.muster.protocol.dataflow.wire.SealId;
 import org.muster.protocol.dataflow.wire.SignedQuery;
 import org.muster.protocol.overlay.Cells;
 
@@ -113,8 +113,8 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     return (answered == null ? choice() : answered).progress();
   }
 
-  void promised(String custodian, SealId seal) {
-    seats.get(cells().cellOf(custodian)).promise(custodian, seal);
+  void promised(String custodian, Promise promise) {
+    seats.get(cells().cellOf(custodian)).promise(custodian, promise);
     changed();
   }
 
@@ -204,8 +204,8 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     if (!hadLaggards && !laggards().isEmpty()) {
       hadLaggards = true;
       long taken = context.loop().now() - startedAt;
-      // One that has promised is at work on many rows, which its sites must not send twice so soon.
-      doubtLaggards(Math.max(PROMPT_MILLIS - taken, 2 * taken), seat -> seat.promised().isEmpty());
+      // Many rows take their time, and their sites must not send them twice so soon.
+      doubtLaggards(Math.max(PROMPT_MILLIS - taken, 2 * taken), seat -> !seat.awaitsManyRows());
     }
     changed();
   }

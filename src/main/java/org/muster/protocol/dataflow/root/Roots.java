@@ -57,7 +57,7 @@ public final class Roots {
   public void promised(Promise promise, Responder<Empty> sender) {
     Root root = rootsByKey.get(promise.getKey());
     if (root != null) {
-      root.promised(sender.caller(), promise.getSeal());
+      root.promised(sender.caller(), promise);
     }
     sender.reply(Empty.getDefaultInstance());
   }

@@ -32,6 +32,9 @@ import org.muster.protocol.dataflow.wire.Round;
  * Only its partition is wanting, which a deputy takes over.
  */
 final class Rounds implements Cancellable {
+  /** With this share of the seals, the rest would change the number of reducers by little. */
+  private static final double NEARLY_ALL = 0.75;
+
   /** The root. */
   interface Listener {
     Choice choose(List<Sealed> offered);
@@ -101,8 +104,13 @@ final class Rounds implements Cancellable {
       parts.add(new Part(seat, source.get()));
     }
     List<Sealed> seals = filled.stream().flatMap(seat -> seat.sealed().stream()).toList();
+    // Seals that all bring their rows need no slices, so there is nothing to start on.
+    boolean restIsSlight =
+        seals.size() >= NEARLY_ALL * parts.size()
+            && filled.stream().noneMatch(CellSeat::awaitsManyRows)
+            && !seals.stream().allMatch(held -> held.seal().getWhole());
     lastLayout(parts)
-        .or(() -> Layouts.foresee(query.getPlan(), sizesOf(seals), parts.size()))
+        .or(() -> Layouts.foresee(query.getPlan(), sizesOf(seals), parts.size(), restIsSlight))
         .filter(_ -> listener.choose(seals).objection(query.getTerms()).isEmpty())
         .ifPresent(
             layout -> {

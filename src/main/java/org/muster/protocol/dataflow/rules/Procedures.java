@@ -26,7 +26,8 @@ public final class Procedures {
       new Procedure<>("run", RunRequest.parser(), Outcome.parser(), Vigilance.CLOSE);
 
   public static final Procedure<CollectRequest, CollectReply> COLLECT =
-      new Procedure<>("collect", CollectRequest.parser(), CollectReply.parser(), Vigilance.CLOSE);
+      new Procedure<>("collect", CollectRequest.parser(), CollectReply.parser(), Vigilance.CLOSE)
+          .inAHurry();
 
   public static final Procedure<ContributeRequest, ContributeReply> CONTRIBUTE =
       new Procedure<>(
@@ -36,10 +37,12 @@ public final class Procedures {
       new Procedure<>("carry", Convoy.parser(), Backlog.parser(), Vigilance.NORMAL);
 
   public static final Procedure<ReduceRequest, ReduceReply> REDUCE =
-      new Procedure<>("reduce", ReduceRequest.parser(), ReduceReply.parser(), Vigilance.PATIENT);
+      new Procedure<>("reduce", ReduceRequest.parser(), ReduceReply.parser(), Vigilance.PATIENT)
+          .inAHurry();
 
   public static final Procedure<SliceRequest, SliceReply> SLICE =
-      new Procedure<>("slice", SliceRequest.parser(), SliceReply.parser(), Vigilance.PATIENT);
+      new Procedure<>("slice", SliceRequest.parser(), SliceReply.parser(), Vigilance.PATIENT)
+          .inAHurry();
 
   public static final Procedure<ProgressRequest, Progress> PROGRESS =
       new Procedure<>("progress", ProgressRequest.parser(), Progress.parser(), Vigilance.PATIENT);
@@ -50,7 +53,7 @@ public final class Procedures {
 
   /** Only ever a notice. */
   public static final Procedure<Promise, Empty> PROMISE =
-      new Procedure<>("promise", Promise.parser(), Empty.parser(), Vigilance.PATIENT);
+      new Procedure<>("promise", Promise.parser(), Empty.parser(), Vigilance.PATIENT).inAHurry();
 
   /** Only ever a notice. */
   public static final Procedure<Ended, Empty> ENDED =
