@@ -37,22 +37,39 @@ public final class Retention {
     this.maxBytes = maxBytes;
   }
 
-  /** To be called about once a minute, by one thread at a time. Mostly it finds nothing to do. */
+  /**
+   * To be called about once a minute, by one thread at a time. Mostly it finds nothing to do.
+   *
+   * @param nowMillis must not be ahead: what it makes look old is gone for good
+   */
   public void apply(long nowMillis) throws StoreException {
-    try {
-      long cutoff = Math.floorDiv(nowMillis - maxAge.toMillis(), STEP_MILLIS) * STEP_MILLIS;
-      // A younger store holds old records only if someone has imported them, to look at them.
-      if (cutoff != checkedCutoff && store.createdAtMillis() <= nowMillis - maxAge.toMillis()) {
+    long cutoff = Math.floorDiv(nowMillis - maxAge.toMillis(), STEP_MILLIS) * STEP_MILLIS;
+    // A younger store holds old records only if someone has imported them, to look at them.
+    if (cutoff != checkedCutoff && store.createdAtMillis() <= nowMillis - maxAge.toMillis()) {
+      try {
         dropBefore(cutoff);
-        store.forgetBatchesBefore(Math.min(cutoff, nowMillis - DEFAULT_AGE.toMillis()));
-        checkedCutoff = cutoff;
+      } catch (SQLException e) {
+        throw failure(e);
       }
+      store.forgetBatchesBefore(Math.min(cutoff, nowMillis - DEFAULT_AGE.toMillis()));
+      checkedCutoff = cutoff;
+    }
+    applySizeLimit(nowMillis);
+  }
+
+  /** The part that is safe under a clock that may be wrong. */
+  public void applySizeLimit(long nowMillis) throws StoreException {
+    try {
       if (store.deleteHiddenRecords() && maxBytes.isPresent()) {
         fit(maxBytes.getAsLong(), nowMillis);
       }
     } catch (SQLException e) {
-      throw new StoreException("Cannot apply retention: " + e.getMessage(), e);
+      throw failure(e);
     }
+  }
+
+  private static StoreException failure(SQLException cause) {
+    return new StoreException("Cannot apply retention: " + cause.getMessage(), cause);
   }
 
   private void fit(long limit, long nowMillis) throws SQLException, StoreException {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.muster.core.roster.Member;
@@ -79,6 +80,17 @@ public final class Checkup {
                             vitals.complete(
                                 new Vitals(overlay.self(), standing(), network(), storage))));
     return vitals;
+  }
+
+  /** A time that has surely come. Empty while no other member's clock can be heard. */
+  public CompletableFuture<OptionalLong> confirmedTime() {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          long own = overlay.loop().wallClock();
+          boolean alone = stack.isReady() && overlay.roster().members().size() == 1;
+          return alone ? OptionalLong.of(own) : network().confirmedTime(own);
+        },
+        overlay.loop()::execute);
   }
 
   private Vitals.Standing standing() {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.muster.protocol.membership.Tally;
 import org.muster.site.health.Problem.Kind;
 
@@ -34,7 +35,15 @@ record Vitals(String site, Standing standing, Network network, Storage storage) 
    * @param clocksAheadMillis for each linked site, its clock less this one's
    * @param portUnreachable other members were asked to dial this one, and none did
    */
-  public record Network(List<Long> clocksAheadMillis, boolean portUnreachable) {}
+  public record Network(List<Long> clocksAheadMillis, boolean portUnreachable) {
+    /** A time that has come by this clock, and by those of three quarters of the linked sites. */
+    OptionalLong confirmedTime(long ownMillis) {
+      List<Long> sorted = clocksAheadMillis.stream().sorted().toList();
+      return sorted.isEmpty()
+          ? OptionalLong.empty()
+          : OptionalLong.of(ownMillis + Math.min(0, sorted.get(sorted.size() / 4)));
+    }
+  }
 
   /**
    * The logs, and the disk that holds them.

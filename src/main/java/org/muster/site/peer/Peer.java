@@ -84,6 +84,8 @@ final class Peer implements Closeable {
           new Checkup(stack, transport, store, logs.statuses(), configuration.stateDir());
       loop.execute(() -> stack.start(contacts));
       loop.execute(checkup::start);
+      logs.keepTidy(checkup::confirmedTime);
+
       Callers callers = new Callers(configuration.api().tokenSha256(), TokenFile.of(configuration));
       serveHttp(new Routes(callers), stack, transport, checkup);
       serveSql(callers);

@@ -12,9 +12,12 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.files.FileDisk;
 import org.muster.data.ingest.files.LogFormat;
@@ -37,9 +40,15 @@ final class PeerLogs implements Closeable {
   private static final int TIDY_EVERY_SECONDS = 60;
 
   private final Closer closer = Closer.create();
+  private final SiteStore store;
+  private final Retention retention;
+  private final ScheduledExecutorService housekeeping;
   private final Sources sources;
 
   PeerLogs(SiteConfiguration configuration, SiteStore store, Commons commons) throws IOException {
+    this.store = store;
+    retention = retention(store, configuration.retention());
+    housekeeping = commons.housekeeping;
     sources = closer.register(new Sources(store));
     try {
       startSources(configuration);
@@ -47,10 +56,15 @@ final class PeerLogs implements Closeable {
       closer.close();
       throw failure;
     }
-    Retention retention = retention(store, configuration.retention());
+  }
+
+  /** A clock that is wrong for a minute must not cost the site its logs, so others confirm it. */
+  void keepTidy(Supplier<CompletableFuture<OptionalLong>> confirmedTime) {
     Future<?> regularly =
-        commons.housekeeping.scheduleWithFixedDelay(
-            () -> tidy(store, retention),
+        housekeeping.scheduleWithFixedDelay(
+            () -> {
+              var _ = confirmedTime.get().thenAcceptAsync(this::tidy, housekeeping);
+            },
             ThreadLocalRandom.current().nextInt(TIDY_EVERY_SECONDS),
             TIDY_EVERY_SECONDS,
             TimeUnit.SECONDS);
@@ -107,9 +121,13 @@ final class PeerLogs implements Closeable {
         gigabytes == null ? OptionalLong.empty() : OptionalLong.of((long) (gigabytes * 1e9)));
   }
 
-  private static void tidy(SiteStore store, Retention retention) {
+  private void tidy(OptionalLong confirmedTime) {
     try {
-      retention.apply(System.currentTimeMillis());
+      if (confirmedTime.isPresent()) {
+        retention.apply(confirmedTime.getAsLong());
+      } else {
+        retention.applySizeLimit(System.currentTimeMillis());
+      }
       store.releaseMemory();
     } catch (StoreException e) {
       LOG.warn("The logs could not be tidied: {}", e.getMessage());

@@ -37,7 +37,7 @@ class HealingTest {
   @Test
   void oneSiteThatComesBackHasAnotherDialledAtOnce() {
     List<Cancellable> cuts = List.of(cutOff(mates.get(1)), cutOff(mates.get(2)));
-    world.runFor(4_000);
+    world.runFor(9_000);
     cuts.forEach(Cancellable::cancel);
     liveness(watcher).takeSecondLook(mates.get(1), () -> {});
     world.runFor(1_000);

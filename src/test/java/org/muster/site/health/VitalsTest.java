@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.muster.protocol.membership.Tally;
 import org.muster.site.health.Problem.Kind;
@@ -34,6 +35,14 @@ class VitalsTest {
   }
 
   @Test
+  void aTimeIsConfirmedOnlyIfThisClockAndMostOthersHaveReachedIt() {
+    assertThat(confirmed(-900L, -900L, 0L, 0L, 0L)).hasValue(100);
+    assertThat(confirmed(-900L, 0L, 0L, 0L, 900L)).hasValue(1_000);
+    assertThat(confirmed(900L, 900L)).hasValue(1_000);
+    assertThat(confirmed()).isEmpty();
+  }
+
+  @Test
   void quietSourcesAndAFullDiskAreNamed() {
     storage = storage(Duration.ofMinutes(11), 4);
     assertThat(problems())
@@ -52,6 +61,10 @@ class VitalsTest {
 
     network = new Network(List.of(), false);
     assertThat(problems()).extracting(Problem::kind).containsExactly(Kind.ISOLATED);
+  }
+
+  private static OptionalLong confirmed(Long... clocksAhead) {
+    return new Network(List.of(clocksAhead), false).confirmedTime(1_000);
   }
 
   private List<Problem> problems() {

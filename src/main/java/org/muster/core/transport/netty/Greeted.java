@@ -8,6 +8,8 @@ import org.muster.core.roster.Member;
  *
  * @param dialled by this peer
  * @param startedAt when the socket opened, by the loop's time
+ * @param clockOriginMillis what to add to the loop's time, which never jumps, to get that end's
+ *     clock
  */
 record Greeted(
-    Channel channel, Member member, boolean dialled, long startedAt, long clockAheadMillis) {}
+    Channel channel, Member member, boolean dialled, long startedAt, long clockOriginMillis) {}

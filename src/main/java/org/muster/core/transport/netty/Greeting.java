@@ -85,9 +85,9 @@ final class Greeting extends SimpleChannelInboundHandler<ByteBuf> {
       if (dialled == null) {
         say(channel, greeter.hello());
       }
-      long clockAhead = hello.getClockMillis() - greeter.loop().wallClock();
+      long clockOrigin = hello.getClockMillis() - greeter.loop().now();
       context.pipeline().remove(this);
-      done.accept(new Greeted(channel, member.get(), dialled != null, startedAt, clockAhead));
+      done.accept(new Greeted(channel, member.get(), dialled != null, startedAt, clockOrigin));
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.Member;
+import org.muster.core.runtime.Loop;
 import org.muster.core.transport.Frame;
 
 /**
@@ -61,10 +62,11 @@ final class Link {
     return traffic;
   }
 
-  Optional<LinkReport> report() {
+  Optional<LinkReport> report(Loop clock) {
+    long ownOrigin = clock.wallClock() - clock.now();
     return Optional.ofNullable(writer)
         .map(Connection::greeted)
-        .map(greeted -> new LinkReport(site, greeted.clockAheadMillis()));
+        .map(greeted -> new LinkReport(site, greeted.clockOriginMillis() - ownOrigin));
   }
 
   boolean needsDial() {

@@ -121,7 +121,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   public List<LinkReport> links() {
-    return links.values().stream().flatMap(link -> link.report().stream()).toList();
+    return links.values().stream().flatMap(link -> link.report(loop).stream()).toList();
   }
 
   /** How often another member has dialled this peer, which shows that its port is open. */
