@@ -32,12 +32,19 @@ public final class Asking implements Cancellable {
   /** For the root's refusal, which can name who is missing, to get here before this peer's own. */
   private static final long GRACE_MILLIS = 400;
 
+  /**
+   * The grace comes out of the query's own time, but for this much when that is short. The rest of
+   * the second that the contract allows beyond the deadline is left for a machine that stalls.
+   */
+  private static final long MOST_OVERRUN_MILLIS = 100;
+
   private static final long SHORTEST_ECHO_MILLIS = 2_000;
 
   private final Context context;
   private final Query query;
   private final SignedQuery signed;
   private final long deadline;
+  private final long giveUpAt;
   private final Consumer<Outcome> done;
   private final Succession succession;
   private final Scope scope = new Scope();
@@ -53,7 +60,8 @@ public final class Asking implements Cancellable {
     String self = context.overlay().self();
     this.context = context;
     this.done = done;
-    this.deadline = context.loop().now() + longestMillis(remainingMillis) - GRACE_MILLIS;
+    this.deadline = context.loop().now() + rootsMillis(remainingMillis);
+    this.giveUpAt = context.loop().now() + longestMillis(remainingMillis);
     this.query =
         Query.newBuilder()
             .setKey(Keys.draw(context, cells))
@@ -73,9 +81,12 @@ public final class Asking implements Cancellable {
 
   /** How soon there is an outcome, if the loop is on time. */
   public static long longestMillis(long remainingMillis) {
-    // The grace comes out of the query's own time where it can. The second that the contract
-    // allows beyond the deadline is then all left for a machine that stalls.
-    return remainingMillis + GRACE_MILLIS - Math.min(GRACE_MILLIS, remainingMillis / 5);
+    return Math.min(
+        rootsMillis(remainingMillis) + GRACE_MILLIS, remainingMillis + MOST_OVERRUN_MILLIS);
+  }
+
+  private static long rootsMillis(long remainingMillis) {
+    return remainingMillis - Math.min(GRACE_MILLIS, remainingMillis / 5);
   }
 
   /** For when nothing has come of a query. It reads nothing but its arguments. */
@@ -100,7 +111,7 @@ public final class Asking implements Cancellable {
 
   public void start() {
     context.counters().add(Counter.QUERIES_ASKED, 1);
-    long patience = Math.max(0, deadline + GRACE_MILLIS - context.loop().now());
+    long patience = Math.max(0, giveUpAt - context.loop().now());
     scope.add(context.loop().schedule(patience, this::giveUp));
     scope.add(() -> progressCall.cancel());
     scope.add(() -> context.keysAwaitingEcho().remove(query.getKey()));
