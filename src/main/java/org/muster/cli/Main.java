@@ -9,6 +9,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.List;
 import org.muster.cli.asking.FetchCommand;
 import org.muster.cli.asking.ProfileCommand;
 import org.muster.cli.asking.QueryCommand;
@@ -54,9 +55,11 @@ import picocli.CommandLine.UnmatchedArgumentException;
     description = "Exact SQL across the sites of a pact, with no operator.",
     mixinStandardHelpOptions = true,
     version = "Muster 0.1.0",
-    scope = ScopeType.INHERIT,
-    subcommands = {
-      // One a line, in the order in which the help lists them.
+    scope = ScopeType.INHERIT)
+public final class Main {
+  /** In the order in which the help lists them. */
+  private static final List<Class<?>> COMMANDS =
+      List.of(
       DemoCommand.class,
       ShellCommand.class,
       QueryCommand.class,
@@ -78,14 +81,15 @@ import picocli.CommandLine.UnmatchedArgumentException;
       BenchCommand.class,
       ChaosCommand.class,
       ShareCommand.class,
-      AutoComplete.GenerateCompletion.class,
-    })
-public final class Main {
+      AutoComplete.GenerateCompletion.class);
+
   private Main() {}
 
   public static void main(String[] arguments) {
+    CommandLine program = new CommandLine(new Main());
+    commandsFor(arguments).forEach(program::addSubcommand);
     System.exit(
-        new CommandLine(new Main())
+        program
             .setCaseInsensitiveEnumValuesAllowed(true)
             .registerConverter(Duration.class, Main::duration)
             .setOut(new PrintWriter(System.out, true, UTF_8))
@@ -94,6 +98,19 @@ public final class Main {
             .setParameterExceptionHandler(Main::reportMisuse)
             .setExecutionExceptionHandler(Main::reportTrouble)
             .execute(arguments));
+  }
+
+  /** Reading every command's options takes a quarter of a second, and most runs need one's. */
+  private static List<Class<?>> commandsFor(String[] arguments) {
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(command -> command != AutoComplete.GenerateCompletion.class)
+            .filter(
+                command ->
+                    arguments.length > 0
+                        && command.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    return named.isEmpty() ? COMMANDS : named;
   }
 
   private static Duration duration(String text) {

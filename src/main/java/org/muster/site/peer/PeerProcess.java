@@ -1,7 +1,6 @@
 package org.muster.site.peer;
 
 import com.google.common.io.Closer;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.muster.data.store.SiteStore;
 import org.muster.data.synthetic.Feeder;
 import org.muster.data.synthetic.LogDesign;
@@ -20,13 +20,14 @@ import org.muster.site.configuration.SiteConfiguration;
 
 /** The peers of one process, from its start to its graceful leave. */
 public final class PeerProcess implements Closeable {
-  /** For questions that were asked here to end. The whole leave may take ten seconds. */
+  /** For the rehearsal, and questions asked here, to end. The whole leave may take ten seconds. */
   private static final Duration FINISHING_TIME = Duration.ofSeconds(4);
 
   private static final Duration REHEARSAL_TIME = Duration.ofSeconds(5);
 
   private final Closer closer = Closer.create();
   private final List<Peer> peers = new ArrayList<>();
+  private CompletableFuture<?> rehearsal = CompletableFuture.completedFuture(null);
 
   private PeerProcess() {}
 
@@ -62,23 +63,14 @@ public final class PeerProcess implements Closeable {
     Commons commons =
         closer.register(new Commons(sites.size(), sites.getFirst().stateDir().resolve("spill")));
     Path scratchFolder = sites.getFirst().stateDir().resolve("rehearsal");
-    Thread rehearsal =
-        Thread.ofPlatform()
-            .name("rehearsal")
-            .daemon()
-            .start(() -> Rehearsal.run(commons, scratchFolder, REHEARSAL_TIME));
-    boolean isMissed =
-        stores.stream().anyMatch(store -> store.head().sequence() > 0)
-            || sites.stream().anyMatch(site -> site.identity().admission() != null);
+    // Nothing waits for this. Joining is mostly waiting for others, so the two go on together.
+    rehearsal =
+        CompletableFuture.runAsync(
+            () -> Rehearsal.run(commons, scratchFolder, REHEARSAL_TIME),
+            Thread.ofPlatform().name("rehearsal").daemon()::start);
     // The slow part comes before any peer dials, so that none keeps dialling those still loading.
     for (int index = 0; index < sites.size(); index++) {
       feedSyntheticLogs(sites.get(index), stores.get(index));
-    }
-    // On a busy machine a rehearsal takes long, and a running pact wants this site soon.
-    if (isMissed) {
-      Uninterruptibles.joinUninterruptibly(rehearsal, REHEARSAL_TIME.dividedBy(2));
-    } else {
-      Uninterruptibles.joinUninterruptibly(rehearsal);
     }
     for (int index = 0; index < sites.size(); index++) {
       peers.add(closer.register(new Peer(sites.get(index), stores.get(index), commons)));
@@ -106,7 +98,7 @@ public final class PeerProcess implements Closeable {
   @Override
   public void close() throws IOException {
     CompletableFuture.allOf(
-            peers.stream().map(Peer::beginLeaving).toArray(CompletableFuture[]::new))
+            Stream.concat(peers.stream().map(Peer::beginLeaving), Stream.of(rehearsal)).toArray(CompletableFuture[]::new))
         .completeOnTimeout(null, FINISHING_TIME.toMillis(), TimeUnit.MILLISECONDS)
         .join();
     closer.close();
