@@ -125,7 +125,11 @@ public final class Recovery {
       return;
     }
     inquiry.askNewcomers();
-    if (rosterCaughtUp.getAsBoolean() && comparisonsUnderWay == 0 && inquiry.hasHeardEnough()) {
+    boolean caughtUp = rosterCaughtUp.getAsBoolean();
+    if (caughtUp) {
+      witness.rosterHasCaughtUp();
+    }
+    if (caughtUp && comparisonsUnderWay == 0 && inquiry.hasHeardEnough()) {
       endCheck();
     } else {
       loop.schedule(CHECK_EVERY_MILLIS, this::check);

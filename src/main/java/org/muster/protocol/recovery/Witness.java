@@ -1,10 +1,13 @@
 package org.muster.protocol.recovery;
 
+import com.google.common.primitives.ImmutableLongArray;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.roster.Member;
 import org.muster.core.runtime.Disk;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
@@ -28,6 +31,9 @@ final class Witness {
   private final Map<String, Note> notes = new TreeMap<>();
   private boolean unsaved;
 
+  /** The IDs of those who may have told an earlier run of this peer. Null until it is known. */
+  private @Nullable ImmutableLongArray membersAtStart;
+
   Witness(Overlay overlay, Disk disk) throws IOException {
     this.overlay = overlay;
     file = new SavedFile(overlay.loop(), disk, "notebook");
@@ -39,11 +45,23 @@ final class Witness {
     saveLazily();
   }
 
+  /** The roster now has every site that had been able to send a note before this peer started. */
+  void rosterHasCaughtUp() {
+    if (membersAtStart == null) {
+      membersAtStart =
+          ImmutableLongArray.copyOf(overlay.roster().members().stream().mapToLong(Member::id));
+    }
+  }
+
+  private boolean hasJoinedSinceStart(String site) {
+    return membersAtStart != null && !membersAtStart.contains(Member.idOf(site));
+  }
+
   private void handle(NoteRequest request, Responder<NoteReply> responder) {
     Note earlier = notes.get(responder.caller());
     NoteReply reply =
         earlier == null
-            ? NoteReply.getDefaultInstance()
+            ? NoteReply.newBuilder().setNeverTold(hasJoinedSinceStart(responder.caller())).build()
             : NoteReply.newBuilder().setEarlier(earlier).build();
     Note note = request.getNote();
     if (request.hasNote()

@@ -51,9 +51,23 @@ final class WitnessInquiry {
     if (replies.isEmpty() || !(overdue || silent.stream().allMatch(overlay.liveness()::suspects))) {
       return false;
     }
-    long informed = replies.values().stream().filter(NoteReply::hasEarlier).count();
-    return 2 * informed > Math.min(sites.size(), Witnesses.COUNT)
+    return 2 * informed(sites) > Math.min(sites.size(), Witnesses.COUNT)
         || overlay.loop().now() - firstReplyAt >= PATIENCE_MILLIS;
+  }
+
+  /**
+   * How many hold a note. If none does, how many know that they never had one. That says nothing of
+   * a stand-in, which would not have been told.
+   */
+  private long informed(List<String> sites) {
+    long holders = replies.values().stream().filter(NoteReply::hasEarlier).count();
+    return holders > 0
+        ? holders
+        : sites.stream()
+            .limit(Witnesses.COUNT)
+            .map(site -> replies.getOrDefault(site, NoteReply.getDefaultInstance()))
+            .filter(NoteReply::getNeverTold)
+            .count();
   }
 
   void stop() {

@@ -98,7 +98,8 @@ public final class PeerProcess implements Closeable {
   @Override
   public void close() throws IOException {
     CompletableFuture.allOf(
-            Stream.concat(peers.stream().map(Peer::beginLeaving), Stream.of(rehearsal)).toArray(CompletableFuture[]::new))
+            Stream.concat(peers.stream().map(Peer::beginLeaving), Stream.of(rehearsal))
+                .toArray(CompletableFuture[]::new))
         .completeOnTimeout(null, FINISHING_TIME.toMillis(), TimeUnit.MILLISECONDS)
         .join();
     closer.close();

@@ -161,6 +161,35 @@ class RecoveryTest {
   }
 
   @Test
+  void aJoinerDoesNotWaitForOneDeadWitness() {
+    Site joiner = join();
+    joiner.witnesses().getFirst().host.crash();
+    world.runFor(WitnessInquiry.PATIENCE_MILLIS - 500);
+    assertThat(joiner.standing()).isEqualTo(INTACT);
+  }
+
+  /** Those that reply have no note, either because they were wiped or because they are far off. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, Witnesses.COUNT - 1})
+  void aJoinerThatLostItsDiskWaitsForThoseWhoWereTold(int wipedWitnesses) {
+    Site joiner = join();
+    world.runFor(10_000);
+    joiner.ingest();
+    world.runFor(Witness.LAZY_SAVE_MILLIS);
+    List<Site> witnesses = joiner.witnesses();
+    joiner.wipe();
+    witnesses.forEach(witness -> witness.host.crash());
+    witnesses.subList(0, wipedWitnesses).forEach(Site::wipe);
+    witnesses.subList(0, wipedWitnesses).forEach(Site::boot);
+    joiner.boot();
+    world.runFor(WitnessInquiry.PATIENCE_MILLIS - 500);
+    assertThat(joiner.standing()).isEqualTo(CHECKING);
+    witnesses.getLast().boot();
+    world.runFor(10_000);
+    assertThat(joiner.standing()).isEqualTo(RECOVERING);
+  }
+
+  @Test
   void aWitnessThatReturnsLateStillExposesTheLoss() {
     roster = SeededPact.of(3).roster();
     Site site = startPact();
@@ -247,6 +276,13 @@ class RecoveryTest {
     Site first = Objects.requireNonNull(sites.get(SeededPact.siteName(0)));
     assertThat(first.standing()).isEqualTo(INTACT);
     return first;
+  }
+
+  private Site join() {
+    startPact();
+    String name = SeededPact.siteName(sites.size());
+    roster = SeededPact.of(sites.size() + 1).roster();
+    return sites.computeIfAbsent(name, Site::new);
   }
 
   private record Backup(SimulatedDisk.Backup files, List<Long> batches) {}
