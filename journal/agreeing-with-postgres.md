@@ -76,3 +76,26 @@ and about 500 queries were written against its weak places and compared with Pos
   number. These now fail.
 
 The cases are in `regressions.test`. The few differences that remain are in docs/sql.md.
+
+## Text that is cast to a value
+
+Literals were read by our code, and computed text by DuckDB behind a pattern. We took the patterns to let
+through only what both read alike. So 1,654 odd casts and extreme arguments were asked of both systems, each cast
+once as a literal and once computed. 26 gave another value, and 121 more were accepted that PostgreSQL rejects.
+
+| text | PostgreSQL | we gave |
+| --- | --- | --- |
+| `INTERVAL '1-2'` | a year and two months | a day less two seconds |
+| computed `'01:02:03 1 day'` | 25 hours and more | 1 hour and more: DuckDB stops reading after a time |
+| computed `'0.3333333 h'` | 1199.99988 s | 1199.9988 s |
+| computed `'2027-01-04 BC'` | that date | the date AD |
+| `'2027-01-04 23:59:60'::date` | the 4th | the 5th |
+| `right(x, -2147483648)` | all of x, by an overflow | nothing |
+
+Tighter patterns would have left two readers to keep in step with a third. Now `TimeText` and `IntervalText`
+read both kinds, at the cost of a call into Java for each row, which was not measured: no column holds times as text.
+They take less than PostgreSQL does, and reject the rest.
+
+Then those cases and 2,500 random intervals were run again. Five values still differ, and 19 are still accepted. All
+are of kinds that docs/sql.md lists: a numeric from text has 15 digits, fractions of a microsecond, the precision of
+`numeric(p, s)`, `1e-400`, and zeros before an IPv6 prefix's length.

@@ -61,7 +61,7 @@ that others were using. Its load average is given, because it moved the pact's c
 
 A site's queue holds only the work that has reached it, and leaves out the merges and the storing to come.
 So queries were let in until they waited nearly the whole deadline, and any slowing then lost them all.
-`dataflow.Turnover` measures the whole wait instead, by Little's law over the queries in a peer's custody.
+A class since [replaced](admission.md) measured the whole wait instead, by Little's law over the queries in a peer's custody.
 And once a root turns away more than it takes, it allows 40% of the deadline and not 75%.
 
 The third run showed queries ending in waves. Between waves there was no rate to go by, so the root let in

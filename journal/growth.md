@@ -28,7 +28,7 @@ eight minutes to found and warm up, and then gives about 30 waits a minute.
 
 ## Where the time went
 
-`Steps` now tells the story of the slowest questions. At 10,000 sites, before any change:
+`WaitBreakdown` now tells the story of the slowest questions. At 10,000 sites, before any change:
 
 | cause | seen |
 | --- | --- |
