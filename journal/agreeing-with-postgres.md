@@ -99,3 +99,7 @@ They take less than PostgreSQL does, and reject the rest.
 Then those cases and 2,500 random intervals were run again. Five values still differ, and 19 are still accepted. All
 are of kinds that docs/sql.md lists: a numeric from text has 15 digits, fractions of a microsecond, the precision of
 `numeric(p, s)`, `1e-400`, and zeros before an IPv6 prefix's length.
+
+The same was done with 2,390 calls of the other functions, at the edges of their arguments. No value differed beyond that
+list. But a `LIKE` pattern that ends in a backslash was taken for a fault of the peer, so its sites would have been named as
+missing. It now fails the query.

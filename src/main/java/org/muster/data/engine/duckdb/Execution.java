@@ -37,6 +37,7 @@ public final class Execution {
           "Conversion",
           "Binder",
           "Parser",
+          "Syntax",
           "Decimal",
           "Divide by Zero",
           "Mismatch Type",
