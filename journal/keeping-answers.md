@@ -27,4 +27,6 @@ hours and then 30% at once, and all 440 answers survived, with 7 copies at the l
   are in its own cell. Busy cells now keep more.
 - A root that was cut off while storing [noticed nothing](simulator-findings.md).
 - Repair [waited for ever](mute-members.md) on a member that was linked and mute.
+- We took a checksum of a copy's bytes to be enough. A file that held another answer's bytes, as after a bad restore,
+  passed it. It was never served, but counted as a copy and was never mended. The checksum now covers the name.
 - The names of a peer's copies stayed in memory, without a bound. They are now [only on disk](long-runs.md#the-names-of-answers).
