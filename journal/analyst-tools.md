@@ -24,6 +24,9 @@ that has no name, so a 64 MB batch needs no heap, and a slow client never holds 
 with a plain socket showed the flaw: a client that says `Connection: close` and writes its whole body
 before it reads got a broken pipe, and never saw why. The body is now read to its end first.
 
+**Another.** A body's time was worked out from the most that it might have, so one that dripped at 1 kB/s had
+17 minutes. It now earns time only with the bytes that have come.
+
 Progress is a stream of events on the query's own request, not a second call to poll. So there is no
 state to look up or expire, and closing the stream cancels. An event names only the sites reached since
 the last one: 3,000 names five times a second would be about 180 kB/s for each analyst.

@@ -91,7 +91,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       Action action = router.route(head);
       checkLength(HttpUtil.getContentLength(head, 0L), action);
       arriving = new Arriving(exchange, body, action, null);
-      closeAfter(context, patience.plusSeconds(action.maxBodyBytes() / SLOWEST_BYTES_PER_SECOND));
+      closeWhenTooSlow(context, body, Stopwatch.createStarted());
       if (HttpUtil.is100ContinueExpected(head)) {
         var _ =
             context.writeAndFlush(
@@ -180,17 +180,29 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     var _ = context.close();
   }
 
+  /** Only the bytes that have come earn more time, not those that the client says it will send. */
+  private void closeWhenTooSlow(ChannelHandlerContext context, Body body, Stopwatch arrival) {
+    Duration left =
+        patience.plusSeconds(body.length() / SLOWEST_BYTES_PER_SECOND).minus(arrival.elapsed());
+    if (left.isPositive()) {
+      setClock(context, left, () -> closeWhenTooSlow(context, body, arrival));
+    } else {
+      var _ = context.close();
+    }
+  }
+
   private void closeAfter(ChannelHandlerContext context, Duration delay) {
+    setClock(
+        context,
+        delay,
+        () -> {
+          var _ = context.close();
+        });
+  }
+
+  private void setClock(ChannelHandlerContext context, Duration delay, Runnable action) {
     stopClock();
-    timeout =
-        context
-            .executor()
-            .schedule(
-                () -> {
-                  var _ = context.close();
-                },
-                delay.toMillis(),
-                TimeUnit.MILLISECONDS);
+    timeout = context.executor().schedule(action, delay.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   private void stopClock() {

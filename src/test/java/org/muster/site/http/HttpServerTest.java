@@ -61,6 +61,7 @@ class HttpServerTest {
                       200,
                       "text/plain",
                       ByteString.copyFromUtf8(hash(exchange.body().readAllBytes()))));
+      case "/huge" -> new Action(1 << 30, _ -> {});
       case "/never" -> new Action(0, exchange -> exchange.whenAbandoned(abandoned::countDown));
       default -> throw new HttpException(401, "unauthorized", "No.");
     };
@@ -94,6 +95,20 @@ class HttpServerTest {
   void nonsenseAndEndlessHeadersAreCutOff() throws IOException {
     assertThat(send("\u0016\u0003\u0001 what is this\r\n\r\n")).startsWith("HTTP/1.1 400");
     assertThat(send("GET /hash HTTP/1.1\r\nHost: and then nothing")).isEmpty();
+  }
+
+  @Test
+  void aBodyIsGivenTimeForTheBytesThatHaveComeAndNoOthers() throws Exception {
+    String body = "x".repeat(LIMIT);
+    String request = post("/hash", body, "close");
+    try (Socket steady = connect()) {
+      steady.getOutputStream().write(request.getBytes(US_ASCII), 0, request.length() - 1);
+      assertThat(send("POST /huge HTTP/1.1\r\nContent-Length: 1000000000\r\n\r\nx")).isEmpty();
+      // That one was cut off, and this one has waited longer.
+      steady.getOutputStream().write('x');
+      assertThat(new String(steady.getInputStream().readAllBytes(), US_ASCII))
+          .endsWith(hash(body.getBytes(US_ASCII)));
+    }
   }
 
   @Test
