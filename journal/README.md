@@ -66,7 +66,7 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [synthetic-load.md](synthetic-load.md), [fault-runs.md](fault-runs.md), [builds-and-test-pacts.md](builds-and-test-pacts.md)
 - [overload-runs.md](overload-runs.md): the overload drill, with the cores and the speed that it really got
 - [outside-check.md](outside-check.md): the promises, checked from outside
-- [packages.md](packages.md): folders that follow a query, and what they cost
+- [packages.md](packages.md): folders that follow a query, what they cost, and what was public without need
 - [fresh-machine.md](fresh-machine.md): the README's commands, for a new user on two cores
 - [snapshot-race.md](snapshot-race.md): the one bug that gave wrong answers under load
 - [needless-refusals.md](needless-refusals.md): questions refused just after a restart, and a special case that was needed
@@ -74,5 +74,6 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [reviewing-the-fast-paths.md](reviewing-the-fast-paths.md): a second reader on the work for the surge
 
 **What is missing.** Some choices were argued and never measured against another. Their entries say so:
-sealed cells (whose figures come from an earlier timing model), tracks, keeping answers, the roster's
-records, the analysts' tools, PostgreSQL's protocol, and builds and test pacts.
+sealed cells (whose figures come from an earlier timing model), tracks and keeping answers (but for how many
+tracks and keepers), the roster's records, the threshold for a hot key, our packing against Arrow, the analysts' tools,
+PostgreSQL's protocol, and builds and test pacts.

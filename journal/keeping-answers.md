@@ -1,7 +1,7 @@
 # Keeping answers
 
 This entry was put together afterwards, from the code and its history. **Only one design was built**, and
-no record shows that the others were measured.
+no record shows that the others were measured. The number of keepers was, later.
 
 ## The problem
 
@@ -20,6 +20,23 @@ An ID must always fetch the same answer, with no operator, after the peers that 
 
 [durability.md](../docs/durability.md) has the arithmetic. In simulation, 300 sites lost 1,765 disks in two
 hours and then 30% at once, and all 440 answers survived, with 7 copies at the least.
+
+## How many keepers
+
+`simulate durability --seconds 600 --seeds 6` at c8306e6, with the two numbers changed: 300 sites lose disks for ten
+minutes, and then 30% are destroyed at once. Each seed stores 223 answers.
+
+| keepers, and copies before the ID | seeds in which every answer was fetched | frames in the six runs |
+| --- | --- | --- |
+| 4, 3 | 0 of 6 | |
+| 8, 6 | 6 of 6 | 5.99 million |
+| 12, 9 | 6 of 6 | 5.96 million |
+| **16, 12** | 6 of 6 | 6.36 million |
+
+With four, the arithmetic expects about two answers lost in each seed; we did not look further into those failures. With eight it expects
+one in about 70 seeds, so this trial cannot tell eight from sixteen. In seed 1, the worst placed answer was left with 3 copies
+against 8. The case for sixteen is still the arithmetic, for a pact that fills all 4,096 shelves. It costs 6% more frames
+than eight, and twice the disk.
 
 ## What went wrong
 

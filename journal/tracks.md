@@ -30,6 +30,22 @@ harmless. On real machines the owners of three were the ones that fell behind
 ([attack-runs.md](attack-runs.md)), and tracks are now dealt evenly. That also brought the most links of
 any peer at 3,000 sites under 170.
 
+## How many tracks
+
+The 32 was a guess, and was measured only afterwards: `simulate attack --sites 1000 --seconds 30` at c8306e6, with
+`MOST_TRACKS` changed. Each cell gives seeds 1 and 2. That pact has 32 cells, so more than 32 could not be tried.
+
+| tracks | steady p99, s | surge: answers | surge: misses | surge: p99 of the answers, s | busiest peer when steady, Mbit/s |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 7.1, 4.9 | 153, 145 | 104, 115 | 19.7, 19.6 | 339, 339 |
+| 4 | 3.0, 3.9 | 374, 356 | 0, 0 | 17.9, 17.5 | 165, 145 |
+| 16 | 3.2, 3.1 | 562, 501 | 0, 0 | 10.6, 11.5 | 64, 84 |
+| **32** | 3.5, 3.7 | 646, 636 | 0, 0 | 9.0, 9.0 | 57, 52 |
+
+The steady load cannot tell 4 from 32, and our first trial, which had only that, suggested that the number hardly
+matters. A surge can: the tracks are how many peers of a cell share a custodian's work. Sixty-four at 3,000 sites, where a
+cell has 47, might gain a little more, and was not tried. Nor were the two designs without tracks.
+
 ## Thin links
 
 A cell's contributions are megabytes. The starting design weighted ranks by declared capacity. With
