@@ -1,5 +1,11 @@
 package org.muster.data.sql;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Timeout;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -36,6 +42,50 @@ final class LargeQueryTest {
           .until(() -> holdsFiles(folder.resolve("spill")));
 
       assertThat(rows.join()).isEqualTo("[[3000000]]");
+    }
+  }
+
+    @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "replace(t, 's', t)",
+        "regexp_replace(t, '.', 'abcdefghijklmnopqrstuvwxyz', 'g')",
+        "regexp_replace(t, '(.+)', '\\1\\1\\1\\1')",
+        "t || t || t || t || t || t || t || t || t || t || t || t"
+      })
+  void aTextCannotBeMultiplied(String grown, @TempDir Path folder) throws IOException {
+    String sql =
+        "SELECT length(%s) FROM (SELECT repeat('s', 9000 + n) AS t FROM generate_series(1, 2) n) s";
+    assertThatThrownBy(() -> run(sql.formatted(grown), folder)).hasMessageContaining("0,000 bytes");
+  }
+
+  @Test
+  void aLongTextMayStillBeEdited(@TempDir Path folder) throws IOException {
+    String sql =
+        """
+        SELECT length(replace(t, ',', ', ')), length(regexp_replace(t, '(0+),', '\\1;', 'g')), length('[' || t)
+        FROM (SELECT string_agg(lpad('', 99, '0'), ',') AS t FROM generate_series(1, 2000) n) s
+        """;
+    assertThat(run(sql, folder)).isEqualTo("[[201998,199999,200000]]");
+  }
+
+  /** Bare, these would take DuckDB minutes to plan. The last value is NULL, and stays so. */
+  @Test
+  @Timeout(60)
+  void thousandsOfAlternativesArePlannedInTime(@TempDir Path folder) throws IOException {
+    String any =
+        IntStream.range(0, 5_000)
+            .mapToObj(n -> "(a = %d AND b = %d)".formatted(n, n))
+            .collect(Collectors.joining(" OR "));
+    String sql =
+        "SELECT count(*) FROM (VALUES (1, 1), (1, 2), (1, 3), (2, NULL)) v(a, b) WHERE ";
+    assertThat(run(sql + any, folder.resolve("any"))).isEqualTo("[[1]]");
+    assertThat(run(sql + "(" + any + ") IS NULL", folder.resolve("null"))).isEqualTo("[[1]]");
+  }
+
+  private static String run(String sql, Path folder) throws IOException {
+    try (LocalPact pact = new LocalPact(folder, 1)) {
+      return pact.run(new Planner().plan(sql, Instant.EPOCH), 1);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.muster.data.engine.sql;
 
+import java.util.stream.IntStream;
 import static org.muster.data.engine.rows.QueryException.checkPlan;
 import static org.muster.data.engine.rows.QueryException.invalidPlan;
 
@@ -16,6 +17,9 @@ import org.muster.data.engine.rows.Field;
 
 /** Renders one call, whose arguments are already rendered. */
 final class Operators {
+  private static final int MOST_PLAIN_ALTERNATIVES = 32;
+
+
   private final Leaves leaves;
   private final Call call;
   private final Type type;
@@ -52,7 +56,7 @@ final class Operators {
   private Value render() {
     return switch (call.getOperator()) {
       case AND -> bracketed(joined(" AND "));
-      case OR -> bracketed(joined(" OR "));
+      case OR -> or();
       case NOT -> bracketed("NOT " + sql(0));
       case EQUAL -> bracketed(partwise(argument(0), "=", argument(1)));
       case NOT_EQUAL -> compare("<>");
@@ -80,7 +84,7 @@ final class Operators {
       case MASKLEN -> Value.cast(AddressSql.length(argument(0)), type);
       case HOST -> new Value(type, AddressSql.host(argument(0)));
       case SITE_NAME -> leaves.siteName();
-      case CONCAT -> bracketed(joined(" || "));
+      case CONCAT -> bracketed(GrowingText.concatenation(joined(" || "), unboundedTexts()));
       default -> Templates.render(call.getOperator(), arguments, type);
     };
   }
@@ -109,6 +113,33 @@ final class Operators {
     }
     String byLast = left.part(last) + " " + operator + " " + right.part(last);
     return bracketed(last == 0 ? byLast : "CASE" + earlier + " ELSE " + byLast + " END");
+  }
+
+    /**
+   * DuckDB's rewriting of a bare OR takes cubic time, and cannot be interrupted. The casts hide it.
+   */
+  private Value or() {
+    String any = "(" + joined(" OR ") + ")";
+    return arguments.size() <= MOST_PLAIN_ALTERNATIVES
+        ? new Value(type, any)
+        : Value.cast("CAST(" + any + " AS TINYINT)", type);
+  }
+
+  private List<Value> unboundedTexts() {
+    return IntStream.range(0, arguments.size())
+        .filter(position -> !isShortText(call.getArguments(position)))
+        .mapToObj(arguments::get)
+        .toList();
+  }
+
+  private static boolean isShortText(Expression text) {
+    Call made = text.getCall();
+    return text.hasLiteral()
+        || switch (made.getOperator()) {
+          case HOST, SITE_NAME -> true;
+          case CAST -> made.getArguments(0).getType().getKind() != Type.Kind.TEXT;
+          default -> false;
+        };
   }
 
   private Value in() {

@@ -44,7 +44,7 @@ final class Templates {
           // PostgreSQL negates the count, which overflows, and so drops nothing.
           .put(Operator.RIGHT, "right($1, CASE WHEN $2 = -2147483648 THEN 2147483647 ELSE $2 END)")
           .put(Operator.POSITION, "strpos($1, $2)")
-          .put(Operator.REPLACE, "replace($1, $2, $3)")
+          .put(Operator.REPLACE, GrowingText.REPLACE)
           .put(Operator.TRANSLATE, "translate($1, $2, $3)")
           // DuckDB's own reverse keeps a letter and its accents together.
           .put(
@@ -68,14 +68,14 @@ final class Templates {
           .put(Operator.LIKE, "$1 LIKE $2 ESCAPE $3")
           .put(Operator.REGEX_MATCH, "regexp_matches($1, $2)")
           .put(Operator.REGEX_EXTRACT, "regexp_extract($1, $2, $3)")
-          .put(Operator.REGEX_REPLACE, "regexp_replace($1, $2, $3)")
-          .put(Operator.REGEX_REPLACE_ALL, "regexp_replace($1, $2, $3, 'g')")
+          .put(Operator.REGEX_REPLACE, GrowingText.REGEX_REPLACE)
+          .put(Operator.REGEX_REPLACE_ALL, GrowingText.REGEX_REPLACE_ALL)
           // DuckDB rewrites a comparison with a bare date_trunc, and then lets NULLs through.
           .put(Operator.DATE_TRUNC, "make_timestamp(epoch_us(date_trunc($1, $2)))")
           .put(Operator.ADD_MONTHS, "$1 + to_months($2)")
           .put(
               Operator.REPEAT,
-              "CASE WHEN strlen($1) * $2 > 10000 THEN error('repeat() gives at most 10,000 bytes') ELSE repeat($1, $2) END")
+              GrowingText.REPEAT)
           .put(Operator.CODE_POINT, "ascii($1)")
           .put(
               Operator.CHARACTER,
