@@ -39,6 +39,7 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [keeping-answers.md](keeping-answers.md): IDs, keepers and repair
 - [convoys.md](convoys.md): getting a surge through thin links
 - [filter-pass.md](filter-pass.md): a first pass that only filters, built and left out
+- [healing.md](healing.md): spreading the end of a partition, in eight forms
 - [links.md](links.md): TLS, framing and pacing
 - [roster.md](roster.md), [roll-calls.md](roll-calls.md): membership with no operator
 - [witnesses.md](witnesses.md): noticing that a disk has gone back in time
@@ -54,6 +55,8 @@ packages without their layer. The present figures are in [bench/README.md](../be
 
 **A real site**
 - [real-logs.md](real-logs.md): formats, following and collecting
+- [wrong-clocks.md](wrong-clocks.md): a bug that lost acknowledged logs
+- [ruinous-questions.md](ruinous-questions.md): questions that swelled or occupied every peer
 - [site-rules.md](site-rules.md): policy, audit and signatures
 - [analyst-tools.md](analyst-tools.md), [postgres-protocol.md](postgres-protocol.md): the clients
 - [peer-footprint.md](peer-footprint.md): what a peer's JVM costs

@@ -59,4 +59,5 @@ Both were worked out from the code; the record does not say which it was. My fir
 
 After a cut of 3 to 6 s, questions may still wait about 3 s for TCP. Dialling sooner would drop the queued rows of a link that is
 only congested, so I did not try it. For about a second after a partition, the outside check also saw answers leave out healthy
-sites (8 of 15,622), probably behind a custodian whose own links had not yet come back.
+sites (8 of 15,622), probably behind a custodian whose own links had not yet come back. That guess was right, and [both are now mended](healing.md),
+as soon as anyone has noticed the heal.

@@ -1,12 +1,7 @@
 package org.muster.data.sql;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Timeout;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,10 +9,15 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Plan;
 import org.muster.data.engine.LocalPact;
 
@@ -45,7 +45,7 @@ final class LargeQueryTest {
     }
   }
 
-    @ParameterizedTest
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "replace(t, 's', t)",
@@ -77,8 +77,7 @@ final class LargeQueryTest {
         IntStream.range(0, 5_000)
             .mapToObj(n -> "(a = %d AND b = %d)".formatted(n, n))
             .collect(Collectors.joining(" OR "));
-    String sql =
-        "SELECT count(*) FROM (VALUES (1, 1), (1, 2), (1, 3), (2, NULL)) v(a, b) WHERE ";
+    String sql = "SELECT count(*) FROM (VALUES (1, 1), (1, 2), (1, 3), (2, NULL)) v(a, b) WHERE ";
     assertThat(run(sql + any, folder.resolve("any"))).isEqualTo("[[1]]");
     assertThat(run(sql + "(" + any + ") IS NULL", folder.resolve("null"))).isEqualTo("[[1]]");
   }

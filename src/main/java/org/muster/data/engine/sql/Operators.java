@@ -1,6 +1,5 @@
 package org.muster.data.engine.sql;
 
-import java.util.stream.IntStream;
 import static org.muster.data.engine.rows.QueryException.checkPlan;
 import static org.muster.data.engine.rows.QueryException.invalidPlan;
 
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Literal;
@@ -18,7 +18,6 @@ import org.muster.data.engine.rows.Field;
 /** Renders one call, whose arguments are already rendered. */
 final class Operators {
   private static final int MOST_PLAIN_ALTERNATIVES = 32;
-
 
   private final Leaves leaves;
   private final Call call;
@@ -115,7 +114,7 @@ final class Operators {
     return bracketed(last == 0 ? byLast : "CASE" + earlier + " ELSE " + byLast + " END");
   }
 
-    /**
+  /**
    * DuckDB's rewriting of a bare OR takes cubic time, and cannot be interrupted. The casts hide it.
    */
   private Value or() {

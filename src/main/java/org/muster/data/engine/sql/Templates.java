@@ -73,9 +73,7 @@ final class Templates {
           // DuckDB rewrites a comparison with a bare date_trunc, and then lets NULLs through.
           .put(Operator.DATE_TRUNC, "make_timestamp(epoch_us(date_trunc($1, $2)))")
           .put(Operator.ADD_MONTHS, "$1 + to_months($2)")
-          .put(
-              Operator.REPEAT,
-              GrowingText.REPEAT)
+          .put(Operator.REPEAT, GrowingText.REPEAT)
           .put(Operator.CODE_POINT, "ascii($1)")
           .put(
               Operator.CHARACTER,
