@@ -95,6 +95,20 @@ class PeerQuestionsTest {
     }
   }
 
+  @Test
+  void aShortQuestionLeavesMostOfItsSecondForAStall(@TempDir Path folder) throws Exception {
+    try (Commons commons = new Commons(1, folder)) {
+      Question question =
+          new Question("analyst", SQL, 0, Terms.newBuilder().setDeadlineMillis(1).build());
+      var verdict =
+          new PeerQuestions(commons.loops.newLoop(), frozenStack(), commons).ask(question);
+
+      // Timers of one thread keep their order, however slow the machine.
+      assertThat(commons.httpThreads.schedule(verdict::isDone, 250, TimeUnit.MILLISECONDS).get())
+          .isTrue();
+    }
+  }
+
   /** Its world never runs, so none of its timers fires. */
   private static ProtocolStack frozenStack() throws IOException {
     SeededPact pact = SeededPact.of(MEMBERS);
