@@ -60,6 +60,8 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [site-rules.md](site-rules.md): policy, audit and signatures
 - [analyst-tools.md](analyst-tools.md), [postgres-protocol.md](postgres-protocol.md): the clients
 - [peer-footprint.md](peer-footprint.md): what a peer's JVM costs
+- [collectors.md](collectors.md): why a starved peer replied late, and four collectors compared
+- [starting-sooner.md](starting-sooner.md): where a joiner's 13 seconds went
 - [many-peers-one-machine.md](many-peers-one-machine.md): the cost of a frame, an idle peer and a fault, with 3,000 peers on one machine
 - [after-a-fault.md](after-a-fault.md): what the slowest questions in `wide` wait for
 - [long-runs.md](long-runs.md): what grew in a long run, and what still does

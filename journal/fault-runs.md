@@ -104,4 +104,4 @@ site as `recovering` after the 15 s that the drill allows it. These are all the 
 **We blamed the rehearsal, and that was mostly wrong**: the second run passed chiefly because the drill was less late. The
 allowance counts from the schedule, and the drill spent up to 3.2 s of it on writing keys and files in a starved JVM. It now does
 that before its clock starts. No limit, load or seed changed. The peer still needs 13 of its 15 s on such a machine, and we did not
-find out where they go.
+find out where they go. [Later we did](starting-sooner.md), and it now needs about 7.

@@ -226,6 +226,7 @@ Those pauses were all for young collections. The peer does not log that it puts 
 - In seed 23 one site passed its mark of about 356 MB in the spell. It collected 6.7 s after it, at 449 MB.
 
 The margin is thin. With no full collection at all, replies still used 0.88 s of the second that is allowed.
+Both causes were [measured later](collectors.md): the collection was caught in the act, and half of the second went on our own timers.
 
 ## A review of changed tests
 

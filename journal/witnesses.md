@@ -19,6 +19,7 @@ These came from reasoning, not from failures. Each is a test in `RecoveryTest`.
   the site. A site goes on at once if all 16 reply, or if five hold notes and the rest are suspected.
   Otherwise it waits five seconds from the first reply. With no reply it is never counted. Every later
   reply also returns the witness's earlier note, so a late witness still exposes the loss.
+  A joiner [is spared that wait](starting-sooner.md) by witnesses that have run since before it joined.
 - **An operator may accept before the site knows.** A disk cannot go back under a running peer, so an
   acceptance covers all that is heard in that run.
 - **An operator may find the backup.** A recovering site leaves the old notes alone until it takes a
