@@ -1,13 +1,12 @@
 package org.muster.protocol.dataflow.root;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Progress;
@@ -47,14 +46,6 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
   /** When this share of the other cells has gone silent, the fault is more likely here. */
   private static final double CUT_OFF_SHARE = 0.75;
 
-  /**
-   * If most cells take longer than this to seal, the pact is busy. Rounds that start ahead, and
-   * deputies, would then spend frames that it cannot spare.
-   */
-  private static final long PROMPT_MILLIS = 2_500;
-
-  private static final long BUSY_MILLIS = 2_000;
-  private static final int LEAST_HEDGES = 4;
   private static final long SLOW_STORING_MILLIS = 1_000;
 
   private final Context context;
@@ -65,16 +56,14 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
   private final Consumer<Outcome> done;
   private final long attempt;
   private final List<Long> rosterSummary;
-  private final int home;
   private final long startedAt;
   private final boolean mayResign;
-  private final List<CellSeat> seats = new ArrayList<>();
+  private final Seats seats;
   private final Rounds rounds;
   private final Scope computing = new Scope();
   private final Scope scope = new Scope();
   private @Nullable Choice answered;
   private boolean prompt;
-  private boolean hadLaggards;
   private long healingUntil = Long.MIN_VALUE;
 
   Root(Context context, Archive archive, Query query, RunRequest request, Consumer<Outcome> done) {
@@ -90,7 +79,7 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     this.attempt = context.loop().random().nextLong();
     Cells cells = new Cells(context.overlay().roster(), query.getCellBits());
     this.rosterSummary = cells.roster().summary();
-    this.home = cells.cellOf(context.overlay().self());
+    this.seats = new Seats(context.loop(), computing, cells.cellOf(context.overlay().self()));
     this.rounds = new Rounds(context, query, attempt, seats, this);
   }
 
@@ -100,12 +89,11 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     computing.add(rounds);
     scope.add(
         context.loop().schedule(timetable.replyBy() - context.loop().now(), this::runOutOfTime));
-    for (int cell = 0; cell < cells().count(); cell++) {
-      seats.add(new CellSeat(context, query, cell, this::collectRequest, this));
-    }
-    seats.forEach(computing::add);
-    seats.get(home).fillWithSelf();
-    doubtLaggards((timetable.sealBy() - startedAt) / 2, _ -> true);
+    seats.open(
+        IntStream.range(0, cells().count())
+            .mapToObj(cell -> new CellSeat(context, query, cell, this::collectRequest, this))
+            .toList(),
+        timetable.sealBy());
     review();
   }
 
@@ -114,7 +102,7 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
   }
 
   void promised(String custodian, Promise promise) {
-    seats.get(cells().cellOf(custodian)).promise(custodian, promise);
+    seats.of(cells().cellOf(custodian)).promise(custodian, promise);
     changed();
   }
 
@@ -129,18 +117,18 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     if (computing.isCancelled() || rounds.review(now < timetable.chooseBy())) {
       return;
     }
-    if (mayResign && isCutOff(seats.stream().filter(CellSeat::hasMetSilence).count())) {
+    if (mayResign && isCutOff(seats.count(CellSeat::hasMetSilence))) {
       resign();
       return;
     }
-    prompt = prompt || (now < startedAt + PROMPT_MILLIS && isNearlyCollected());
-    boolean awaited = seats.stream().anyMatch(CellSeat::isAwaited);
+    prompt = prompt || (now < startedAt + Seats.PROMPT_MILLIS && isNearlyCollected());
+    boolean awaited = seats.count(CellSeat::isAwaited) > 0;
     if (awaited && now < timetable.chooseBy()) {
       if (prompt
           && now >= healingUntil
           && isNearlyCollected()
-          && seats.stream().noneMatch(CellSeat::isLookedAtAgain)) {
-        rounds.startAhead(filledSeats());
+          && seats.count(CellSeat::isLookedAtAgain) == 0) {
+        rounds.startAhead(seats.filled());
       }
       return;
     }
@@ -159,11 +147,9 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     }
   }
 
-  /** When many are overdue the pact is busy, and collecting their cells twice would not help. */
   @Override
   public boolean mayHedge() {
-    long hedged = seats.stream().filter(seat -> seat.liveCustodians() > 1).count();
-    return !isBusy() && hedged < Math.max(LEAST_HEDGES, seats.size() / 10);
+    return seats.mayHedge();
   }
 
   @Override
@@ -174,7 +160,7 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
   @Override
   public Choice choose(List<Sealed> offered) {
     return Choice.of(
-        cells(), offered, cell -> seats.get(cell).isFilled() && seats.get(cell).sealed().isEmpty());
+        cells(), offered, cell -> seats.of(cell).isFilled() && seats.of(cell).sealed().isEmpty());
   }
 
   @Override
@@ -197,39 +183,8 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
 
   private void review() {
     computing.add(context.loop().schedule(REVIEW_GAP_MILLIS, this::review));
-    seats.forEach(CellSeat::fill);
-    if (isBusy()) {
-      seats.forEach(CellSeat::releaseNeedlessStandIns);
-    }
-    if (!hadLaggards && !laggards().isEmpty()) {
-      hadLaggards = true;
-      long taken = context.loop().now() - startedAt;
-      // Many rows take their time, and their sites must not send them twice so soon.
-      doubtLaggards(Math.max(PROMPT_MILLIS - taken, 2 * taken), seat -> !seat.awaitsManyRows());
-    }
+    seats.review();
     changed();
-  }
-
-  /** A custodian that is mute, or whose engine hangs, would take its whole cell with it. */
-  private void doubtLaggards(long afterMillis, Predicate<CellSeat> doubted) {
-    computing.add(
-        context
-            .loop()
-            .schedule(
-                afterMillis,
-                () -> laggards().stream().filter(doubted).forEach(CellSeat::addUnderstudy)));
-  }
-
-  /** The awaited cells. If there are many, the pact is only busy, and must not be given more. */
-  private List<CellSeat> laggards() {
-    List<CellSeat> awaited = seats.stream().filter(CellSeat::isAwaited).toList();
-    return awaited.size() <= Math.max(1, seats.size() / 16) ? awaited : List.of();
-  }
-
-  /** Whether many cells are slow, so that what they wait for is most likely their sites' queues. */
-  private boolean isBusy() {
-    return context.loop().now() >= startedAt + BUSY_MILLIS
-        && 4 * seats.stream().filter(CellSeat::isAwaited).count() > Math.max(4, seats.size());
   }
 
   private CollectRequest.Builder collectRequest() {
@@ -244,32 +199,19 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     return new Cells(context.overlay().roster(), query.getCellBits());
   }
 
-  /** The root's own cell comes first, so that partition 0, and with it the answer, ends up here. */
-  private List<CellSeat> filledSeats() {
-    List<CellSeat> all = new ArrayList<>();
-    for (int step = 0; step < seats.size(); step++) {
-      all.add(seats.get((home + step) % seats.size()));
-    }
-    return all.stream().filter(CellSeat::isFilled).toList();
-  }
-
-  private List<Sealed> offered() {
-    return filledSeats().stream().flatMap(seat -> seat.sealed().stream()).toList();
-  }
-
   private Choice choice() {
-    return choose(offered());
+    return choose(seats.offered());
   }
 
   /** Making a manifest takes as long as the roster is, so it is not tried for every seal. */
   private boolean isNearlyCollected() {
-    List<Sealed> offered = offered();
+    List<Sealed> offered = seats.offered();
     int covered = offered.stream().mapToInt(held -> held.seal().getCoveredCount()).sum();
     return covered >= query.getTerms().getMinCoverage() * cells().roster().members().size();
   }
 
   private boolean isCutOff(long silentCells) {
-    return silentCells > 2 && silentCells >= CUT_OFF_SHARE * (seats.size() - 1);
+    return silentCells > 2 && silentCells >= CUT_OFF_SHARE * (cells().count() - 1);
   }
 
   private void resign() {

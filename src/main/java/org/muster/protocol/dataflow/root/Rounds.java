@@ -45,15 +45,14 @@ final class Rounds implements Cancellable {
   private final Context context;
   private final Query query;
   private final long attempt;
-  private final List<CellSeat> seats;
+  private final Seats seats;
   private final Listener listener;
   private final List<Lineup> lineups = new ArrayList<>();
   private final Scope calls = new Scope();
   private final Holdups holdups;
   private int started;
 
-  /** The seats are by cell. */
-  Rounds(Context context, Query query, long attempt, List<CellSeat> seats, Listener listener) {
+  Rounds(Context context, Query query, long attempt, Seats seats, Listener listener) {
     this.context = context;
     this.query = query;
     this.attempt = attempt;
@@ -80,7 +79,7 @@ final class Rounds implements Cancellable {
   void start(Choice choice, boolean prompt) {
     List<Part> parts =
         choice.seals().stream()
-            .map(held -> new Part(seats.get(held.cell()), held.source()))
+            .map(held -> new Part(seats.of(held.cell()), held.source()))
             .toList();
     List<Bundle> sizes = sizesOf(choice.seals());
     Layout layout = lastLayout(parts).orElseGet(() -> Layouts.choose(query.getPlan(), sizes));

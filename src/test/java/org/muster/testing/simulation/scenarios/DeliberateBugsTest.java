@@ -45,7 +45,7 @@ class DeliberateBugsTest {
         Bug.of(
                 "a seal is offered twice, and there is no disjointness check",
                 "counted once",
-                "dataflow/root/Root.java",
+                "dataflow/root/Seats.java",
                 "step < seats.size()",
                 "step <= seats.size()")
             .and("dataflow/rules/Choice.java", "covered.containsKey(site.getSite())))", "false))"),
