@@ -3,6 +3,7 @@ package org.muster.protocol.overlay;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.Member;
 
 /**
@@ -15,13 +16,24 @@ import org.muster.core.roster.Member;
 record Bridges(Overlay overlay) {
   /** Empty also for a site that needs none. */
   Optional<Route> to(String site) {
+    return to(site, null);
+  }
+
+  /**
+   * @param mutual a peer that has only just called the site. It is the better bridge, since an owner
+   *     may have failed with the heir's predecessor
+   */
+  Optional<Route> to(String site, @Nullable String mutual) {
     Liveness liveness = overlay.liveness();
     if (site.equals(overlay.self()) || liveness.isLinked(site)) {
       return Optional.empty();
     }
     Cells cells = Cells.of(overlay.roster());
-    return Stream.concat(
-            fellowOwners(cells, site, overlay.self()), fellowOwners(cells, overlay.self(), site))
+    return Stream.of(
+            Stream.ofNullable(mutual),
+            fellowOwners(cells, site, overlay.self()),
+            fellowOwners(cells, overlay.self(), site))
+        .flatMap(candidates -> candidates)
         .filter(liveness::isLinkedDirectly)
         .findFirst()
         .map(bridge -> new Route(site, bridge));

@@ -4,9 +4,11 @@ import com.google.protobuf.MessageLite;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.transport.Frame;
@@ -73,10 +75,20 @@ public final class Calls {
    */
   public <Q extends MessageLite, R extends MessageLite> Cancellable call(
       String site, Procedure<Q, R> procedure, Q request, long order, ReplyListener<R> listener) {
+    return call(site, null, procedure, request, order, listener);
+  }
+
+  /**
+   * @param mutual a peer that both ends are in touch with, and that can be a bridge between them
+   */
+  public <Q extends MessageLite, R extends MessageLite> Cancellable call(
+      String site, @Nullable String mutual, Procedure<Q, R> procedure, Q request, long order, ReplyListener<R> listener) {
+    Supplier<Optional<Route>> bridge =
+        procedure.hurried() ? () -> bridges.to(site, mutual) : Optional::empty;
     return outgoing
         .computeIfAbsent(
-            site, _ -> new OutgoingCalls(site, loop, links, bridges, () -> outgoing.remove(site)))
-        .open(procedure, request(++lastNumber, procedure, request, order), listener);
+            site, _ -> new OutgoingCalls(site, loop, links, () -> outgoing.remove(site)))
+        .open(procedure, request(++lastNumber, procedure, request, order), bridge, listener);
   }
 
   /** Sends a request once, unless the site is suspected. It may be lost, and gets no reply. */

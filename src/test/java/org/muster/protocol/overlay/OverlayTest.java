@@ -123,6 +123,13 @@ class OverlayTest {
     assertThat(handled).isOne();
   }
 
+  @Test
+  void aPeerThatKnowsBothEndsIsTheFirstBridge() {
+    String stranger = stranger();
+    assertThat(new Bridges(overlay(root)).to(stranger, owner)).contains(new Route(stranger, owner));
+    assertThat(new Bridges(overlay(root)).to(stranger, stranger)).isPresent();
+  }
+
   private long millisToCall(String site, Procedure<Empty, Empty> procedure) {
     long start = world.now();
     var _ =

@@ -60,7 +60,7 @@ final class Custody {
   Custody(Context context, Query query, String root, CollectRequest request, Runnable onEnd) {
     this.id = context.loop().random().nextLong();
     this.root = root;
-    this.job = new Job(context, query, this::report);
+    this.job = new Job(context, query, root, this::report);
     this.onEnd = onEnd;
     this.collection = new CellCollection(job, request, this::turnedHeavy, this::sealed);
     this.reducer = new Reducer(job, request.getAttempt());

@@ -22,14 +22,16 @@ import org.muster.protocol.overlay.ReplyListener;
 final class Job implements Cancellable {
   private final Context context;
   private final Query query;
+  private final String root;
   private final Consumer<CollectReply> onFault;
   private final Scope scope = new Scope();
   private final Set<String> senders = new HashSet<>();
 
   /** A fault is given as what the root is to be told. */
-  Job(Context context, Query query, Consumer<CollectReply> onFault) {
+  Job(Context context, Query query, String root, Consumer<CollectReply> onFault) {
     this.context = context;
     this.query = query;
+    this.root = root;
     this.onFault = onFault;
   }
 
@@ -44,7 +46,7 @@ final class Job implements Cancellable {
   <Q extends MessageLite, R extends MessageLite> Cancellable call(
       String site, Procedure<Q, R> procedure, Q request, ReplyListener<R> listener) {
     Cancellable call =
-        context.calls().call(site, procedure, request, Precedence.of(query), listener);
+        context.calls().call(site, root, procedure, request, Precedence.of(query), listener);
     scope.add(call);
     return call;
   }
