@@ -20,8 +20,8 @@ record Bridges(Overlay overlay) {
   }
 
   /**
-   * @param mutual a peer that has only just called the site. It is the better bridge, since an owner
-   *     may have failed with the heir's predecessor
+   * @param mutual a peer that has only just called the site. It is the better bridge, since an
+   *     owner may have failed with the heir's predecessor
    */
   Optional<Route> to(String site, @Nullable String mutual) {
     Liveness liveness = overlay.liveness();

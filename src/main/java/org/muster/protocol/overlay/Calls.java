@@ -82,7 +82,12 @@ public final class Calls {
    * @param mutual a peer that both ends are in touch with, and that can be a bridge between them
    */
   public <Q extends MessageLite, R extends MessageLite> Cancellable call(
-      String site, @Nullable String mutual, Procedure<Q, R> procedure, Q request, long order, ReplyListener<R> listener) {
+      String site,
+      @Nullable String mutual,
+      Procedure<Q, R> procedure,
+      Q request,
+      long order,
+      ReplyListener<R> listener) {
     Supplier<Optional<Route>> bridge =
         procedure.hurried() ? () -> bridges.to(site, mutual) : Optional::empty;
     return outgoing

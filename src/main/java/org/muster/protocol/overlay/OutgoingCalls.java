@@ -22,23 +22,26 @@ final class OutgoingCalls {
   private final Loop loop;
   private final Links links;
   private final Liveness liveness;
-  
+
   private final Runnable onIdle;
   private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
   private Cancellable renewal = Cancellable.NOTHING;
   private long renewalDue = Long.MAX_VALUE;
 
-  OutgoingCalls(String site, Loop loop, Links links,  Runnable onIdle) {
+  OutgoingCalls(String site, Loop loop, Links links, Runnable onIdle) {
     this.site = site;
     this.loop = loop;
     this.links = links;
     this.liveness = links.liveness();
-    
+
     this.onIdle = onIdle;
   }
 
   <R extends MessageLite> Cancellable open(
-      Procedure<?, R> procedure, Frame.Request request, Supplier<Optional<Route>> bridge, ReplyListener<R> listener) {
+      Procedure<?, R> procedure,
+      Frame.Request request,
+      Supplier<Optional<Route>> bridge,
+      ReplyListener<R> listener) {
     Call<R> call = new Call<>(procedure, request, bridge, listener);
     calls.put(request.getCall(), call);
     if (liveness.suspects(site)) {
@@ -137,7 +140,7 @@ final class OutgoingCalls {
   private final class Call<R extends MessageLite> implements Cancellable {
     private final Procedure<?, R> procedure;
     private final Frame.Request request;
- private final Supplier<Optional<Route>> bridge;
+    private final Supplier<Optional<Route>> bridge;
     private final ReplyListener<R> listener;
     private final long openedAt = loop.now();
     private Stage stage = Stage.HELD_BACK;
@@ -148,9 +151,13 @@ final class OutgoingCalls {
     private boolean probed;
     private boolean silent;
 
-    Call(Procedure<?, R> procedure, Frame.Request request, Supplier<Optional<Route>> bridge, ReplyListener<R> listener) {
- this.procedure = procedure;
- this.bridge = bridge;
+    Call(
+        Procedure<?, R> procedure,
+        Frame.Request request,
+        Supplier<Optional<Route>> bridge,
+        ReplyListener<R> listener) {
+      this.procedure = procedure;
+      this.bridge = bridge;
       this.request = request;
       this.listener = listener;
     }
@@ -198,10 +205,9 @@ final class OutgoingCalls {
               .setRequest(age == 0 ? request : request.toBuilder().setAgeMillis(age).build())
               .build();
       queued = links.sendBy(route, frame, orderOfRequest(), () -> sent(sending));
-      if ( route.relay() == null) {
+      if (route.relay() == null) {
         // The dial goes on. It is what tells soonest of a dead site, and a bridge can fail too.
-        bridge.get()
-            .ifPresent(way -> links.sendBy(way, frame, orderOfRequest(), Router.IGNORE));
+        bridge.get().ifPresent(way -> links.sendBy(way, frame, orderOfRequest(), Router.IGNORE));
       }
     }
 

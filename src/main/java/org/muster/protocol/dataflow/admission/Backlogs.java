@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.muster.core.roster.Member;
+import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.dataflow.rules.Procedures;
 import org.muster.protocol.dataflow.rules.Timetable;
@@ -51,6 +52,7 @@ public final class Backlogs {
   private final Engine engine;
   private final Map<String, Report> reports = new LinkedHashMap<>();
   private final List<LongSupplier> otherQueues = new ArrayList<>();
+  private Cancellable retraction = Cancellable.NOTHING;
   private long heavyRoleAt = Long.MIN_VALUE / 2;
   private long behindSince = Long.MAX_VALUE;
   private long reportedAt = Long.MIN_VALUE / 2;
@@ -116,6 +118,29 @@ public final class Backlogs {
 
   private void tell(Backlog backlog) {
     sample().forEach(site -> overlay.calls().notice(site, Procedures.BUSY, backlog));
+    retraction.cancel();
+    long stretch = stretch(backlog.getMillis());
+    if (stretch > 1) {
+      retractWhenCaughtUp(overlay.loop().now() + stretch * REPORT_LIFETIME_MILLIS);
+    }
+  }
+
+  /**
+   * The report of a very long queue is believed for long. On cold peers it is also far too high,
+   * and would have queries turned away from a pact that is idle again.
+   */
+  private void retractWhenCaughtUp(long believedUntil) {
+    Runnable look =
+        () -> {
+          if (ownMillis() < BUSY_MILLIS) {
+            tell(Backlog.getDefaultInstance());
+          } else {
+            retractWhenCaughtUp(believedUntil);
+          }
+        };
+    if (overlay.loop().now() + REPORT_GAP_MILLIS < believedUntil) {
+      retraction = overlay.loop().schedule(REPORT_GAP_MILLIS, look);
+    }
   }
 
   public void heard(Backlog backlog, Responder<Empty> sender) {
