@@ -12,6 +12,10 @@ A watchdog on the process's memory was my first thought. But DuckDB looks for an
 can be tens of gigabytes. A cap on every text's length would break honest edits of a long `string_agg`. So `GrowingText` limits what an operator
 may *add*. Its guard names the text once, in a lambda: repeating it, as other guards do, trebles the statement at each step of a chain.
 
+A second try then found that fifteen nested `initcap`s outlasted their deadline. `array_to_string` is a macro that repeats its
+argument where our own limit on a statement's length cannot see it: 109 ms to plan eight, and 1.6 s for eleven. `initcap`, `reverse` and
+`split_part` now name their text once too.
+
 This closes the ways that were found, and is no proof. A long text that is copied for each row of a table is still outside the limit.
 
 ## Thousands of alternatives

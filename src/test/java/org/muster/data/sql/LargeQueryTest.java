@@ -82,6 +82,19 @@ final class LargeQueryTest {
     assertThat(run(sql + "(" + any + ") IS NULL", folder.resolve("null"))).isEqualTo("[[1]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"initcap(%s)", "reverse(%s)", "split_part(%s, ',', 1)", "replace(%s, 'x', 'y')"})
+  @Timeout(60)
+  void aChainOfCallsIsPlannedInTime(String call, @TempDir Path folder) throws IOException {
+    String chain = "t";
+    for (int step = 0; step < 20; step++) {
+      chain = call.formatted(chain);
+    }
+    String sql = "SELECT %s FROM (VALUES ('Ab'), (''), (NULL)) v(t) ORDER BY 1".formatted(chain);
+    assertThat(run(sql, folder)).isEqualTo("[[\"\"],[\"Ab\"],[null]]");
+  }
+
   private static String run(String sql, Path folder) throws IOException {
     try (LocalPact pact = new LocalPact(folder, 1)) {
       return pact.run(new Planner().plan(sql, Instant.EPOCH), 1);

@@ -47,12 +47,19 @@ final class GrowingText {
         .formatted(bytes, joined);
   }
 
-  /** The lambda names the text once, or a chain of replacements would treble at each step. */
+  /**
+   * Gives the first argument the name {@code whole}. An expression that repeated it, or passed it
+   * to one of DuckDB's macros that do, would double at each step of a chain of calls.
+   */
+  static String once(String expression) {
+    return "list_transform([$1], lambda whole: " + expression + ")[1]";
+  }
+
   private static String replacing(String growth, String replaced) {
-    return ("list_transform([$1], lambda whole: CASE"
-            + " WHEN (strlen(whole) + 1) * strlen($3) <= 10000 THEN %2$s"
-            + " WHEN %1$s > 10000 THEN error('replacing adds at most 10,000 bytes to a text')"
-            + " ELSE %2$s END)[1]")
-        .formatted(growth, replaced);
+    return once(
+        ("CASE WHEN (strlen(whole) + 1) * strlen($3) <= 10000 THEN %2$s"
+                + " WHEN %1$s > 10000 THEN error('replacing adds at most 10,000 bytes to a text')"
+                + " ELSE %2$s END")
+            .formatted(growth, replaced));
   }
 }

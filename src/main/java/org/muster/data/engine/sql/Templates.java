@@ -49,21 +49,24 @@ final class Templates {
           // DuckDB's own reverse keeps a letter and its accents together.
           .put(
               Operator.REVERSE,
-              "array_to_string(list_reverse(regexp_extract_all($1, '(?s).')), '')")
+              GrowingText.once(
+                  "array_to_string(list_reverse(regexp_extract_all(whole, '(?s).')), '')"))
           .put(Operator.TRIM_LEFT, "ltrim($1, $2)")
           .put(Operator.TRIM_RIGHT, "rtrim($1, $2)")
           .put(Operator.PAD_LEFT, "lpad($1, least($2, 1000), $3)")
           .put(Operator.PAD_RIGHT, "rpad($1, least($2, 1000), $3)")
           .put(
               Operator.SPLIT_PART,
-              "CASE WHEN $1 IS NULL OR $2 IS NULL OR $3 IS NULL THEN NULL"
-                  + " WHEN $3 = 0 THEN error('field position must not be zero')"
-                  + " WHEN $2 = '' THEN CASE WHEN abs($3) = 1 THEN $1 ELSE '' END"
-                  + " ELSE split_part($1, $2, $3) END")
+              GrowingText.once(
+                  "CASE WHEN whole IS NULL OR $2 IS NULL OR $3 IS NULL THEN NULL"
+                      + " WHEN $3 = 0 THEN error('field position must not be zero')"
+                      + " WHEN $2 = '' THEN CASE WHEN abs($3) = 1 THEN whole ELSE '' END"
+                      + " ELSE split_part(whole, $2, $3) END"))
           .put(Operator.TO_HEX, "lower(to_hex($1))")
           .put(
               Operator.CAPITALISE,
-              "array_to_string(list_transform(regexp_extract_all($1, '[a-zA-Z0-9]+|[^a-zA-Z0-9]+'), lambda piece: CASE WHEN regexp_matches(piece, '^[a-zA-Z0-9]') THEN upper(piece[1]) || lower(piece[2:]) ELSE piece END), '')")
+              GrowingText.once(
+                  "array_to_string(list_transform(regexp_extract_all(whole, '[a-zA-Z0-9]+|[^a-zA-Z0-9]+'), lambda piece: CASE WHEN regexp_matches(piece, '^[a-zA-Z0-9]') THEN upper(piece[1]) || lower(piece[2:]) ELSE piece END), '')"))
           .put(Operator.MD5, "md5($1)")
           .put(Operator.LIKE, "$1 LIKE $2 ESCAPE $3")
           .put(Operator.REGEX_MATCH, "regexp_matches($1, $2)")
