@@ -90,6 +90,7 @@ better with another. That was not measured.
 ## What is left
 
 `checks/run --seed 10` passed at `63fc6cb`. Its latest reply was 0.46 s after the deadline in the starved spell, and 0.34 s outside it.
+A soak of 900 s on that commit passed its 15 checks, with 314.7 and then 315.3 MB resident.
 
 A peer that stays starved collects after 128 MB more, and then stands still for up to 2 s. Without that bound, a small machine
 with many peers would run out of memory. Young collections took up to 0.46 s, and one reply was still 0.91 s late. So a

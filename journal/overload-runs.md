@@ -57,6 +57,8 @@ Seven more runs each had four cores of an idle machine. All passed.
 **The first passed narrowly, at 82%.** Its best was its own first flood, the peers had the same cores in both, and the fixed job
 was only 6% slower in the second. So two floods of one build can differ by 18% with little change in the machine.
 
+One later run, at 1916b48 on four cores of the shared machine, passed with 29.5 of 28.3.
+
 ## The failure among the last nine
 
 Nothing was changed for it. The meter shows that the peers used 2.9 cores when the

@@ -46,6 +46,8 @@ Every command gains that.
 
 Five restarts in each run came as the load ended. They took 3.2 to 4.3 s before, and 2.8 to 4.9 s after, so **no gain is shown for a restart**.
 
+At `1916b48` the drill also passed with 60 peers on those 6 cores.
+
 ## Not done
 
 - The library for hashes takes 0.2 to 0.3 s, mostly to unpack itself and check its jar's signature. Loading DuckDB and TLS beside it
