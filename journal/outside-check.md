@@ -44,6 +44,14 @@ The machine was shared, at loads of 30 to 100. During seeds 8 and 9 the load fel
 | 22 | b7b337d, logging pauses | 2,192 | passed |
 | 23, heavy | b7b337d, logging pauses | none checked | **no verdict**: stopped for lack of time after ten of its seventeen or so minutes, before the calm spells |
 | 23, heavy, run whole | b7b337d | 2,040 | passed |
+| 1, heals | 23b84df | 2,009 | **failed**: [17 of 16,576 healthy sites left out](#around-a-heal). All answers exact |
+| 1, heals | 63fc6cb, with the fix | 2,381 | passed |
+| 24 | 8b2b0c2 | 2,294 | passed |
+| 2, heals | 790fa76, the final code | 2,559 | passed |
+| 25, heavy | 790fa76 | 2,058 | passed |
+| 10 | 790fa76 | 2,025 | passed |
+| 26 | 790fa76 | 2,051 | passed |
+| 1, heals | 790fa76 | 2,649 | passed |
 
 From seed 11 on, a run had four cores unless the table says otherwise, and about a sixth of four was idle.
 Seeds 1 and 2 starved the peers only by confining them to two cores. Seeds 3 and 4 added twelve busy
@@ -150,6 +158,46 @@ waited for every missing one, even a stale one. Fixed in 224978c.
 My guess is that their custodian is on the other side, and has its link to the root back before the one to that site.
 A run leaves out 0 to 8 healthy sites of 7,000 to 17,000, and these are among them. Most of
 the others were left out by questions that met a fault while they ran.
+
+## Around a heal
+
+A plain run has two partitions, so those omissions were too few to count. `--heals` has twelve, of 0.5 to 16 s, which cut off one to
+six sites. It adds twelve questions a second around each heal. The judge and its limits are the same, and **the first run failed**.
+
+| build | seed | healthy sites left out | answers that lack a site of the asker's side | answers asked for after a heal that lack any site | the last such question, after its heal |
+| --- | --- | --- | --- | --- | --- |
+| 23b84df | 1 | **17 of 16,576** | 13 of 1,728 | 119 of 1,342 | 2.65 s |
+| 63fc6cb | 1 | 0 of 18,855 | 0 of 1,971 | 11 of 1,531 | 0.33 s |
+| 790fa76 | 2 | 0 of 18,943 | 0 of 2,035 | 4 of 1,603 | 0.08 s |
+| 790fa76 | 1 | 0 of 20,306 | 0 of 2,146 | 11 of 1,675 | 0.16 s |
+
+The counts leave out deadlines under 3 s. Every reason was `unreachable`. All 13 were answered 0.4 to 3.0 s after a heal, and none during
+a cut. Most took under half a second, so nobody had been waited for. [healing.md](healing.md) has the cause and the fix.
+
+What remains is the *start* of a cut. The three other runs on 790fa76 left out 3 of 48,060 healthy sites. Each question was under way
+when a cut began, or was asked during one that took a tenth of the links. Once the missing site was the asker itself.
+
+## At the limits
+
+The documents made claims that no client had tried. `checks/limits` tries them on five sites. On 23b84df it found six faults.
+
+| claim | what happened | fixed in |
+| --- | --- | --- |
+| A wrong clock only makes `now()` wrong | A year ahead for a minute, a peer **deleted all its acknowledged logs**, and hid later ones | 21e2ad0, [wrong-clocks.md](wrong-clocks.md) |
+| `memory_megabytes` caps the database | One question with `replace` took all five peers past 2.5 GB, with a cap of 512 MB | 687f71f, [ruinous-questions.md](ruinous-questions.md) |
+| Work ends with the deadline | After 5,000 `OR`s and a deadline of 4 s, the peers were busy for 64 s more | 687f71f |
+| A damaged copy of an answer is fetched again | Not if it held another answer's bytes. It was never served, and never mended | 6dfb2d6 |
+| A body slower than 64 kB/s is cut off | Any batch had 17 minutes | f666900 |
+| A question may have 1,048,576 characters | HTTP takes 256 kB | the documents |
+
+I suspected the first after reading `Retention`, so that part was not written blind. These held at the first try: both limits on
+connections, the other timeouts, cancelling, a full disk, damaged stores, a peer started twice, crashes within large batches, a
+followed file through eight kills, retention by size, and four of six disks lost at once.
+
+The check changed in three ways as it was written. It had asked for less retention than a peer allows, and had sent a question
+too long for HTTP. And `ruinous_questions` got more cases, a guard on memory, and the demand that peers go idle. Nothing was eased.
+
+On 790fa76 all 197 expectations held in one whole run. So did the 191 of `checks/contract`, and the 157 questions of `checks/sql`.
 
 ## The small print, and SQL
 
@@ -266,3 +314,16 @@ test or assertion was removed. Most are renames, moves and new cases. These are 
 | Thin links are dealt evenly to 6, 11, 16 … machines (b4a3c16) | That is kinder for those counts, but it is what was meant, and the affected runs are named. Other counts are unchanged |
 | `DeliberateBugsTest` and `checks/paths.py` follow moved classes | The same bugs and the same methods |
 | Read later: the churn drill writes a joiner's files before its clock starts (ab39804) | Fair. The seed, the schedule and the limit of 15 s are unchanged. Only the injector's own writing of files leaves the clock, though a joiner gains those seconds |
+
+## A third review
+
+Every change to a test, a drill or the simulator from 23b84df to 790fa76 was read by someone who wrote none of them. No
+test or assertion was removed, and no limit, seed, timing or workload changed. Most are renames and new cases. These are the rest.
+
+| change | verdict |
+| --- | --- |
+| Two cases in `regressions.test` expect more exact messages | As strict: both must still fail |
+| `ShellIT` gives tmux a shell | Fair: no assertion changed |
+| `Fleet.machineOf` has a new formula | The same machine for each of 3,000 processes, on 1 to 199 machines |
+| `Dice` uses the shared `SplitMix` | The same numbers |
+| Simulated links say when TCP is backing off | Fair: real links read that from the kernel. No delay or cost changed |
