@@ -64,6 +64,7 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [starting-sooner.md](starting-sooner.md): where a joiner's 13 seconds went
 - [many-peers-one-machine.md](many-peers-one-machine.md): the cost of a frame, an idle peer and a fault, with 3,000 peers on one machine
 - [after-a-fault.md](after-a-fault.md): what the slowest questions in `wide` wait for
+- [bridges.md](bridges.md): reaching an heir before it is dialled, and starting light rounds ahead
 - [long-runs.md](long-runs.md): what grew in a long run, and what still does
 
 **Testing, and what it found**

@@ -37,7 +37,9 @@ At 800 sites a join filled the machine for 10 s, and we chased that first. It be
 has fewer fast members than there are tracks, so each newcomer takes one and moves others. With cells of 47, as
 at 1,500 and 3,000 sites, the same join took 5 s and left some room.
 
-## What is left
+## What was left
+
+[bridges.md](bridges.md) goes on from here.
 
 A heavy question whose custodian is lost during its round takes 3 to 4.7 s even on an idle machine: 0.6 s to the
 first seals, up to 1 s to notice, 0.7 s to collect the cell again over a new link, 1.2 s for a round whose reducers
