@@ -51,9 +51,29 @@ second at 1,500 sites, where all else is 6,000. That is probably why a contended
 
 ## At full size
 
-[bench/README.md](../bench/README.md#wide-old-against-new) has three whole runs each of 7fb57d9 and 6b36256. The p99 was 16.3,
+Three whole runs each of 7fb57d9 and 6b36256 took turns on 32 cores, with 3,000 sites.
+
+| | 7fb57d9 | 6b36256 |
+| --- | --- | --- |
+| ready, s (target 180) | 120, 103, 99 | 87, 93, 73 |
+| steady p50, s | 3.22, 1.65, 1.67 | 1.58, 1.95, 1.53 |
+| steady p99, s (target 3) | **16.3, 7.5, 7.5** | **4.6, 9.9, 4.1** |
+| steady, over 3 s, of 240 | 131, 39, 32 | 21, 73, 19 |
+| steady, missed | 1, 0, 0 | 0, 0, 0 |
+| steady, healthy covered | 99.97%, 99.996%, 99.999% | 100%, 99.96%, 100% |
+| steady, CPU for an answer, s | 11.4, 10.5, 11.0 | 10.5, 11.0, 10.0 |
+| burst, answered of 200 | 200, **198**, 200 | 200, 200, 200 |
+| burst p50, s | 44, 48, 35 | 33, 52, 31 |
+| cold warm-up, missed of 40 | **17, 17**, 0 | 0, 0, 0 |
+| rows checked | 109, 93, 90 | 109, 100, 106 |
+| the cores' wait for their host, s | 933, 674, 236 | 146, 532, 29 |
+
+The p99 was 16.3,
 7.5 and 7.5 s before, and 4.6, 9.9 and 4.1 s after. The host was busier in the old runs, so the gain is likely but not
 shown. Within each commit, the worst run was the one whose cores waited longest for the host.
+
+One later run, at b7b337d, had a p50 of 1.53 s and a p99 of 4.90 s, and missed none. `laptop`'s steady p99 was 0.93 to 0.96 s at all
+three commits.
 
 That also bears on an old worry, that b3c404b had made `wide` worse. 7fb57d9 has that code, and its two better runs are near
 ce9f37f's. Here are the earlier runs, all of 3,000 sites on 32 cores. Those of 40 s have 80 questions.

@@ -1,7 +1,7 @@
 # Reaching an heir before it is dialled
 
 [after-a-fault.md](after-a-fault.md) left `wide` with a p99 of 4.9 s against a goal of 3. This entry is about the
-questions that lose a custodian. All real runs below but the last table's are of **half the size**, on 14 cores of a
+questions that lose a custodian. All real runs below but the last section's are of **half the size**, on 14 cores of a
 machine that others were using: `./muster bench --profile wide --sites 1500 --per-process 25 --burst 0`. That has the
 whole profile's nine faults. A patched build logged each role's steps, and counted frames.
 
@@ -74,7 +74,7 @@ In the order in which they ran. The join and the stall fall between 16 and 34 s,
 | build | p50 s | p99 s | over 3 s, around the join | over 2 s, at other times | missed | CPU s an answer |
 | --- | --- | --- | --- | --- | --- | --- |
 | before (23b84df) | 1.46 | 4.14 | 8 | 22 | 1 | 5.3 |
-| d4d5e22 | 1.26 | 3.04 | 1 | 4 | 0 | |
+| d4d5e22 | 1.26 | 3.04 | 1 | 4 | 0 | 4.3 |
 | 028264d, under a profiler | 1.35 | 5.17 | 10 | 5 | 2 | 4.9 |
 | 92d108b | 1.27 | 2.91 | 2 | 0 | 0 | 4.5 |
 | before | 1.35 | 2.73 | 1 | 8 | 0 | 4.5 |
@@ -84,7 +84,7 @@ In the order in which they ran. The join and the stall fall between 16 and 34 s,
 After the first two runs we believed in a gain of a second. **The best p99 of all is the old code's,** so these runs do not
 show that. They do show fewer slow questions after crashes, and a median that is 0.1 s lower.
 
-**The join now sets the p99.** For 6 to 10 s it fills the machine, and every step takes two or three times as long. A profile
+**At this size the join now sets the p99.** For 6 to 10 s it fills the machine, and every step takes two or three times as long. A profile
 of that time has no one cause: the newcomers' start, their first batches, handshakes and the roster each take a few core-seconds.
 Our first profile showed nothing at all. It sampled each thread by its own clock, and so missed the many that run only briefly.
 
@@ -97,3 +97,24 @@ no such 429, but neither had four of the six others.
 
 We had also meant to send fewer reports. They come to 30,000 a second on cold peers, but we counted none among the commonest
 frames of the steady phase, faults included. So they are not what its p99 waits for, and were left alone.
+
+## At full size
+
+3,000 sites on 32 cores of their own, three whole runs of each commit in turn. 790fa76 also has other changes of that day.
+[bench/README.md](../bench/README.md#wide-old-against-new) has the rest of the figures.
+
+| | 23b84df | 790fa76 |
+| --- | --- | --- |
+| p50, s | 1.58, 1.67, 1.67 | 1.52, 1.52, 1.52 |
+| p99, s | 4.91, 5.46, 6.80 | 3.88, 4.51, 4.88 |
+| over 3 s, of 240 | 19, 36, 38 | 15, 20, 28 |
+| of those, sent between 16 and 36 s, around the join | 6, 22, 15 | 9, 9, 17 |
+| the slowest at the mass loss, s | 7.4, 6.0, 8.6 | 4.0, 5.6, 4.3 |
+
+**The goal is still missed:** it allows two questions over 3 s. Every new run is below every old one, but by 0.03 s at the closest.
+The gain is clearest at the mass loss. Around the join there is none to see.
+
+Half the size had misled us, with its p99 of 2.9 s. There a fault takes 25 sites, a question has 32 custodians, and an answer
+costs 4.5 CPU seconds. Here they are 50, 64 and 11. We did not trace a full-size run, so we only infer that what is left is a
+full machine: two thirds of it are busy before any fault. If so, the next gain is in what a fault costs, not in hops. Heirs
+could live on their bridges and dial slowly. A mass loss also brings thousands of refused dials.
