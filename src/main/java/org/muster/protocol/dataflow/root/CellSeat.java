@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.dataflow.context.Context;
@@ -112,6 +113,15 @@ final class CellSeat implements Cancellable {
   /** Whether a seal is still to come. */
   boolean isAwaited() {
     return isFilled() ? sealed().isEmpty() : isLookedAtAgain();
+  }
+
+  /** Whether the seal lacks half of its cell or more, and this peer has one of those back. */
+  boolean wasSealedInACut() {
+    return sealed().stream()
+        .filter(held -> held.seal().getMissingCount() >= held.seal().getCoveredCount())
+        .flatMap(held -> held.seal().getMissingList().stream())
+        .filter(missing -> missing.getReason() == Reason.UNREACHABLE)
+        .anyMatch(missing -> !context.overlay().liveness().suspects(missing.getSite()));
   }
 
   boolean isLookedAtAgain() {

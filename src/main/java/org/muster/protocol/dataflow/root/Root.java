@@ -122,7 +122,11 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
       return;
     }
     prompt = prompt || (now < startedAt + Seats.PROMPT_MILLIS && isNearlyCollected());
+    if (now < timetable.chooseBy() && seats.awaitsWiderHomeSeal()) {
+      return;
+    }
     boolean awaited = seats.count(CellSeat::isAwaited) > 0;
+
     if (awaited && now < timetable.chooseBy()) {
       if (prompt
           && now >= healingUntil

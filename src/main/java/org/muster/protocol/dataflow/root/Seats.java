@@ -21,12 +21,16 @@ final class Seats {
   private static final long BUSY_MILLIS = 2_000;
   private static final int LEAST_HEDGES = 4;
 
+  /** For a dial and a contribution. A site that has only just started may take far longer. */
+  private static final long WIDENING_MILLIS = 2_000;
+
   private final Loop loop;
   private final Scope scope;
   private final int home;
   private final long startedAt;
   private final List<CellSeat> seats = new ArrayList<>();
   private boolean hadLaggards;
+  private long homeOutdatedAt = Long.MAX_VALUE;
 
   Seats(Loop loop, Scope scope, int home) {
     this.loop = loop;
@@ -55,6 +59,18 @@ final class Seats {
       // Many rows take their time, and their sites must not send them twice so soon.
       doubtLaggards(Math.max(PROMPT_MILLIS - taken, 2 * taken), seat -> !seat.awaitsManyRows());
     }
+  }
+
+  /**
+   * Whether the root's own cell is about to be sealed again. After the root was cut off, the other
+   * cells' seals can get here sooner than its own wider one.
+   */
+  boolean awaitsWiderHomeSeal() {
+    if (!seats.get(home).wasSealedInACut()) {
+      return false;
+    }
+    homeOutdatedAt = Math.min(homeOutdatedAt, loop.now());
+    return loop.now() - homeOutdatedAt < WIDENING_MILLIS;
   }
 
   CellSeat of(int cell) {

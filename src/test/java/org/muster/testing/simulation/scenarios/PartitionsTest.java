@@ -35,6 +35,27 @@ class PartitionsTest {
             reply -> reply instanceof Reply.Answered(SeenAnswer seen) && seen.missing().isEmpty());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 1_750, 3_000, 7_900})
+  void aSiteThatAskedWhileCutOffDoesNotLeaveOutItsOwnCell(int cutMillis) {
+    Terms most = FEW.toBuilder().setMinCoverage(0.6).build();
+    List<Reply> replies = new ArrayList<>();
+    for (Site alone : sites.subList(0, 10)) {
+      Cancellable cut = trial.faults.cutOff(List.of(alone), true, true);
+      for (int passed = 0; passed < cutMillis; passed += 250) {
+        trial.clients.ask(alone, Shape.HISTOGRAM, most, replies::add);
+        trial.world.runFor(250);
+      }
+      cut.cancel();
+      trial.awaitReplies();
+      trial.world.runFor(8_000);
+    }
+    assertThat(replies)
+        .isNotEmpty()
+        .allMatch(
+            reply -> reply instanceof Reply.Answered(SeenAnswer seen) && seen.missing().size() < 2);
+  }
+
   private List<Reply> askFor(int millis) {
     List<Reply> replies = new ArrayList<>();
     for (int passed = 0; passed < millis; passed += 100) {
