@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.muster.core.query.MissingSite;
 import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
@@ -25,6 +26,7 @@ import org.muster.protocol.overlay.Succession;
  * is done.
  */
 final class CellSeat implements Cancellable {
+
   /** The root. */
   interface Listener {
     void changed();
@@ -115,13 +117,19 @@ final class CellSeat implements Cancellable {
     return isFilled() ? sealed().isEmpty() : isLookedAtAgain();
   }
 
-  /** Whether the seal lacks half of its cell or more, and this peer has one of those back. */
+  /**
+   * Whether the seal calls a site unreachable that this peer has back. One that was really away
+   * does not count, or churn would hold queries up.
+   */
   boolean wasSealedInACut() {
+    var liveness = context.overlay().liveness();
     return sealed().stream()
-        .filter(held -> held.seal().getMissingCount() >= held.seal().getCoveredCount())
         .flatMap(held -> held.seal().getMissingList().stream())
         .filter(missing -> missing.getReason() == Reason.UNREACHABLE)
-        .anyMatch(missing -> !context.overlay().liveness().suspects(missing.getSite()));
+        .map(MissingSite::getSite)
+        .anyMatch(
+            site ->
+                !liveness.suspects(site) && !liveness.hasJustArrived(site, Seats.WIDENING_MILLIS));
   }
 
   boolean isLookedAtAgain() {

@@ -22,7 +22,7 @@ final class Seats {
   private static final int LEAST_HEDGES = 4;
 
   /** For a dial and a contribution. A site that has only just started may take far longer. */
-  private static final long WIDENING_MILLIS = 2_000;
+  static final long WIDENING_MILLIS = 2_000;
 
   private final Loop loop;
   private final Scope scope;
