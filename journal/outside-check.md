@@ -47,11 +47,14 @@ The machine was shared, at loads of 30 to 100. During seeds 8 and 9 the load fel
 | 1, heals | 23b84df | 2,009 | **failed**: [17 of 16,576 healthy sites left out](#around-a-heal). All answers exact |
 | 1, heals | 63fc6cb, with the fix | 2,381 | passed |
 | 24 | 8b2b0c2 | 2,294 | passed |
-| 2, heals | 790fa76, the final code | 2,559 | passed |
+| 2, heals | 790fa76 | 2,559 | passed |
 | 25, heavy | 790fa76 | 2,058 | passed |
 | 10 | 790fa76 | 2,025 | passed |
 | 26 | 790fa76 | 2,051 | passed |
 | 1, heals | 790fa76 | 2,649 | passed |
+| 10 | c83d26b, the final code | 1,882 | passed |
+| 1, heals | c83d26b | 2,355 | passed |
+| 27, heavy | c83d26b | 1,868 | passed |
 
 From seed 11 on, a run had four cores unless the table says otherwise, and about a sixth of four was idle.
 Seeds 1 and 2 starved the peers only by confining them to two cores. Seeds 3 and 4 added twelve busy
@@ -170,12 +173,14 @@ six sites. It adds twelve questions a second around each heal. The judge and its
 | 63fc6cb | 1 | 0 of 18,855 | 0 of 1,971 | 11 of 1,531 | 0.33 s |
 | 790fa76 | 2 | 0 of 18,943 | 0 of 2,035 | 4 of 1,603 | 0.08 s |
 | 790fa76 | 1 | 0 of 20,306 | 0 of 2,146 | 11 of 1,675 | 0.16 s |
+| c83d26b | 1 | 0 of 18,868 | 0 of 1,973 | 8 of 1,554 | 0.16 s |
 
 The counts leave out deadlines under 3 s. Every reason was `unreachable`. All 13 were answered 0.4 to 3.0 s after a heal, and none during
 a cut. Most took under half a second, so nobody had been waited for. [healing.md](healing.md) has the cause and the fix.
 
 What remains is the *start* of a cut. The three other runs on 790fa76 left out 3 of 48,060 healthy sites. Each question was under way
 when a cut began, or was asked during one that took a tenth of the links. Once the missing site was the asker itself.
+On c83d26b the plain run left out 0 of 12,767, and the heavy one 6 of 18,613, where 18 are allowed. Those six were not traced.
 
 ## At the limits
 
@@ -198,6 +203,7 @@ The check changed in three ways as it was written. It had asked for less retenti
 too long for HTTP. And `ruinous_questions` got more cases, a guard on memory, and the demand that peers go idle. Nothing was eased.
 
 On 790fa76 all 197 expectations held in one whole run. So did the 191 of `checks/contract`, and the 157 questions of `checks/sql`.
+All three passed again on c83d26b.
 
 ## The small print, and SQL
 
@@ -327,3 +333,15 @@ test or assertion was removed, and no limit, seed, timing or workload changed. M
 | `Fleet.machineOf` has a new formula | The same machine for each of 3,000 processes, on 1 to 199 machines |
 | `Dice` uses the shared `SplitMix` | The same numbers |
 | Simulated links say when TCP is backing off | Fair: real links read that from the kernel. No delay or cost changed |
+
+## A fourth review
+
+From 790fa76 to c83d26b the root learned to wait for its own cell's wider seal. Someone who wrote none of that read it. No
+existing test or check changed, except that the tests' heap is now capped at 2 GB.
+
+- The wait changes when a manifest is chosen, and not how it is counted. It ends after 2 s, or when the root must choose.
+- Its clock starts once for each root, so a second cut later in the same question is not waited for.
+- The new test in `PartitionsTest` can fail. With the `Root` of 790fa76, all four cases do: 36 of 550 answers lack two to nine sites.
+  On c83d26b none lacks any. The test would allow one.
+- Seed 10, and seed 1 with `--heals`, gave 7% and 11% fewer answers than on 790fa76. That is one run each on a shared machine, so it
+  does not show whether the wait is the cause.
