@@ -27,3 +27,17 @@ one thread, and the test was writing its log on it. On 32 cores there had always
 Moving the test's writer would have been one line. But any program that uses `MusterClient` beside a
 parallel stream would wait in the same way. So the client now makes a blocking call on a virtual thread
 (`132aa47`). The test is unchanged: on two cores it failed both times before, and passes after.
+
+## Held to 8 GB
+
+Later trials ran under a watcher that sums the proportional memory of all their processes, a few times a second, and kills them above 8 GB. That is
+not a kernel's limit: it can miss a short peak (its longest gap was 5 s, in the demo), and does not count the file cache. The programs still saw the
+real machine's 125 GB, which is the harder case. On a machine of 8 GB the demo would start 27 sites, not 48. The user had no login shell.
+
+| commit | demo | `./test` |
+| --- | --- | --- |
+| 790fa76, with the JVMs told of 8 GB by `JAVA_TOOL_OPTIONS` | worked, 6.97 GB | **4 failed**, at 3.24 GB. `StoreUnderFaultsTest` takes the JVM's notice of that variable for its child's output |
+| 790fa76 | worked, 6.98 GB | **killed at 8 GB.** With no limit of its own, the tests' JVM may take a quarter of the machine |
+ROWS
+
+Since dde2ef2 the tests' heap is 2 GB on every machine.

@@ -46,7 +46,7 @@ large pact would wait for a dead site. Churn alone silences about a twentieth of
 
 ## Wrong guesses
 
-- I expected to need a change at the root. None was needed.
+- I expected to need a change at the root, and then decided that none was needed. The last section shows otherwise.
 - I thought only of sites that were *suspected*. After a short cut, the harm came from links that nobody suspected yet: TCP was backing
   off on them, and the suspicion came after the heal.
 - I then trusted a link on which frames had just come in. But each direction backs off by itself, so hearing a site says nothing
@@ -59,3 +59,28 @@ a running site, the last of them sent 0.33 s after it.
 
 A heal has to be noticed by someone before it can be spread. Until then a site that was cut off is left out, by name, just as during the cut.
 The one simulated case shows that this can still strike the asker's side, in the first fraction of a second.
+
+## A root that was itself cut off
+
+`chaos churn` then failed on 790fa76, with 12 of 5,632 healthy sites left out. All were in four answers to questions that a site had taken
+while it was cut off alone, and had answered just after. My trials had never cut off fewer than 15% of the sites, so I had missed it.
+
+The simulator showed that the missing were always the root's own cell. The root had sealed that cell without them during the cut. After it, the
+other cells' seals came in, and met the minimum, a moment before its own wider seal. The old rule, to wait for the rest after having had too few,
+never began: some seal was always still awaited. **So a change at the root was needed after all.** It now waits up to 2 s when its own
+seal names a site that it no longer suspects.
+
+Under churn, that would make about one query in thirty wait for a cell-mate that has just restarted (by arithmetic). So the rule has to tell the two apart.
+These are the simulated answers that lacked a site, of those asked at a peer that was cut off for 1 to 8 s:
+
+| the root waits | 17 sites, 2,306 questions | 60 sites, otherwise idle, 550 questions |
+| --- | --- | --- |
+| never | 92 | 36 |
+| for any site that is back | 0 | 0 |
+| only if half of the cell is missing (9c0fc14) | 0 | 2 |
+| unless the site has arrived in the last 20 s | not run | 6 |
+| **unless it has arrived in the last 2 s** (c83d26b) | 0 | 0 |
+
+A cut of one second costs the root only its nearest cell-mates, which is how `PartitionsTest` caught the third row. The mean wait rose by at most 20 ms.
+The drill passes on c83d26b, with the same seed. A run on 9c0fc14 was spoilt by the way it was started: when its shell ended, a stalled peer was sent
+a hang-up, and left.

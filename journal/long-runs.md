@@ -222,7 +222,13 @@ Two more hours each had an idle machine of four cores. A third, at 6b36256, was 
 | `e4846c3` | 0 of 15 | 318.9, then 321.8 | 81, then 81 | 28.8, then 30.0 | 20,818 |
 | `e02778a` | 0 of 15 | 320.7, then 322.6 | 81, then 81 | 28.7, then 30.1 | 20,844 |
 
-Neither has `b7b337d`, which [puts collections off](outside-check.md#late-again) on a starved machine. There the heap may grow again.
+Neither has `b7b337d`, which [puts collections off](outside-check.md#late-again) on a starved machine. These have, on four cores of a busy machine:
+
+| code | seconds | checks failed | resident, MB | descriptors | live heap, MB | answers, all exact |
+| --- | --- | --- | --- | --- | --- | --- |
+| `790fa76` | 3,600 | 0 of 15 | 319.7, then 321.6 | 81, then 81 | 27.2, then 28.6 | 20,859 |
+SOAKROW
+An hour on `9c0fc14` was stopped after five minutes, to take in one more change to the root.
 
 An hour is also a blunt instrument. **It would most likely have passed the first two faults**, which come to a few
 megabytes in 20 minutes at its load. So each cure has a quick test too: `RetentionTest`, `WorkspaceTest`,

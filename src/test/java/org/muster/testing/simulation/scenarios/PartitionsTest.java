@@ -53,7 +53,7 @@ class PartitionsTest {
     assertThat(replies)
         .isNotEmpty()
         .allMatch(
-            reply -> reply instanceof Reply.Answered(SeenAnswer seen) && seen.missing().size() < 2);
+            reply -> reply instanceof Reply.Answered(SeenAnswer seen) && seen.missing().isEmpty());
   }
 
   private List<Reply> askFor(int millis) {
