@@ -31,13 +31,14 @@ parallel stream would wait in the same way. So the client now makes a blocking c
 ## Held to 8 GB
 
 Later trials ran under a watcher that sums the proportional memory of all their processes, a few times a second, and kills them above 8 GB. That is
-not a kernel's limit: it can miss a short peak (its longest gap was 5 s, in the demo), and does not count the file cache. The programs still saw the
+not a kernel's limit: it can miss a short peak (its gaps reached 5 s in the demo), and does not count the file cache. The programs still saw the
 real machine's 125 GB, which is the harder case. On a machine of 8 GB the demo would start 27 sites, not 48. The user had no login shell.
 
 | commit | demo | `./test` |
 | --- | --- | --- |
 | 790fa76, with the JVMs told of 8 GB by `JAVA_TOOL_OPTIONS` | worked, 6.97 GB | **4 failed**, at 3.24 GB. `StoreUnderFaultsTest` takes the JVM's notice of that variable for its child's output |
 | 790fa76 | worked, 6.98 GB | **killed at 8 GB.** With no limit of its own, the tests' JVM may take a quarter of the machine |
-ROWS
+| dde2ef2 | worked, 7.05 GB | all 1,365 passed in 20 min, 3.74 GB |
+| c83d26b | worked, 6.55 GB, but the watcher was starved for 20 s. Again: 6.97 GB | all 1,369 passed in 19 min, 3.76 GB |
 
 Since dde2ef2 the tests' heap is 2 GB on every machine.

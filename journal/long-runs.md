@@ -227,7 +227,8 @@ Neither has `b7b337d`, which [puts collections off](outside-check.md#late-again)
 | code | seconds | checks failed | resident, MB | descriptors | live heap, MB | answers, all exact |
 | --- | --- | --- | --- | --- | --- | --- |
 | `790fa76` | 3,600 | 0 of 15 | 319.7, then 321.6 | 81, then 81 | 27.2, then 28.6 | 20,859 |
-SOAKROW
+
+
 An hour on `9c0fc14` was stopped after five minutes, to take in one more change to the root.
 
 An hour is also a blunt instrument. **It would most likely have passed the first two faults**, which come to a few

@@ -342,6 +342,6 @@ existing test or check changed, except that the tests' heap is now capped at 2 G
 - The wait changes when a manifest is chosen, and not how it is counted. It ends after 2 s, or when the root must choose.
 - Its clock starts once for each root, so a second cut later in the same question is not waited for.
 - The new test in `PartitionsTest` can fail. With the `Root` of 790fa76, all four cases do: 36 of 550 answers lack two to nine sites.
-  On c83d26b none lacks any. The test would allow one.
+  On c83d26b none lacks any. The test allowed one, and now allows none.
 - Seed 10, and seed 1 with `--heals`, gave 7% and 11% fewer answers than on 790fa76. That is one run each on a shared machine, so it
   does not show whether the wait is the cause.
