@@ -118,3 +118,6 @@ Half the size had misled us, with its p99 of 2.9 s. There a fault takes 25 sites
 costs 4.5 CPU seconds. Here they are 50, 64 and 11. We did not trace a full-size run, so we only infer that what is left is a
 full machine: two thirds of it are busy before any fault. If so, the next gain is in what a fault costs, not in hops. Heirs
 could live on their bridges and dial slowly. A mass loss also brings thousands of refused dials.
+
+**A [second set at full size](../bench/README.md#wide-old-against-new), on c83d26b, did not repeat the gain:** 3.9, 10.9 and 5.4 s against 5.2, 4.3 and 5.6.
+At 10,000 simulated sites, one seed's p99 [rose from 4.6 to 5.3 s](../docs/scaling.md) between 23b84df and 790fa76. So only the simulator shows a steady gain, at up to 1,500 sites.
