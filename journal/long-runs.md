@@ -227,6 +227,7 @@ Neither has `b7b337d`, which [puts collections off](outside-check.md#late-again)
 | code | seconds | checks failed | resident, MB | descriptors | live heap, MB | answers, all exact |
 | --- | --- | --- | --- | --- | --- | --- |
 | `790fa76` | 3,600 | 0 of 15 | 319.7, then 321.6 | 81, then 81 | 27.2, then 28.6 | 20,859 |
+| `c83d26b` | 3,000 | 0 of 15 | 318.2, then 320.3 | 81, then 81 | 26.8, then 28.1 | 17,400 |
 
 
 An hour on `9c0fc14` was stopped after five minutes, to take in one more change to the root.
