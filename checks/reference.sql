@@ -1,8 +1,8 @@
 -- The common schema and Muster's functions, in PostgreSQL's own terms.
 CREATE TABLE flows (site text, ts timestamp, duration_ms integer, src_ip inet, dst_ip inet, src_port integer, dst_port integer,
-                    proto integer, packets bigint, bytes bigint, tcp_flags integer);
+                    proto integer, packets bigint, bytes bigint, tcp_flags integer, direction text, reply boolean, sampling integer);
 CREATE TABLE firewall (site text, ts timestamp, src_ip inet, dst_ip inet, src_port integer, dst_port integer, proto integer,
-                       action text, rule text);
+                       action text, rule text, direction text);
 CREATE TABLE blocklist (site text, network cidr, reason text, added_at timestamp);
 CREATE TABLE sites (site text, kind text, region text);
 CREATE FUNCTION subnet(ip inet, v4 integer, v6 integer = 48) RETURNS cidr

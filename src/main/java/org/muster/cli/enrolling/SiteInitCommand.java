@@ -1,6 +1,8 @@
 package org.muster.cli.enrolling;
 
+import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
+import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -8,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.SiteDetails;
+import org.muster.core.schema.IpNetwork;
 import org.muster.site.enrolment.NewSite;
 import org.muster.site.enrolment.Wording;
 import picocli.CommandLine.Command;
@@ -45,6 +48,12 @@ final class SiteInitCommand implements Callable<Integer> {
       paramLabel = ADDRESS,
       description = "Where other sites dial this one.")
   private String address;
+
+  @Option(
+      names = {"--networks", "--network"},
+      paramLabel = "CIDR",
+      description = "The site's own networks, with commas between. Asked for if left out.")
+  private List<String> networks = new ArrayList<>();
 
   @Option(
       names = "--listen",
@@ -98,13 +107,51 @@ final class SiteInitCommand implements Callable<Integer> {
             parse(listen == null ? address : listen),
             parse(api),
             parse(sql),
-            contacts);
+            contacts,
+            ownNetworks());
     spec.commandLine()
         .getOut()
         .printf(
             "%s%nWrote %s. Keep site.key and token secret; %s.site is public.%n",
             Wording.of(site.writeInto(folder)), folder.resolve("muster.toml"), name);
+    if (site.networks().isEmpty()) {
+      spec.commandLine()
+          .getOut()
+          .println(
+              "No networks were given, so rows will have a direction only where a log states it."
+                  + " Set `networks` in muster.toml.");
+    }
     return ExitCode.OK;
+  }
+
+  @SuppressWarnings("SystemConsoleNull") // From Java 25 it is null again when there is no terminal.
+  private List<IpNetwork> ownNetworks() {
+    Console console = System.console();
+    if (!networks.isEmpty() || console == null || !console.isTerminal()) {
+      try {
+        return parseNetworks(String.join(",", networks));
+      } catch (IllegalArgumentException malformed) {
+        throw new ParameterException(spec.commandLine(), "--networks: " + malformed.getMessage());
+      }
+    }
+    while (true) {
+      String typed =
+          console.readLine(
+              "This site's own networks, public and private, as in 192.0.2.0/24, 10.0.0.0/8: ");
+      try {
+        return typed == null ? List.of() : parseNetworks(typed);
+      } catch (IllegalArgumentException malformed) {
+        console.printf("%s.%n", malformed.getMessage());
+      }
+    }
+  }
+
+  private static List<IpNetwork> parseNetworks(String text) {
+    return Splitter.onPattern("[,\\s]")
+        .omitEmptyStrings()
+        .splitToStream(text)
+        .map(IpNetwork::parse)
+        .toList();
   }
 
   private HostAndPort parse(String text) {

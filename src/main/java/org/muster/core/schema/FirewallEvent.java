@@ -4,7 +4,11 @@ import com.google.common.collect.ImmutableSet;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 
-/** A row of {@code firewall}: what a firewall did with one packet or connection. */
+/**
+ * A row of {@code firewall}: what a firewall did with one packet or connection.
+ *
+ * @param direction null if the log does not say; the store then works it out, if it can
+ */
 public record FirewallEvent(
     long timeMillis,
     IpAddress source,
@@ -13,7 +17,8 @@ public record FirewallEvent(
     @Nullable Integer destinationPort,
     int protocol,
     String action,
-    @Nullable String rule)
+    @Nullable String rule,
+    @Nullable Direction direction)
     implements Row {
 
   public static final ImmutableSet<String> ACTIONS =
@@ -29,6 +34,20 @@ public record FirewallEvent(
           "action: " + ValueChecks.quote(action) + " is not in " + ACTIONS);
     }
     ValueChecks.checkText("rule", rule);
+  }
+
+  /** An event whose log does not give the direction. */
+  public FirewallEvent(
+      long timeMillis,
+      IpAddress source,
+      IpAddress destination,
+      @Nullable Integer sourcePort,
+      @Nullable Integer destinationPort,
+      int protocol,
+      String action,
+      @Nullable String rule) {
+    this(
+        timeMillis, source, destination, sourcePort, destinationPort, protocol, action, rule, null);
   }
 
   @Override

@@ -4,7 +4,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 
-/** A row of {@code flows}: traffic in one direction, from the time that it started. */
+/**
+ * A row of {@code flows}: traffic in one direction, from the time that it started.
+ *
+ * @param direction null if the log does not say; the store then works it out, if it can
+ * @param reply whether the source is the side that answered; null if that is unknown
+ * @param sampling the exporter saw one packet in this many; null if that is unknown
+ */
 public record Flow(
     long timeMillis,
     @Nullable Integer durationMillis,
@@ -15,7 +21,10 @@ public record Flow(
     int protocol,
     long packets,
     long bytes,
-    @Nullable Integer tcpFlags)
+    @Nullable Integer tcpFlags,
+    @Nullable Direction direction,
+    @Nullable Boolean reply,
+    @Nullable Integer sampling)
     implements Row {
 
   public Flow {
@@ -27,6 +36,37 @@ public record Flow(
     ValueChecks.checkCount("packets", packets);
     ValueChecks.checkCount("bytes", bytes);
     ValueChecks.checkRange("tcp_flags", tcpFlags, 65_535);
+    if (sampling != null && sampling < 1) {
+      throw new IllegalArgumentException("sampling: " + sampling + " is less than 1");
+    }
+  }
+
+  /** A flow of which the direction, the side that began, and the sampling are unknown. */
+  public Flow(
+      long timeMillis,
+      @Nullable Integer durationMillis,
+      IpAddress source,
+      IpAddress destination,
+      @Nullable Integer sourcePort,
+      @Nullable Integer destinationPort,
+      int protocol,
+      long packets,
+      long bytes,
+      @Nullable Integer tcpFlags) {
+    this(
+        timeMillis,
+        durationMillis,
+        source,
+        destination,
+        sourcePort,
+        destinationPort,
+        protocol,
+        packets,
+        bytes,
+        tcpFlags,
+        null,
+        null,
+        null);
   }
 
   /** NULL for a flow that ends before it starts, or lasts longer than the column can say. */
@@ -55,7 +95,10 @@ public record Flow(
             protocol,
             packetsBack,
             bytesBack,
-            flagsBack));
+            flagsBack,
+            direction == null ? null : direction.reversed(),
+            reply == null ? null : !reply,
+            sampling));
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.muster.core.schema;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
@@ -65,7 +66,10 @@ public final class RowText {
               flow.protocol(),
               flow.packets(),
               flow.bytes(),
-              flow.tcpFlags());
+              flow.tcpFlags(),
+              flow.direction(),
+              flow.reply(),
+              flow.sampling());
       case FirewallEvent event ->
           texts(
               Timestamps.format(event.timeMillis()),
@@ -75,7 +79,8 @@ public final class RowText {
               event.destinationPort(),
               event.protocol(),
               event.action(),
-              event.rule());
+              event.rule(),
+              event.direction());
       case BlockedNetwork blocked ->
           texts(
               blocked.network(),
@@ -99,6 +104,9 @@ public final class RowText {
               next.required(RowText::integer),
               next.required(RowText::bigint),
               next.required(RowText::bigint),
+              next.nullable(RowText::integer),
+              next.nullable(Direction::parse),
+              next.nullable(RowText::bool),
               next.nullable(RowText::integer));
       case FIREWALL ->
           new FirewallEvent(
@@ -109,7 +117,8 @@ public final class RowText {
               next.nullable(RowText::integer),
               next.required(RowText::integer),
               next.required(Function.identity()),
-              next.nullable(Function.identity()));
+              next.nullable(Function.identity()),
+              next.nullable(Direction::parse));
       case BLOCKLIST ->
           new BlockedNetwork(
               next.required(IpNetwork::parse),
@@ -139,6 +148,16 @@ public final class RowText {
       throw new IllegalArgumentException(ValueChecks.quote(text) + " is not an integer of 64 bits");
     }
     return value;
+  }
+
+  /** Also takes the spellings that PostgreSQL, Python and MySQL write to CSV. */
+  private static Boolean bool(String text) {
+    return switch (Ascii.toLowerCase(text)) {
+      case "true", "t", "1" -> true;
+      case "false", "f", "0" -> false;
+      default ->
+          throw new IllegalArgumentException(ValueChecks.quote(text) + " is not true or false");
+    };
   }
 
   /** Walks one row's fields in the order of the schema. */

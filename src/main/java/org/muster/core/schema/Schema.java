@@ -25,7 +25,10 @@ public final class Schema {
           required("proto", Kind.INTEGER),
           required("packets", Kind.BIGINT),
           required("bytes", Kind.BIGINT),
-          nullable("tcp_flags", Kind.INTEGER));
+          nullable("tcp_flags", Kind.INTEGER),
+          nullable("direction", Kind.TEXT),
+          nullable("reply", Kind.BOOLEAN),
+          nullable("sampling", Kind.INTEGER));
 
   private static final ImmutableList<Column> FIREWALL =
       ImmutableList.of(
@@ -37,7 +40,8 @@ public final class Schema {
           nullable("dst_port", Kind.INTEGER),
           required("proto", Kind.INTEGER),
           required("action", Kind.TEXT),
-          nullable("rule", Kind.TEXT));
+          nullable("rule", Kind.TEXT),
+          nullable("direction", Kind.TEXT));
 
   private static final ImmutableList<Column> BLOCKLIST =
       ImmutableList.of(

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /** One open, sandboxed DuckDB instance: the connection that writes, and a pool that reads. */
 final class Database implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Database.class);
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final long CACHED_BYTES_KEPT = 16 << 20;
 
   private final StoreLimits limits;
@@ -58,7 +58,9 @@ final class Database implements AutoCloseable {
     }
     Database database = new Database(folder.database(), limits);
     try {
-      database.checkOwner(folder, site);
+      if (database.checkOwner(folder, site) < FORMAT_VERSION) {
+        database.upgrade();
+      }
       database.execute(
           "SET enable_external_access = false; SET allowed_configs = ['memory_limit'];"
               + " SET lock_configuration = true");
@@ -91,11 +93,12 @@ final class Database implements AutoCloseable {
     folder.syncNames();
   }
 
-  private void checkOwner(StoreFolder folder, String site) throws SQLException, StoreException {
+  /** Returns the store's format. */
+  private int checkOwner(StoreFolder folder, String site) throws SQLException, StoreException {
     try (Statement statement = writer.createStatement();
         ResultSet owner = statement.executeQuery("SELECT * FROM owner")) {
       owner.next();
-      if (owner.getInt(1) != FORMAT_VERSION) {
+      if (owner.getInt(1) > FORMAT_VERSION) {
         throw new StoreException(
             "%s has format %d, and this Muster reads format %d: run the release that wrote it."
                 .formatted(folder.database(), owner.getInt(1), FORMAT_VERSION),
@@ -108,7 +111,21 @@ final class Database implements AutoCloseable {
             null);
       }
       createdAtMillis = owner.getLong(3);
+      return owner.getInt(1);
     }
+  }
+
+  /** Changes no value and no line of the ledger, so every snapshot keeps its ID. */
+  private void upgrade() throws SQLException {
+    LOG.info("Upgrading the logs to format {}", FORMAT_VERSION);
+    execute("BEGIN");
+    for (Table table : StoredTables.LOGS) {
+      for (String statement : StoredTables.upgradeToFormat2(table)) {
+        execute(statement);
+      }
+    }
+    execute("UPDATE owner SET version = " + FORMAT_VERSION);
+    execute("COMMIT; CHECKPOINT");
   }
 
   long createdAtMillis() {

@@ -4,13 +4,15 @@ import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.muster.core.plan.Table;
 
 /**
  * A batch of log records as it was stored, so that a reader need not ask the database for it. Its
- * fields are the stored columns but for the last, and a time is in microseconds. It does not change
- * once it has been committed.
+ * fields are the stored columns in the order of the schema, without {@code batch}, and a time is in
+ * microseconds. It does not change once it has been committed.
  */
 public final class HeldBatch {
   static final int MOST_VALUES = 1 << 19;
@@ -22,6 +24,7 @@ public final class HeldBatch {
   private final long sequence;
   private final BitSet nulls = new BitSet();
   private final List<String> texts = new ArrayList<>();
+  private final Map<String, Integer> textNumbers = new HashMap<>();
   private long[] values = {};
   private int count;
   private int rows;
@@ -89,10 +92,14 @@ public final class HeldBatch {
   }
 
   void addText(String text) {
-    if (whole && !PLAIN.matchesAllOf(text)) {
+    Integer known = textNumbers.get(text);
+    if (known != null) {
+      addNumber(known);
+    } else if (whole && !PLAIN.matchesAllOf(text)) {
       giveUp();
     } else if (whole) {
-      weight += 5 + text.length() / Long.BYTES;
+      weight += 11 + text.length() / Long.BYTES;
+      textNumbers.put(text, texts.size());
       texts.add(text);
       addNumber(texts.size() - 1);
     }
@@ -110,5 +117,6 @@ public final class HeldBatch {
     whole = false;
     values = new long[0];
     texts.clear();
+    textNumbers.clear();
   }
 }

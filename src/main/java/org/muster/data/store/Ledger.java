@@ -16,6 +16,7 @@ import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.Row;
 import org.muster.core.schema.Schema;
+import org.muster.core.schema.SiteNetworks;
 
 /**
  * Commits batches, each with a line that holds the {@link Head} after it, and answers questions
@@ -86,12 +87,13 @@ final class Ledger {
   record Commit(Head head, long rows, HeldBatch held) {}
 
   /** After a {@link SQLException} the batch's fate is unknown until the database is opened anew. */
-  Commit commit(Head before, LogBatch batch, long nowMillis) throws SQLException {
+  Commit commit(Head before, LogBatch batch, SiteNetworks networks, long nowMillis)
+      throws SQLException {
     database.execute("BEGIN");
     Commit commit;
     try (DuckDBAppender appender = connection.createAppender(Schema.name(batch.table()))) {
       HeldBatch held = new HeldBatch(batch.table(), before.sequence() + 1);
-      RowWriter writer = new RowWriter(appender, held);
+      RowWriter writer = new RowWriter(appender, held, networks);
       for (Row row : batch.rows()) {
         checkArgument(row.table() == batch.table(), "a row of another table");
         writer.write(row);

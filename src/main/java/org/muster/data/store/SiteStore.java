@@ -6,14 +6,17 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
+import org.muster.core.schema.IpNetwork;
 import org.muster.core.schema.Row;
 import org.muster.core.schema.Schema;
+import org.muster.core.schema.SiteNetworks;
 import org.muster.data.store.ReopeningDatabase.Open;
 
 /**
@@ -27,6 +30,7 @@ public final class SiteStore implements Closeable {
   private final StoreFolder folder;
   private final String site;
   private final StoreLimits limits;
+  private final SiteNetworks networks;
   private final Pins pins;
   private final ReopeningDatabase storage;
 
@@ -35,21 +39,29 @@ public final class SiteStore implements Closeable {
   private long blocklistsDeletedBefore;
   private long recordsDeletedBefore = Head.NEVER;
 
-  private SiteStore(StoreFolder folder, String site, StoreLimits limits) {
+  private SiteStore(StoreFolder folder, String site, StoreLimits limits, SiteNetworks networks) {
     this.folder = folder;
     this.site = site;
     this.limits = limits;
+    this.networks = networks;
     pins = new Pins(Head.empty(site));
     storage = new ReopeningDatabase(folder, site, limits, pins::publish);
   }
 
   public static SiteStore open(Path folder, String site) throws StoreException {
-    return open(folder, site, StoreLimits.DEFAULT);
+    return open(folder, site, StoreLimits.DEFAULT, List.of());
   }
 
-  /** Makes the folder if there is none, and locks it. */
-  public static SiteStore open(Path folder, String site, StoreLimits limits) throws StoreException {
-    SiteStore store = new SiteStore(StoreFolder.lock(folder), site, limits);
+  /**
+   * Makes the folder if there is none, and locks it.
+   *
+   * @param networks the site's own, from which new rows get a direction if they come without one
+   */
+  public static SiteStore open(
+      Path folder, String site, StoreLimits limits, List<IpNetwork> networks)
+      throws StoreException {
+    SiteStore store =
+        new SiteStore(StoreFolder.lock(folder), site, limits, new SiteNetworks(networks));
     try {
       store.storage.current();
       return store;
@@ -75,7 +87,8 @@ public final class SiteStore implements Closeable {
           checkRoom();
           boolean logIsNew = !Files.exists(folder.writeAheadLog());
           deleteReplacedBlocklists(open);
-          Ledger.Commit commit = open.ledger().commit(head(), batch, System.currentTimeMillis());
+          Ledger.Commit commit =
+              open.ledger().commit(head(), batch, networks, System.currentTimeMillis());
           if (logIsNew) {
             folder.syncNames();
           }

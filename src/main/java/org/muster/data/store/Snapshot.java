@@ -51,7 +51,7 @@ public final class Snapshot implements AutoCloseable {
    *
    * <p>DuckDB drops a filter that its statistics show to pass every row, when it prepares a
    * statement. Without a transaction it then runs the statement in a later one, and a batch that
-   * was committed in between gets past {@link #condition}.
+   * was committed in between gets past the condition of {@link #relation}.
    */
   public void read(Reading reading) throws SQLException {
     execute("BEGIN");
@@ -78,15 +78,14 @@ public final class Snapshot implements AutoCloseable {
     return latest.between(table, sequence, head.sequence());
   }
 
-  /** A subquery in parentheses, with the table's stored columns and this snapshot's rows. */
+  /**
+   * A subquery in parentheses with this snapshot's rows. It has the table's stored columns in the
+   * order of the schema, and then {@code batch}.
+   */
   public String relation(Table table) {
-    return "(SELECT * FROM " + Schema.name(table) + " WHERE " + condition(table) + ")";
-  }
-
-  /** The WHERE clause of {@link #relation}, for those who name the table themselves. */
-  public String condition(Table table) {
     checkArgument(StoredTables.STORED.contains(table), "%s is not stored", table);
-    return head.condition(table);
+    return "(SELECT %s FROM %s WHERE %s)"
+        .formatted(StoredTables.columns(table), Schema.name(table), head.condition(table));
   }
 
   @Override

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.schema.IpNetwork;
 
 /** Reads and writes configuration files. A relative path in one counts from the file's folder. */
 public final class ConfigurationFile {
@@ -36,6 +37,7 @@ public final class ConfigurationFile {
           .addModule(
               new SimpleModule()
                   .addDeserializer(Path.class, new PathReader())
+                  .addDeserializer(IpNetwork.class, new NetworkReader())
                   .addDeserializer(HostAndPort.class, new AddressReader()))
           .build();
 
@@ -126,7 +128,8 @@ public final class ConfigurationFile {
   private static boolean isRepeatedSection(RecordComponent setting) {
     return setting.getGenericType() instanceof ParameterizedType list
         && list.getActualTypeArguments()[0] instanceof Class<?> element
-        && element.isRecord();
+        && element.isRecord()
+        && element != IpNetwork.class;
   }
 
   private static String literal(Object value) {
@@ -162,6 +165,14 @@ public final class ConfigurationFile {
     @Override
     public Path deserialize(JsonParser parser, DeserializationContext context) throws IOException {
       return ((Path) context.getAttribute(FOLDER)).resolve(parser.getText()).normalize();
+    }
+  }
+
+  private static final class NetworkReader extends JsonDeserializer<IpNetwork> {
+    @Override
+    public IpNetwork deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      return IpNetwork.parse(parser.getText());
     }
   }
 

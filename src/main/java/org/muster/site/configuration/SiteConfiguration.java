@@ -8,12 +8,15 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.schema.IpNetwork;
 
 /** All that an operator decides about one site. A setting that may be left out is nullable. */
 public record SiteConfiguration(
     @Comment("This site's name in the pact.") String site,
     @Comment("All that the peer stores. Keep this file and the key outside it.") Path stateDir,
     @Comment("Where the process writes its ID.") @Nullable Path pidFile,
+    @Comment("This site's own networks, as in [\"192.0.2.0/24\"]. They give rows a direction.")
+        @Nullable List<IpNetwork> networks,
     @Comment("Who this site is.") Identity identity,
     @Comment("Traffic with the other sites.") Links links,
     @Comment("HTTP, for this site's own analysts and log sources.") Api api,
@@ -27,6 +30,11 @@ public record SiteConfiguration(
         @Nullable Synthetic synthetic,
     @Comment("Test pacts only: a wide-area network on one machine.")
         @Nullable Emulation emulation) {
+
+  /** The setting {@code networks}; empty if it is left out. */
+  public List<IpNetwork> ownNetworks() {
+    return networks == null ? List.of() : networks;
+  }
 
   /** The files that prove membership. */
   public record Identity(

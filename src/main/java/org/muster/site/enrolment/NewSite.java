@@ -10,6 +10,7 @@ import java.util.List;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.roster.CharterRules;
 import org.muster.core.roster.SiteDetails;
+import org.muster.core.schema.IpNetwork;
 import org.muster.site.access.Tokens;
 import org.muster.site.configuration.ConfigurationFile;
 import org.muster.site.configuration.LogRetention;
@@ -24,6 +25,7 @@ import org.muster.site.configuration.SiteConfiguration.Sql;
  * details.
  *
  * @param details without a key
+ * @param networks the site's own; they are written to its configuration alone
  */
 public record NewSite(
     SiteDetails details,
@@ -31,7 +33,8 @@ public record NewSite(
     HostAndPort listen,
     HostAndPort api,
     HostAndPort sql,
-    List<String> contacts) {
+    List<String> contacts,
+    List<IpNetwork> networks) {
 
   /** Gives the details, with the new key. */
   public SiteDetails writeInto(Path folder) throws IOException {
@@ -53,6 +56,7 @@ public record NewSite(
         details.getSite(),
         stateFolder,
         null,
+        networks,
         new Identity(Path.of("site.key"), Path.of("charter"), Path.of("admission")),
         new Links(listen, null, contacts),
         new Api(api, Tokens.sha256(token), null, null, null),

@@ -50,7 +50,10 @@ public final class PeerProcess implements Closeable {
       stores.add(
           closer.register(
               SiteStore.open(
-                  site.stateDir().resolve("logs"), site.site(), SiteRules.storeLimits(site))));
+                  site.stateDir().resolve("logs"),
+                  site.site(),
+                  SiteRules.storeLimits(site),
+                  site.ownNetworks())));
     }
     for (Path pidFile :
         sites.stream()

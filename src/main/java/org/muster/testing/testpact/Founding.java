@@ -116,6 +116,7 @@ public final class Founding {
         SeededPact.siteName(number),
         state,
         pidFile,
+        null,
         identity,
         new Links(listening(at.peer()), limit == 0 ? null : limit, null),
         new Api(listening(at.api()), Tokens.sha256(token(number)), null, null, true),

@@ -54,7 +54,7 @@ class SiteStoreTest {
       assertThat(select(snapshot, "* REPLACE (ts::TEXT AS ts)", Table.FLOWS))
           .containsExactly(
               "2027-01-04 13:00:00.123 null 6 0 281470698652420 6 18446462598732840960 1"
-                  + " null null 6 1 9223372036854775807 18 1");
+                  + " null null 6 1 9223372036854775807 18 null null null 1");
       assertThat(select(snapshot, "network_bits, reason", Table.BLOCKLIST))
           .containsExactly("128 a, \"b\"\nand a longer é", "8 null");
       assertThat(snapshot.covered().getNewestRecordMillis()).isEqualTo(1_799_067_600_123L);

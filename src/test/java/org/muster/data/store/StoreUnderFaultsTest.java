@@ -9,6 +9,7 @@ import static org.muster.data.store.SampleRows.flows;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -91,7 +92,8 @@ class StoreUnderFaultsTest {
     try (SiteStore store = SiteStore.open(folder, "site")) {
       first = store.append(flows(0, 10).withKey("first"));
     }
-    try (SiteStore store = SiteStore.open(folder, "site", new StoreLimits(64, 1, Long.MAX_VALUE))) {
+    try (SiteStore store =
+        SiteStore.open(folder, "site", new StoreLimits(64, 1, Long.MAX_VALUE), List.of())) {
       assertThatThrownBy(() -> store.append(flows(10, 10))).hasMessageContaining("is full");
       assertThat(store.append(flows(0, 10).withKey("first"))).isEqualTo(first);
       assertThat(count(store, Table.FLOWS)).isEqualTo(10);

@@ -16,6 +16,7 @@ class ConfigurationFileTest {
       """
       site = "st-mary"
       state_dir = "state"
+      networks = ["10.0.0.0/8", "2001:db8::/32"]
       [identity]
       key = "site.key"
       charter = "/etc/muster/charter"
@@ -48,7 +49,8 @@ class ConfigurationFileTest {
           key = "site.key" | ''                       | set identity.key. The site's private key.
           contacts         | contcts                  | there is no setting links.contcts
           127.0.0.1:8400   | 127.0.0.1                | api.listen: give a host and a port
-          [links]          | [links                   | line 6
+          10.0.0.0/8       | 10.0.0.1/8               | networks: '10.0.0.1/8' has bits set
+          [links]          | [links                   | line 7
           contacts =       | uplink_megabits = "a" #  | links.uplink_megabits has a value of the wrong kind
           """)
   void aMistakeIsNamed(String right, String wrong, String complaint) {

@@ -99,7 +99,8 @@ class JoiningIT {
             HostAndPort.fromParts(host, 7400 + number),
             HostAndPort.fromParts(host, 8400 + number),
             HostAndPort.fromParts(host, 5400 + number),
-            contacts)
+            contacts,
+            List.of())
         .writeInto(folder(number));
   }
 

@@ -78,9 +78,7 @@ record SnapshotReader(SiteData site, Table table) implements TableCopy.Reader {
 
   private void read(String condition, RowSink sink) throws SQLException {
     Snapshot snapshot = site.snapshot();
-    String rows =
-        "(SELECT * FROM %s WHERE %s AND %s)"
-            .formatted(Schema.name(table), snapshot.condition(table), condition);
+    String rows = "(SELECT * FROM %s WHERE %s)".formatted(snapshot.relation(table), condition);
     List<Type> types = types();
     Scan.Builder scan = Scan.newBuilder().setTable(table);
     IntStream.rangeClosed(1, types.size()).forEach(scan::addColumns);

@@ -20,7 +20,16 @@ public enum Variety {
 
   public static Variety ofColumn(String name) {
     return switch (name) {
-      case "proto", "tcp_flags", "action", "kind", "region", "reason" -> FEW;
+      case "proto",
+          "tcp_flags",
+          "direction",
+          "reply",
+          "sampling",
+          "action",
+          "kind",
+          "region",
+          "reason" ->
+          FEW;
       case "site", "dst_port", "rule" -> SOME;
       case "ts" -> NEARLY_UNIQUE;
       default -> MANY;

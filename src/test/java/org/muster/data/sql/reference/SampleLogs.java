@@ -53,6 +53,8 @@ public record SampleLogs(List<Site> sites) {
 
   private static final List<String> KINDS = List.of("university", "hospital", "isp");
   private static final List<String> REGIONS = List.of("eu", "na", "apac", "sa", "af", "me", "oc");
+  private static final List<String> DIRECTIONS =
+      List.of("", "inbound", "inbound", "outbound", "internal", "external");
   private static final int EMPTY_SITE = 4;
 
   /** One site, and the CSV of each of its tables. */
@@ -74,10 +76,12 @@ public record SampleLogs(List<Site> sites) {
     int count = number == EMPTY_SITE ? 0 : meanFlows / 2 + random.nextInt(meanFlows);
     StringBuilder flows =
         new StringBuilder(
-            "ts,src_ip,dst_ip,src_port,dst_port,proto,duration_ms,packets,bytes,tcp_flags\n");
+            "ts,src_ip,dst_ip,src_port,dst_port,proto,duration_ms,packets,bytes,tcp_flags,direction,reply,sampling\n");
     StringBuilder firewall =
-        new StringBuilder("ts,src_ip,dst_ip,src_port,dst_port,proto,action,rule\n");
+        new StringBuilder("ts,src_ip,dst_ip,src_port,dst_port,proto,action,rule,direction\n");
     StringBuilder blocklist = new StringBuilder("network,reason,added_at\n");
+    // Its own generator, so that these columns have no effect on the values in the others.
+    Random sides = new Random(count + number);
     for (int row = 0; row < count; row++) {
       String contact = contact(random, number);
       String size =
@@ -92,6 +96,12 @@ public record SampleLogs(List<Site> sites) {
           .append(size)
           .append(',')
           .append(contact.endsWith(",6") ? pick(random, "2", "2", "18", "27") : "")
+          .append(',')
+          .append(pick(sides, DIRECTIONS))
+          .append(',')
+          .append(pick(sides, "", "false", "false", "true"))
+          .append(',')
+          .append(pick(sides, "", "", "1", "1000"))
           .append('\n');
       if (random.nextInt(5) < 2) {
         String verdict =
@@ -109,6 +119,8 @@ public record SampleLogs(List<Site> sites) {
             .append(random.nextBoolean() ? contact : contact(random, number))
             .append(',')
             .append(verdict)
+            .append(',')
+            .append(pick(sides, DIRECTIONS))
             .append('\n');
       }
       if (row < 8 && random.nextInt(3) > 0) {
@@ -127,7 +139,7 @@ public record SampleLogs(List<Site> sites) {
           .append(AS_OF.minus(Duration.ofDays(3)))
           .append(",9.9.9.9,10.0.")
           .append(number)
-          .append(".5,,,47,,1,9000000000000000000,\n");
+          .append(".5,,,47,,1,9000000000000000000,,,,\n");
     }
     return new Site(
         new SiteProfile(

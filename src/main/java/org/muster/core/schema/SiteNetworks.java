@@ -1,0 +1,31 @@
+package org.muster.core.schema;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The networks that a site calls its own. Immutable. */
+public final class SiteNetworks {
+  /** By first address. A network that lies within another is left out, so no two overlap. */
+  private final NavigableMap<IpAddress, IpNetwork> outermost = new TreeMap<>();
+
+  public SiteNetworks(Collection<IpNetwork> networks) {
+    for (IpNetwork network : networks.stream().sorted().toList()) {
+      if (!contains(network.address())) {
+        outermost.put(network.address(), network);
+      }
+    }
+  }
+
+  /** Null if the site has named no networks. */
+  public @Nullable Direction direction(IpAddress source, IpAddress destination) {
+    return outermost.isEmpty() ? null : Direction.between(contains(source), contains(destination));
+  }
+
+  private boolean contains(IpAddress address) {
+    Map.Entry<IpAddress, IpNetwork> nearest = outermost.floorEntry(address);
+    return nearest != null && nearest.getValue().contains(address);
+  }
+}
