@@ -38,6 +38,11 @@ public final class ClusterCommand {
         description = "Of the synthetic logs; 1 is full size. Default: ${DEFAULT-VALUE}.")
     private double scale = PactDesign.DEFAULT_SCALE;
 
+    @Option(
+        names = "--default-policy",
+        description = "Give each site the policy that a real one gets, instead of no limits.")
+    private boolean defaultPolicy;
+
     @Option(names = "--per-process", paramLabel = "<sites>", description = "Default: 1.")
     private int perProcess = 1;
 
@@ -59,6 +64,7 @@ public final class ClusterCommand {
           PactDesign.of(sites)
               .withSitesPerProcess(perProcess)
               .withAddressPerSite(addressPerSite)
+              .withDefaultPolicy(defaultPolicy)
               .withJavaOptions(javaOptions);
       design = wideArea ? design.withNetwork(PactDesign.Network.WIDE_AREA) : design;
       return empty ? design : design.withLogs(scale);

@@ -94,7 +94,7 @@ public record Fleet(
   public PactDesign design(@Nullable LogDesign logs, List<String> javaOptions) {
     PactDesign.Network network = emulatedLinks ? PactDesign.Network.WIDE_AREA : null;
     return new PactDesign(
-        Long.toString(seed), founders, sitesPerProcess, true, logs, network, javaOptions);
+        Long.toString(seed), founders, sitesPerProcess, true, logs, network, javaOptions, false);
   }
 
   Founding.Endpoints endpoints(int site) {

@@ -120,7 +120,7 @@ public final class Founding {
         new Links(listening(at.peer()), limit == 0 ? null : limit, null),
         new Api(listening(at.api()), Tokens.sha256(token(number)), null, null, true),
         new Sql(listening(at.sql())),
-        SiteConfiguration.Rules.UNLIMITED,
+        design.defaultPolicy() ? null : SiteConfiguration.Rules.UNLIMITED,
         null,
         null,
         synthetic(design.logs()),

@@ -14,6 +14,7 @@ import org.muster.data.synthetic.LogDesign;
  * @param logs null for sites that start empty
  * @param network null for links as quick as the machine's
  * @param javaOptions for each peer process, after the usual ones
+ * @param defaultPolicy whether each site has the policy that a real one gets, instead of no limits
  */
 public record PactDesign(
     String seed,
@@ -22,7 +23,8 @@ public record PactDesign(
     boolean addressPerSite,
     @Nullable LogDesign logs,
     @Nullable Network network,
-    List<String> javaOptions) {
+    List<String> javaOptions,
+    boolean defaultPolicy) {
   public static final double DEFAULT_SCALE = 0.01;
 
   /**
@@ -43,20 +45,30 @@ public record PactDesign(
 
   /** Empty sites, one to a process, with fresh keys. */
   public static PactDesign of(int founders) {
-    return new PactDesign(UUID.randomUUID().toString(), founders, 1, false, null, null, List.of());
+    return new PactDesign(
+        UUID.randomUUID().toString(), founders, 1, false, null, null, List.of(), false);
   }
 
   public PactDesign withSitesPerProcess(int count) {
-    return new PactDesign(seed, founders, count, addressPerSite, logs, network, javaOptions);
+    return new PactDesign(
+        seed, founders, count, addressPerSite, logs, network, javaOptions, defaultPolicy);
   }
 
   public PactDesign withAddressPerSite(boolean wanted) {
-    return new PactDesign(seed, founders, sitesPerProcess, wanted, logs, network, javaOptions);
+    return new PactDesign(
+        seed, founders, sitesPerProcess, wanted, logs, network, javaOptions, defaultPolicy);
   }
 
   public PactDesign withLogs(LogDesign scenario) {
     return new PactDesign(
-        seed, founders, sitesPerProcess, addressPerSite, scenario, network, javaOptions);
+        seed,
+        founders,
+        sitesPerProcess,
+        addressPerSite,
+        scenario,
+        network,
+        javaOptions,
+        defaultPolicy);
   }
 
   /** Half an hour of history that ends now, and live logs from then on. */
@@ -66,11 +78,24 @@ public record PactDesign(
 
   public PactDesign withNetwork(Network emulated) {
     return new PactDesign(
-        seed, founders, sitesPerProcess, addressPerSite, logs, emulated, javaOptions);
+        seed,
+        founders,
+        sitesPerProcess,
+        addressPerSite,
+        logs,
+        emulated,
+        javaOptions,
+        defaultPolicy);
   }
 
   public PactDesign withJavaOptions(List<String> options) {
-    return new PactDesign(seed, founders, sitesPerProcess, addressPerSite, logs, network, options);
+    return new PactDesign(
+        seed, founders, sitesPerProcess, addressPerSite, logs, network, options, defaultPolicy);
+  }
+
+  public PactDesign withDefaultPolicy(boolean wanted) {
+    return new PactDesign(
+        seed, founders, sitesPerProcess, addressPerSite, logs, network, javaOptions, wanted);
   }
 
   /** 0 where the site's link has no limit. */
