@@ -1,10 +1,13 @@
 package org.muster.cli.testing;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.muster.testing.testpact.PactDesign;
 import org.muster.testing.testpact.PactSite;
 import org.muster.testing.testpact.TestPact;
@@ -27,8 +30,14 @@ public final class ClusterCommand {
   }
 
   static final class Design {
-    @Option(names = "--sites", required = true, description = "How many sites found the pact.")
+    @Option(names = "--sites", required = true, description = "How many sites the pact has.")
     private int sites;
+
+    @Option(
+        names = "--founders",
+        paramLabel = "<sites>",
+        description = "How many of them the charter names. The rest are admitted. Default: all.")
+    private @Nullable Integer founders;
 
     @Option(names = "--empty", description = "No synthetic logs.")
     private boolean empty;
@@ -62,6 +71,7 @@ public final class ClusterCommand {
     PactDesign build() {
       PactDesign design =
           PactDesign.of(sites)
+              .withFounders(requireNonNullElse(founders, sites))
               .withSitesPerProcess(perProcess)
               .withAddressPerSite(addressPerSite)
               .withDefaultPolicy(defaultPolicy)
@@ -83,8 +93,7 @@ public final class ClusterCommand {
     }
     PactSite first = TestPact.found(folder.path, design).detached().start().site(0);
     PrintWriter out = spec.commandLine().getOut();
-    out.printf(
-        "%,d sites are ready. %s/cluster.json lists them.%n", design.founders(), folder.path);
+    out.printf("%,d sites are ready. %s/cluster.json lists them.%n", design.sites(), folder.path);
     out.printf(
         "Try: ./muster query --url %s --token %s 'SELECT count(*) FROM flows'%n",
         first.url(), first.token());

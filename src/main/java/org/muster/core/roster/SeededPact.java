@@ -71,7 +71,11 @@ public final class SeededPact {
   }
 
   public SiteRecords admit(SiteDetails details) {
-    return approve(records.request(withKey(details), 1, key(details.getSite())));
+    return admit(details, 1);
+  }
+
+  public SiteRecords admit(SiteDetails details, long generation) {
+    return approve(records.request(withKey(details), generation, key(details.getSite())));
   }
 
   public SiteRecords expel(String site) {

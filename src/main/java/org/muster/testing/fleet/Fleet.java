@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.MusterClient;
 import org.muster.data.synthetic.LogDesign;
+import org.muster.testing.testpact.Enrolment;
 import org.muster.testing.testpact.Founding;
 import org.muster.testing.testpact.PactDesign;
 
@@ -94,7 +95,14 @@ public record Fleet(
   public PactDesign design(@Nullable LogDesign logs, List<String> javaOptions) {
     PactDesign.Network network = emulatedLinks ? PactDesign.Network.WIDE_AREA : null;
     return new PactDesign(
-        Long.toString(seed), founders, sitesPerProcess, true, logs, network, javaOptions, false);
+        Long.toString(seed),
+        new Enrolment(founders, founders),
+        sitesPerProcess,
+        true,
+        logs,
+        network,
+        javaOptions,
+        false);
   }
 
   Founding.Endpoints endpoints(int site) {

@@ -42,7 +42,7 @@ public final class Share {
     this.machines = machines;
     this.folder = folder;
     StartupCache.prepare();
-    founding = new Founding(design, fleet::endpoints);
+    founding = new Founding(design, fleet::endpoints, design.enrolment()::contactsOf);
   }
 
   public Path folder() {

@@ -36,12 +36,16 @@ public final class Founding {
 
   private final PactDesign design;
   private final IntFunction<Endpoints> endpoints;
+  private final IntFunction<List<Integer>> contacts;
   private final SeededPact pact;
 
-  public Founding(PactDesign design, IntFunction<Endpoints> endpoints) {
+  /** Both functions take a site's number, and {@code contacts} gives the numbers of others. */
+  public Founding(
+      PactDesign design, IntFunction<Endpoints> endpoints, IntFunction<List<Integer>> contacts) {
+    this.contacts = contacts;
     this.design = design;
     this.endpoints = endpoints;
-    this.pact = new SeededPact(design.seed(), design.founders(), this::details);
+    this.pact = new SeededPact(design.seed(), design.enrolment().founders(), this::details);
   }
 
   String token(int number) {
@@ -102,9 +106,10 @@ public final class Founding {
     Files.deleteIfExists(key);
     pact.key(site).write(key);
     Path admission = null;
-    if (number >= design.founders()) {
+    if (!design.enrolment().isFounder(number)) {
       admission = folder.resolve(site + ".admission");
-      Files.write(admission, pact.admit(details(number)).toByteArray());
+      long generation = design.enrolment().generationOf(number);
+      Files.write(admission, pact.admit(details(number), generation).toByteArray());
     }
     return new Identity(key, folder.resolve("charter"), admission);
   }
@@ -117,7 +122,7 @@ public final class Founding {
         state,
         pidFile,
         identity,
-        new Links(listening(at.peer()), limit == 0 ? null : limit, null),
+        new Links(listening(at.peer()), limit == 0 ? null : limit, contactAddresses(number)),
         new Api(listening(at.api()), Tokens.sha256(token(number)), null, null, true),
         new Sql(listening(at.sql())),
         design.defaultPolicy() ? null : SiteConfiguration.Rules.UNLIMITED,
@@ -125,6 +130,14 @@ public final class Founding {
         null,
         synthetic(design.logs()),
         emulation(design.network(), limit));
+  }
+
+  private @Nullable List<String> contactAddresses(int number) {
+    List<String> addresses =
+        contacts.apply(number).stream()
+            .map(other -> endpoints.apply(other).peer().toString())
+            .toList();
+    return addresses.isEmpty() ? null : addresses;
   }
 
   /** A machine's name need not lead to an address that it can bind. */

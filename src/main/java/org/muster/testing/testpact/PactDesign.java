@@ -18,7 +18,7 @@ import org.muster.data.synthetic.LogDesign;
  */
 public record PactDesign(
     String seed,
-    int founders,
+    Enrolment enrolment,
     int sitesPerProcess,
     boolean addressPerSite,
     @Nullable LogDesign logs,
@@ -39,30 +39,53 @@ public record PactDesign(
   }
 
   public PactDesign {
-    checkArgument(founders >= 1, "A pact needs one site at least.");
     checkArgument(sitesPerProcess >= 1, "A process needs one site at least.");
   }
 
   /** Empty sites, one to a process, with fresh keys. */
-  public static PactDesign of(int founders) {
+  public static PactDesign of(int sites) {
     return new PactDesign(
-        UUID.randomUUID().toString(), founders, 1, false, null, null, List.of(), false);
+        UUID.randomUUID().toString(),
+        new Enrolment(sites, sites),
+        1,
+        false,
+        null,
+        null,
+        List.of(),
+        false);
+  }
+
+  /** How many sites the pact starts with. */
+  public int sites() {
+    return enrolment.sites();
+  }
+
+  public PactDesign withFounders(int count) {
+    return new PactDesign(
+        seed,
+        new Enrolment(sites(), count),
+        sitesPerProcess,
+        addressPerSite,
+        logs,
+        network,
+        javaOptions,
+        defaultPolicy);
   }
 
   public PactDesign withSitesPerProcess(int count) {
     return new PactDesign(
-        seed, founders, count, addressPerSite, logs, network, javaOptions, defaultPolicy);
+        seed, enrolment, count, addressPerSite, logs, network, javaOptions, defaultPolicy);
   }
 
   public PactDesign withAddressPerSite(boolean wanted) {
     return new PactDesign(
-        seed, founders, sitesPerProcess, wanted, logs, network, javaOptions, defaultPolicy);
+        seed, enrolment, sitesPerProcess, wanted, logs, network, javaOptions, defaultPolicy);
   }
 
   public PactDesign withLogs(LogDesign scenario) {
     return new PactDesign(
         seed,
-        founders,
+        enrolment,
         sitesPerProcess,
         addressPerSite,
         scenario,
@@ -79,7 +102,7 @@ public record PactDesign(
   public PactDesign withNetwork(Network emulated) {
     return new PactDesign(
         seed,
-        founders,
+        enrolment,
         sitesPerProcess,
         addressPerSite,
         logs,
@@ -90,12 +113,12 @@ public record PactDesign(
 
   public PactDesign withJavaOptions(List<String> options) {
     return new PactDesign(
-        seed, founders, sitesPerProcess, addressPerSite, logs, network, options, defaultPolicy);
+        seed, enrolment, sitesPerProcess, addressPerSite, logs, network, options, defaultPolicy);
   }
 
   public PactDesign withDefaultPolicy(boolean wanted) {
     return new PactDesign(
-        seed, founders, sitesPerProcess, addressPerSite, logs, network, javaOptions, wanted);
+        seed, enrolment, sitesPerProcess, addressPerSite, logs, network, javaOptions, wanted);
   }
 
   /** 0 where the site's link has no limit. */

@@ -51,7 +51,7 @@ record PactFile(List<PactSite> sites, PactDesign design, List<Integer> portBlock
   Endpoints endpoints(int number) {
     int port = portBlocks.get(number / SITES_PER_BLOCK) + number % SITES_PER_BLOCK * PORTS_PER_SITE;
     String peerHost =
-        design.addressPerSite() || design.founders() > MAX_SITES_ON_ONE_ADDRESS
+        design.addressPerSite() || design.sites() > MAX_SITES_ON_ONE_ADDRESS
             ? "127.1." + number / 250 + "." + (number % 250 + 1)
             : LOOPBACK;
     return new Endpoints(

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** A pact on this machine, kept in one folder. Closing it stops its processes. */
@@ -23,6 +24,7 @@ public final class TestPact implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
 
   private static final int PROCESSES_WORTH_A_CACHE = 10;
+  private static final int CONTACTS_OF_AN_ADDED_SITE = 7;
 
   private final Path folder;
   private final boolean detached;
@@ -47,11 +49,11 @@ public final class TestPact implements AutoCloseable {
           "There is a pact in %s already: run `muster cluster down` and delete it, or name another folder."
               .formatted(folder));
     }
-    if (Math.ceilDiv(design.founders(), design.sitesPerProcess()) >= PROCESSES_WORTH_A_CACHE) {
+    if (Math.ceilDiv(design.sites(), design.sitesPerProcess()) >= PROCESSES_WORTH_A_CACHE) {
       StartupCache.prepare();
     }
     TestPact pact = new TestPact(root, new PactFile(List.of(), design, List.of()), false);
-    pact.enrol(design.founders(), design.sitesPerProcess());
+    pact.enrol(design.sites(), design.sitesPerProcess(), design.enrolment()::contactsOf);
     return pact;
   }
 
@@ -96,19 +98,35 @@ public final class TestPact implements AutoCloseable {
       try (FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE)) {
         lock.lock();
         file = PactFile.read(folder);
-        added = enrol(1, 1);
+        added = enrol(1, 1, _ -> someRunningSites());
       }
     }
     start(added);
     return added.getFirst();
   }
 
-  private List<PactSite> enrol(int count, int sitesPerProcess) throws IOException {
+  /** The numbers of a few sites whose processes run, spread from the newest to the oldest. */
+  private List<Integer> someRunningSites() {
+    List<Integer> running =
+        IntStream.range(0, sites().size())
+            .filter(number -> site(number).process().handle().isPresent())
+            .boxed()
+            .toList()
+            .reversed();
+    int count = Math.min(CONTACTS_OF_AN_ADDED_SITE, running.size());
+    return IntStream.range(0, count)
+        .mapToObj(place -> running.get(place * running.size() / count))
+        .toList();
+  }
+
+  private List<PactSite> enrol(int count, int sitesPerProcess, IntFunction<List<Integer>> contacts)
+      throws IOException {
     List<PactSite> sites = new ArrayList<>(sites());
     List<Integer> blocks = new ArrayList<>(file.portBlocks());
     int first = sites.size();
     blocks.addAll(Ports.lease(PactFile.blocksFor(first + count) - blocks.size(), leaseHolder()));
-    Founding founding = new Founding(design(), new PactFile(sites, design(), blocks)::endpoints);
+    Founding founding =
+        new Founding(design(), new PactFile(sites, design(), blocks)::endpoints, contacts);
     List<Integer> numbers = IntStream.range(first, first + count).boxed().toList();
     for (List<Integer> together : Lists.partition(numbers, sitesPerProcess)) {
       sites.addAll(founding.writeProcess(folder, together));
