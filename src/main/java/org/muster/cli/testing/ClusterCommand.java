@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.muster.data.synthetic.LogDesign;
 import org.muster.testing.testpact.PactDesign;
 import org.muster.testing.testpact.PactSite;
 import org.muster.testing.testpact.TestPact;
@@ -48,6 +49,23 @@ public final class ClusterCommand {
     private double scale = PactDesign.DEFAULT_SCALE;
 
     @Option(
+        names = "--two-way",
+        description = "Synthetic logs in both directions, with attacks for the cookbook to find.")
+    private boolean twoWay;
+
+    @Option(
+        names = "--flooded-sites",
+        paramLabel = "<sites>",
+        description = "Put this many sites, from site-0001 on, under a flood. Implies --two-way.")
+    private int floodedSites;
+
+    @Option(
+        names = "--flood-sources",
+        paramLabel = "<sources>",
+        description = "Spoofed sources in 15 minutes, at any scale. Default: ${DEFAULT-VALUE}.")
+    private int floodSources = 1_000_000;
+
+    @Option(
         names = "--default-policy",
         description = "Give each site the policy that a real one gets, instead of no limits.")
     private boolean defaultPolicy;
@@ -77,7 +95,8 @@ public final class ClusterCommand {
               .withDefaultPolicy(defaultPolicy)
               .withJavaOptions(javaOptions);
       design = wideArea ? design.withNetwork(PactDesign.Network.WIDE_AREA) : design;
-      return empty ? design : design.withLogs(scale);
+      LogDesign.TwoWay traffic = new LogDesign.TwoWay(floodedSites, floodSources);
+      return empty ? design : design.withLogs(scale, twoWay || floodedSites > 0 ? traffic : null);
     }
   }
 

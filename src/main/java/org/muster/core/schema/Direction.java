@@ -33,7 +33,7 @@ public enum Direction {
   }
 
   /** The direction of a reply to traffic that went in this one. */
-  Direction reversed() {
+  public Direction reversed() {
     return switch (this) {
       case INBOUND -> OUTBOUND;
       case OUTBOUND -> INBOUND;

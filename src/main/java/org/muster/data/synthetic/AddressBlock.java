@@ -1,5 +1,7 @@
 package org.muster.data.synthetic;
 
+import org.muster.core.schema.IpNetwork;
+
 /** A network of synthetic {@link Addresses}: the run from {@code first} to {@link #last}. */
 public record AddressBlock(long first, int bits) {
   /** The network around an address. For IPv6, the length must be 128, 64, or from 16 to 48. */
@@ -10,6 +12,10 @@ public record AddressBlock(long first, int bits) {
 
   public long last() {
     return first | hostMask(first, bits);
+  }
+
+  IpNetwork real() {
+    return new IpNetwork(Addresses.real(first), bits);
   }
 
   public String text() {

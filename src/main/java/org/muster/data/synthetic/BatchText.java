@@ -18,29 +18,35 @@ public final class BatchText {
   }
 
   private static String flows(SiteLogs site, Batch batch) {
-    StringBuilder text =
-        new StringBuilder(SHARED_COLUMNS + "duration_ms,tcp_flags,packets,bytes\n");
+    StringBuilder text = new StringBuilder(SHARED_COLUMNS + "duration_ms,tcp_flags,packets,bytes");
+    text.append(site.isTwoWay() ? ",direction,reply\n" : "\n");
     site.scan(
         batch,
         row -> {
           shared(row, text);
           number(row.durationMillis(), text);
           number(row.tcpFlags(), text);
-          text.append(row.packets()).append(',').append(row.bytes()).append('\n');
+          text.append(row.packets()).append(',').append(row.bytes());
+          if (site.isTwoWay()) {
+            text.append(',').append(row.direction()).append(',').append(row.reply());
+          }
+          text.append('\n');
         });
     return text.toString();
   }
 
   private static String firewall(SiteLogs site, Batch batch) {
-    StringBuilder text = new StringBuilder(SHARED_COLUMNS + "action,rule\n");
+    StringBuilder text = new StringBuilder(SHARED_COLUMNS + "action,rule");
+    text.append(site.isTwoWay() ? ",direction\n" : "\n");
     site.scan(
         batch,
         row -> {
           shared(row, text);
-          text.append(row.action())
-              .append(',')
-              .append(Objects.toString(row.rule(), ""))
-              .append('\n');
+          text.append(row.action()).append(',').append(Objects.toString(row.rule(), ""));
+          if (site.isTwoWay()) {
+            text.append(',').append(row.direction());
+          }
+          text.append('\n');
         });
     return text.toString();
   }

@@ -22,7 +22,7 @@ final class Blocklists {
     this.population = population;
   }
 
-  List<Listing> of(SiteLogs site, long siteKey) {
+  List<Listing> of(TrafficModel site, long siteKey) {
     List<Listing> listings = new ArrayList<>();
     long key = Dice.roll(siteKey, -3);
     int firstFeed = Dice.below(key, FEEDS);
@@ -39,6 +39,7 @@ final class Blocklists {
               : AddressBlock.around(address, 32, 128);
       listings.add(listing(network, "seen here", roll));
     }
+    listings.addAll(site.extraListings());
     return listings;
   }
 

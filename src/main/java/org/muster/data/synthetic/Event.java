@@ -1,98 +1,46 @@
 package org.muster.data.synthetic;
 
 import org.jspecify.annotations.Nullable;
+import org.muster.core.schema.Direction;
 
 /**
- * One row of {@code flows} or {@code firewall}. It is reused for the next row, and works out a
- * column only when asked, since most readers want two or three.
+ * One synthetic row of {@code flows} or {@code firewall}. The object is reused for the next row, so
+ * a visitor must copy what it wants to keep. Addresses are those of {@link Addresses}.
  */
-public final class Event {
+public interface Event {
   /** Stands for NULL in a whole-number column. */
-  public static final int ABSENT = -1;
+  int ABSENT = -1;
 
-  public static final int ICMP = 1;
-  public static final int TCP = 6;
-  public static final int UDP = 17;
+  int ICMP = 1;
+  int TCP = 6;
+  int UDP = 17;
 
-  static final int[] PORTS = {
-    22, 22, 23, 25, 53, 80, 80, 123, 443, 443, 443, 445, 1433, 3389, 5900, 8080
-  };
+  long millis();
 
-  private static final int[] TCP_FLAGS = {2, 2, 18, 27};
-  private static final String[] ACTIONS = {
-    "allow", "allow", "deny", "deny", "deny", "drop", "drop", "reject"
-  };
-  private static final @Nullable String[] RULES = {null, "default", "geo-block", "port-scan"};
+  long source();
 
-  private final SiteLogs site;
-  private long millis;
-  private long sourceRoll;
-  private long roll;
+  long destination();
 
-  Event(SiteLogs site) {
-    this.site = site;
-  }
+  int protocol();
 
-  void moveTo(long millis, long sourceRoll) {
-    this.millis = millis;
-    this.sourceRoll = sourceRoll;
-    roll = Dice.roll(sourceRoll, 0);
-  }
+  int sourcePort();
 
-  public long millis() {
-    return millis;
-  }
+  int destinationPort();
 
-  public long source() {
-    return site.source(sourceRoll, millis);
-  }
+  long bytes();
 
-  long destination() {
-    long host = bits(0, 8);
-    return Addresses.isVersion6(source())
-        ? Addresses.version6(site.number(), host)
-        : 10L << 24 | (site.number() & 0xFFFFL) << 8 | host;
-  }
+  long packets();
 
-  public int protocol() {
-    int draw = bits(8, 4);
-    return draw == 0 ? ICMP : draw < 4 ? UDP : TCP;
-  }
+  int durationMillis();
 
-  int sourcePort() {
-    return protocol() == ICMP ? ABSENT : 32_768 + bits(12, 15);
-  }
+  int tcpFlags();
 
-  public int destinationPort() {
-    return protocol() == ICMP ? ABSENT : PORTS[bits(27, 4)];
-  }
+  /** Null where the log does not say, and the site works it out from its networks. */
+  @Nullable Direction direction();
 
-  /** Heavy-tailed: each doubling is half as likely, up to some hundred megabytes. */
-  public long bytes() {
-    return (long) (40 + bits(31, 8)) << Integer.numberOfTrailingZeros(bits(39, 20) | 1 << 20);
-  }
+  @Nullable Boolean reply();
 
-  long packets() {
-    return 1 + bytes() / 1400;
-  }
+  String action();
 
-  public int durationMillis() {
-    return bits(59, 3) == 0 ? ABSENT : (int) (Dice.roll(roll, 0) >>> 50) * (bits(59, 3) / 2);
-  }
-
-  int tcpFlags() {
-    return protocol() == TCP ? TCP_FLAGS[bits(62, 2)] : ABSENT;
-  }
-
-  public String action() {
-    return ACTIONS[bits(59, 3)];
-  }
-
-  @Nullable String rule() {
-    return RULES[bits(62, 2)];
-  }
-
-  private int bits(int from, int count) {
-    return (int) (roll >>> from) & ((1 << count) - 1);
-  }
+  @Nullable String rule();
 }

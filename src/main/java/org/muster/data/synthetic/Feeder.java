@@ -13,7 +13,6 @@ import org.muster.core.plan.Table;
 import org.muster.core.schema.BlockedNetwork;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.Flow;
-import org.muster.core.schema.IpNetwork;
 import org.muster.core.schema.Row;
 import org.muster.data.store.Bookmark;
 import org.muster.data.store.LogBatch;
@@ -116,7 +115,10 @@ public final class Feeder implements AutoCloseable {
         row.protocol(),
         row.packets(),
         row.bytes(),
-        nullable(row.tcpFlags()));
+        nullable(row.tcpFlags()),
+        row.direction(),
+        row.reply(),
+        null);
   }
 
   static FirewallEvent firewallEvent(Event row) {
@@ -128,15 +130,12 @@ public final class Feeder implements AutoCloseable {
         nullable(row.destinationPort()),
         row.protocol(),
         row.action(),
-        row.rule());
+        row.rule(),
+        row.direction());
   }
 
   static BlockedNetwork blocked(Listing listing) {
-    AddressBlock network = listing.network();
-    return new BlockedNetwork(
-        new IpNetwork(Addresses.real(network.first()), network.bits()),
-        listing.reason(),
-        listing.addedMillis());
+    return new BlockedNetwork(listing.network().real(), listing.reason(), listing.addedMillis());
   }
 
   private static @Nullable Integer nullable(int value) {

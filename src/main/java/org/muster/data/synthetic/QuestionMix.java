@@ -63,14 +63,15 @@ public final class QuestionMix implements Supplier<SyntheticQuestion> {
               shape == QuestionKind.FLAGSHIP_ANY_BLOCKLIST,
               random.nextInt(80, 121));
       case TOP_TALKERS ->
-          new SyntheticQuestion.TopTalkers(window, pick(Event.PORTS), random.nextInt(20, 101));
+          new SyntheticQuestion.TopTalkers(
+              window, pick(OneWayEvent.PORTS), random.nextInt(20, 101));
       case HISTOGRAM ->
           new SyntheticQuestion.Histogram(window, pick(BUCKET_SECONDS), pick(PROTOCOLS));
       case LOOKUP ->
           new SyntheticQuestion.Lookup(
               window, random.nextInt(4) == 0 ? attacker() : population.scanner(random.nextLong()));
-      case HOT_JOIN -> new SyntheticQuestion.HotJoin(window, attacker(), pick(Event.PORTS));
-      case SKEWED_JOIN -> new SyntheticQuestion.SkewedJoin(window, pick(Event.PORTS));
+      case HOT_JOIN -> new SyntheticQuestion.HotJoin(window, attacker(), pick(OneWayEvent.PORTS));
+      case SKEWED_JOIN -> new SyntheticQuestion.SkewedJoin(window, pick(OneWayEvent.PORTS));
     };
   }
 

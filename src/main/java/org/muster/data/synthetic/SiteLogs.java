@@ -3,46 +3,27 @@ package org.muster.data.synthetic;
 import java.util.List;
 import java.util.function.Consumer;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.IpNetwork;
 
-/**
- * The logs of one synthetic site.
- *
- * <p>Attackers send 30% of the rows. The rest come evenly from a fixed number of slots. Each slot
- * holds a scanner or a stranger for 15 minutes and then another, so a longer window sees more
- * sources, as in real logs.
- */
+/** The logs of one synthetic site: its batches, its blocklist, and the rows of its traffic. */
 public final class SiteLogs {
-  private static final int WINDOW_MILLIS = 15 * 60_000;
-  private static final double MEDIAN_FLOWS_PER_WINDOW = 300_000;
-  private static final double MEDIAN_SLOTS = 11_140;
-  private static final double FIREWALL_ROWS_PER_FLOW = 0.15;
-  private static final int ATTACKER_PERCENT = 30;
-  private static final int SCANNER_PERCENT = 23;
-
   private final LogDesign scenario;
   private final int number;
   private final Population population;
-  private final long[] attackers = new long[Population.ATTACKERS];
   private final long key;
-  private final int slots;
-  private final double flowsPerSlice;
+  private final TrafficModel traffic;
   private final long sliceZeroMillis;
 
   SiteLogs(LogDesign scenario, int number) {
     this.scenario = scenario;
     this.number = number;
     population = new Population(scenario);
-    for (int attacker = 0; attacker < attackers.length; attacker++) {
-      attackers[attacker] = population.attacker(attacker);
-    }
     key = Dice.roll(scenario.seed(), number);
-    slots = scenario.scaled(MEDIAN_SLOTS * size(number));
-    flowsPerSlice =
-        MEDIAN_FLOWS_PER_WINDOW
-            * scenario.scale()
-            * size(number)
-            * Batch.SLICE_MILLIS
-            / WINDOW_MILLIS;
+    traffic =
+        scenario.twoWay() == null
+            ? new OneWayTraffic(scenario, number, key, population)
+            : new TwoWayTraffic(
+                scenario, scenario.twoWay().floodAt(number), number, key, population);
     // Sites' slices are staggered, or the whole pact would write to its disks at one instant.
     sliceZeroMillis = scenario.originMillis() - Dice.below(key, Batch.SLICE_MILLIS);
   }
@@ -69,10 +50,19 @@ public final class SiteLogs {
   }
 
   public List<Listing> blocklist() {
-    return new Blocklists(scenario, population).of(this, key);
+    return new Blocklists(scenario, population).of(traffic, key);
   }
 
-  /** Visits a batch of flows or firewall rows, in order of time. */
+  /** The site's own networks, for its configuration. */
+  public List<IpNetwork> networks() {
+    return traffic.networks().stream().map(AddressBlock::real).toList();
+  }
+
+  boolean isTwoWay() {
+    return scenario.twoWay() != null;
+  }
+
+  /** Visits a batch of flows or firewall rows, one slice after another. */
   void scan(Batch batch, Consumer<Event> visitor) {
     scan(batch, Long.MIN_VALUE, visitor);
   }
@@ -88,50 +78,18 @@ public final class SiteLogs {
   }
 
   private void scan(Batch batch, long fromMillis, Consumer<Event> visitor) {
-    boolean flows = batch.table() == Table.FLOWS;
-    long tableKey = Dice.roll(key, flows ? -1 : -2);
-    double rate = flows ? flowsPerSlice : flowsPerSlice * FIREWALL_ROWS_PER_FLOW;
-    Event row = new Event(this);
+    Consumer<Event> lateEnough =
+        row -> {
+          if (row.millis() >= fromMillis) {
+            visitor.accept(row);
+          }
+        };
     for (long slice = batch.firstSlice(); slice < batch.endSlice(); slice++) {
       long start = startOf(slice);
-      if (start + Batch.SLICE_MILLIS <= fromMillis) {
-        continue;
-      }
-      long firstRow = (long) Math.floor(slice * rate);
-      int count = (int) ((long) Math.floor((slice + 1) * rate) - firstRow);
-      double spacing = (double) Batch.SLICE_MILLIS / count;
-      for (int index = 0; index < count; index++) {
-        long millis = start + (long) (index * spacing);
-        if (millis >= fromMillis) {
-          row.moveTo(millis, Dice.roll(tableKey, firstRow + index));
-          visitor.accept(row);
-        }
+      if (start + Batch.SLICE_MILLIS > fromMillis) {
+        traffic.scan(batch.table(), slice, start, start >= fromMillis ? visitor : lateEnough);
       }
     }
-  }
-
-  long source(long roll, long millis) {
-    int percent = Dice.below(roll >>> 32, 100);
-    if (percent < ATTACKER_PERCENT) {
-      return attackers[Dice.below(roll, attackers.length)];
-    }
-    long slotKey = Dice.roll(key, Dice.below(roll, slots));
-    long age = millis - scenario.originMillis() + Dice.below(slotKey, WINDOW_MILLIS);
-    long tenant = Dice.roll(slotKey, Math.floorDiv(age, WINDOW_MILLIS));
-    return Dice.below(slotKey >>> 32, 100) < SCANNER_PERCENT
-        ? population.scanner(tenant)
-        : Population.stranger(tenant);
-  }
-
-  /** A stranger that this site sees around the origin. */
-  long localStranger(long roll) {
-    for (long attempt = 0; attempt < 8; attempt++) {
-      long slotKey = Dice.roll(key, Dice.below(Dice.roll(roll, attempt), slots));
-      if (Dice.below(slotKey >>> 32, 100) >= SCANNER_PERCENT) {
-        return Population.stranger(Dice.roll(slotKey, 0));
-      }
-    }
-    return Population.stranger(roll);
   }
 
   private long startOf(long slice) {

@@ -107,7 +107,11 @@ public record SiteConfiguration(
       @Comment("1 is 300,000 flows in 15 minutes at the median site.") double scale,
       @Comment("When history ends and live logs begin, in milliseconds since 1970.")
           long originMillis,
-      @Comment("How much has been logged by then.") int historyMinutes) {}
+      @Comment("How much has been logged by then.") int historyMinutes,
+      @Comment("Set to true for traffic in both directions, with planted attacks.") boolean twoWay,
+      @Comment("With two_way: the sites from 1 to this number are under a flood ...")
+          int floodedSites,
+      @Comment("... from this many spoofed sources in 15 minutes.") int floodSources) {}
 
   /** See {@code transport.netty.Emulation}. */
   public record Emulation(

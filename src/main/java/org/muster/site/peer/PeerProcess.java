@@ -83,8 +83,11 @@ public final class PeerProcess implements Closeable {
   private void feedSyntheticLogs(SiteConfiguration site, SiteStore store) throws IOException {
     SiteConfiguration.Synthetic logs = site.synthetic();
     if (logs != null) {
+      LogDesign.TwoWay twoWay =
+          logs.twoWay() ? new LogDesign.TwoWay(logs.floodedSites(), logs.floodSources()) : null;
       LogDesign scenario =
-          new LogDesign(logs.seed(), logs.scale(), logs.originMillis(), logs.historyMinutes());
+          new LogDesign(
+              logs.seed(), logs.scale(), logs.originMillis(), logs.historyMinutes(), twoWay);
       closer.register(Feeder.start(store, scenario, site.site())::close);
     }
   }

@@ -121,7 +121,7 @@ public final class Founding {
         SeededPact.siteName(number),
         state,
         pidFile,
-        null,
+        design.logs() == null ? null : design.logs().site(number).networks(),
         identity,
         new Links(listening(at.peer()), limit == 0 ? null : limit, contactAddresses(number)),
         new Api(listening(at.api()), Tokens.sha256(token(number)), null, null, true),
@@ -149,9 +149,18 @@ public final class Founding {
   }
 
   private static @Nullable Synthetic synthetic(@Nullable LogDesign logs) {
-    return logs == null
-        ? null
-        : new Synthetic(logs.seed(), logs.scale(), logs.originMillis(), logs.historyMinutes());
+    if (logs == null) {
+      return null;
+    }
+    LogDesign.TwoWay twoWay = logs.twoWay();
+    return new Synthetic(
+        logs.seed(),
+        logs.scale(),
+        logs.originMillis(),
+        logs.historyMinutes(),
+        twoWay != null,
+        twoWay == null ? 0 : twoWay.floodedSites(),
+        twoWay == null ? 0 : twoWay.floodSources());
   }
 
   private @Nullable Emulation emulation(PactDesign.@Nullable Network network, int limitMegabits) {

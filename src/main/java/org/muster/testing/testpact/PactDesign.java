@@ -96,7 +96,12 @@ public record PactDesign(
 
   /** Half an hour of history that ends now, and live logs from then on. */
   public PactDesign withLogs(double scale) {
-    return withLogs(new LogDesign(1, scale, System.currentTimeMillis(), 30));
+    return withLogs(scale, null);
+  }
+
+  /** The same, with two-way traffic unless that is null. */
+  public PactDesign withLogs(double scale, LogDesign.@Nullable TwoWay twoWay) {
+    return withLogs(new LogDesign(1, scale, System.currentTimeMillis(), 30, twoWay));
   }
 
   public PactDesign withNetwork(Network emulated) {

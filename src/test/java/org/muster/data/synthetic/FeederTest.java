@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.data.store.SiteStore;
 
 class FeederTest {
@@ -16,10 +17,17 @@ class FeederTest {
   @TempDir Path folder;
 
   /** A snapshot's ID hashes every value of every batch, so equal IDs mean equal logs. */
-  @Test
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   @Timeout(60)
-  void aRestartedFeederStoresWhatTheBatchesTextsHold() throws Exception {
-    LogDesign scenario = new LogDesign(5, 0.01, System.currentTimeMillis() - 180_000, 7);
+  void aRestartedFeederStoresWhatTheBatchesTextsHold(boolean twoWay) throws Exception {
+    LogDesign scenario =
+        new LogDesign(
+            5,
+            0.01,
+            System.currentTimeMillis() - 180_000,
+            7,
+            twoWay ? new LogDesign.TwoWay(3, 1000) : null);
     try (SiteStore fed = SiteStore.open(folder.resolve("fed"), SITE);
         SiteStore loaded = SiteStore.open(folder.resolve("loaded"), SITE)) {
       Feeder.start(fed, scenario, SITE).close();

@@ -3,6 +3,8 @@ package org.muster.data.synthetic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -13,6 +15,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 
 class SiteLogsTest {
@@ -35,6 +39,20 @@ class SiteLogsTest {
         .isBetween(27_000L, 33_000L);
   }
 
+  /** Releases are compared on these logs. The hash was taken before there were any others. */
+  @Test
+  void theOneWayLogsNeverChange() {
+    LogDesign scenario = new LogDesign(7, 0.01, ORIGIN, 15);
+    Hasher hasher = Hashing.sha256().newHasher();
+    for (int site = 0; site < 3; site++) {
+      SiteLogs logs = scenario.site(site);
+      for (long sequence = 1; sequence <= 30; sequence++) {
+        hasher.putUnencodedChars(BatchText.csv(logs, logs.batch(sequence)));
+      }
+    }
+    assertThat(hasher.hash().toString()).startsWith("7b06a1c8ba1950982a3cbcc29fa68298");
+  }
+
   @Test
   void theLargestSiteIsTwentyFiveTimesTheSmallest() {
     DoubleSummaryStatistics sizes =
@@ -42,9 +60,11 @@ class SiteLogsTest {
     assertThat(sizes.getMax() / sizes.getMin()).isCloseTo(25, within(0.1));
   }
 
-  @Test
-  void theWidespreadSourcesAreInTheTargetsRangeForTheirScale() {
-    LogDesign hundredth = new LogDesign(7, 0.01, ORIGIN, 15);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theWidespreadSourcesAreInTheTargetsRangeForTheirScale(boolean twoWay) {
+    LogDesign hundredth =
+        new LogDesign(7, 0.01, ORIGIN, 15, twoWay ? new LogDesign.TwoWay(0, 0) : null);
     Long2IntOpenHashMap sitesTouched = new Long2IntOpenHashMap();
     for (int site = 0; site < 3000; site++) {
       new LongOpenHashSet(sources(hundredth, site))
