@@ -48,7 +48,7 @@ public final class DuckDbEngine implements Engine {
     return contribute(query, () -> {}, done);
   }
 
-  /** The same, and calls {@code started} on a worker's thread when the work leaves the queue. */
+  /** The same, and calls {@code started} on a worker's thread each time the work leaves a queue. */
   public Cancellable contribute(Query query, Runnable started, Consumer<Contribution> done) {
     return submit(
         query,
@@ -106,12 +106,12 @@ public final class DuckDbEngine implements Engine {
 
   @Override
   public Cancellable shrink(List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done) {
-    return queue(AHEAD_OF_ALL, (_, _) -> Differences.shrink(cargoes), done);
+    return queue(AHEAD_OF_ALL, _ -> Differences.shrink(cargoes), done);
   }
 
   @Override
   public Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
-    return queue(AHEAD_OF_ALL, (_, _) -> Restoration.restore(cargoes), done);
+    return queue(AHEAD_OF_ALL, _ -> Restoration.restore(cargoes), done);
   }
 
   @Override
@@ -121,10 +121,7 @@ public final class DuckDbEngine implements Engine {
 
   private <T> Cancellable submit(Query query, Step<T> step, Consumer<Computed<T>> done) {
     return queue(
-        query,
-        (workspace, interruption) ->
-            step.compute(new Computation(query.getPlan(), workspace, interruption)),
-        done);
+        query, workspace -> step.compute(new Computation(query.getPlan(), workspace)), done);
   }
 
   private <T> Cancellable queue(

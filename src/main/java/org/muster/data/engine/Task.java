@@ -5,7 +5,6 @@ import java.sql.SQLException;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import org.muster.core.runtime.Loop;
-import org.muster.data.engine.duckdb.Interruption;
 import org.muster.data.engine.duckdb.Workspace;
 import org.muster.data.engine.rows.QueryException;
 import org.muster.protocol.dataflow.seams.Computed;
@@ -19,7 +18,7 @@ final class Task<T> implements Workers.Work {
   private static final Logger LOG = LoggerFactory.getLogger(Task.class);
 
   interface Calculation<T> {
-    T compute(Workspace workspace, Interruption interruption) throws SQLException, IOException;
+    T compute(Workspace workspace) throws SQLException, IOException;
   }
 
   private final Loop loop;
@@ -38,13 +37,14 @@ final class Task<T> implements Workers.Work {
   }
 
   @Override
-  public void run(Workspace workspace, Interruption interruption) {
+  public void run(Workspace workspace) {
     try {
-      deliver(new Computed.Value<>(calculation.compute(workspace, interruption)));
+      deliver(new Computed.Value<>(calculation.compute(workspace)));
     } catch (QueryException e) {
       deliver(new Computed.QueryFault<>(String.valueOf(e.getMessage())));
     } catch (CancellationException e) {
-      deliver(new Computed.PeerFault<>("the work was stopped"));
+      // Either nobody wants the result any more, or the task will run again in another lane.
+      throw e;
     } catch (SQLException | IOException | RuntimeException | VirtualMachineError e) {
       LOG.warn("{} could not do its part of a query: {}", site, e.toString());
       LOG.debug("The failure in full", e);

@@ -4,62 +4,44 @@ import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Ints;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.NavigableSet;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
-import org.muster.data.engine.duckdb.Interruption;
 import org.muster.data.engine.duckdb.Workspace;
 import org.muster.data.engine.memory.Memory;
 
 /**
- * The threads that compute for all the peers of a process. Work is taken in the order of its
- * query's {@link Precedence} and key, so the later steps of an old query go before the first step
- * of a new one.
+ * The threads and the memory that compute for all the peers of a process. Within each of the {@link
+ * Lanes}, work is taken in the order of its query's {@link Precedence} and key, so the later steps
+ * of an old query go before the first step of a new one.
  */
 public final class Workers implements AutoCloseable {
   private static final int MAX_WAITING = 50_000;
-  private static final long TIDY_MILLIS = 30_000;
+  private static final int NICENESS = 10;
 
-  /** Exactly one of the methods is called, unless the work is cancelled first. Neither throws. */
+  /** As {@link Lanes.Work}, with a workspace that is this work's alone while it runs. */
   interface Work {
-    void run(Workspace workspace, Interruption interruption);
+    void run(Workspace workspace);
 
-    /** The queue is full, and this is the last in it. */
     void shed();
   }
 
-  private record Job(
-      long precedence, long key, long number, Work work, Interruption interruption) {}
-
   private final Memory memory;
   private final Semaphore heapKilobytes;
-  private final int maxThreads;
   private final Path spillDirectory;
-  private final List<Thread> threads = new ArrayList<>();
-  private final NavigableSet<Job> waiting =
-      new TreeSet<>(
-          Comparator.comparingLong(Job::precedence)
-              .thenComparingLong(Job::key)
-              .thenComparingLong(Job::number));
-  private final Set<Job> running = new LinkedHashSet<>();
-  private long submitted;
-  private double typicalNanos;
-  private volatile boolean closed;
+  private final Lanes lanes;
+
+  /** The most recently used is first, since it is the likeliest to have a statement prepared. */
+  private final Deque<Workspace> idleWorkspaces = new ArrayDeque<>();
+
+  private int workspacesMade;
+  private boolean closed;
 
   /** Empties the directory: what a killed process spilled there is other sites' data. */
   public Workers(int threads, Path spillDirectory) throws IOException {
@@ -70,105 +52,71 @@ public final class Workers implements AutoCloseable {
   Workers(int threads, Path spillDirectory, long memoryBytes, Ticker ticker) throws IOException {
     memory = new Memory(memoryBytes * 3 / 5, ticker);
     heapKilobytes = new Semaphore(Ints.saturatedCast(memoryBytes * 2 / 5 / 1024));
-    this.maxThreads = threads;
     this.spillDirectory = spillDirectory;
     Files.createDirectories(spillDirectory);
     MoreFiles.deleteDirectoryContents(spillDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+    lanes = new Lanes("engine", threads, MAX_WAITING, NICENESS);
   }
 
-  synchronized Cancellable submit(Query query, Work work) {
-    Job job = new Job(Precedence.of(query), query.getKey(), submitted++, work, new Interruption());
-    waiting.add(job);
-    if (closed || waiting.size() > MAX_WAITING) {
-      waiting.removeLast().work.shed();
-    } else if (threads.size() < Math.min(maxThreads, waiting.size() + running.size())) {
-      // Threads start only when needed, since each comes with a database.
-      Path own = spillDirectory.resolve("worker-" + threads.size());
-      threads.add(
-          Thread.ofPlatform()
-              .name("engine-" + threads.size())
-              .daemon()
-              .stackSize(8 << 20)
-              .start(() -> serve(own)));
-    }
-    notify();
-    return () -> cancel(job);
+  Cancellable submit(Query query, Work work) {
+    return lanes.submit(
+        Precedence.of(query),
+        query.getKey(),
+        new Lanes.Work() {
+          @Override
+          public void run() {
+            Workspace workspace = borrow();
+            try {
+              work.run(workspace);
+            } finally {
+              workspace.tidy();
+              giveBack(workspace);
+            }
+          }
+
+          @Override
+          public void shed() {
+            work.shed();
+          }
+        });
   }
 
   Memory memory() {
     return memory;
   }
 
-  synchronized long backlogMillis() {
-    return TimeUnit.NANOSECONDS.toMillis((long) (waiting.size() * typicalNanos / maxThreads));
+  long backlogMillis() {
+    return lanes.backlogMillis();
+  }
+
+  /** Frees the memory that has not been used for a while. Call it about twice a minute. */
+  public void tidy() {
+    memory.tidy();
+    synchronized (this) {
+      idleWorkspaces.forEach(Workspace::tidy);
+    }
   }
 
   @Override
   public void close() {
-    List<Thread> started;
+    lanes.close();
     synchronized (this) {
       closed = true;
-      waiting.clear();
-      running.forEach(job -> job.interruption.request());
-      started = List.copyOf(threads);
-      notifyAll();
-    }
-    started.forEach(thread -> Uninterruptibles.joinUninterruptibly(thread, Duration.ofSeconds(1)));
-  }
-
-  private void cancel(Job job) {
-    synchronized (this) {
-      if (waiting.remove(job) || !running.contains(job)) {
-        return;
-      }
-    }
-    Thread.startVirtualThread(
-        () -> {
-          while (isRunning(job)) {
-            job.interruption.request();
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
-          }
-        });
-  }
-
-  private synchronized boolean isRunning(Job job) {
-    return running.contains(job);
-  }
-
-  private void serve(Path ownSpillDirectory) {
-    ThreadPriority.lower();
-    try (Workspace workspace = new Workspace(ownSpillDirectory, heapKilobytes)) {
-      while (!closed) {
-        Job job = take();
-        if (job == null) {
-          memory.tidy();
-        } else {
-          long start = System.nanoTime();
-          job.work.run(workspace, job.interruption);
-          finished(job, System.nanoTime() - start);
-        }
-        workspace.tidy();
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+      idleWorkspaces.forEach(Workspace::close);
     }
   }
 
-  /** Null if there was nothing to do for a while. */
-  @SuppressWarnings("WaitNotInLoop")
-  private synchronized @Nullable Job take() throws InterruptedException {
-    if (waiting.isEmpty() && !closed) {
-      wait(TIDY_MILLIS);
-    }
-    Job job = waiting.pollFirst();
-    if (job != null) {
-      running.add(job);
-    }
-    return job;
+  private synchronized Workspace borrow() {
+    return idleWorkspaces.isEmpty()
+        ? new Workspace(spillDirectory.resolve("worker-" + workspacesMade++), heapKilobytes)
+        : idleWorkspaces.pop();
   }
 
-  private synchronized void finished(Job job, long nanos) {
-    running.remove(job);
-    typicalNanos += (nanos - typicalNanos) / 64;
+  private synchronized void giveBack(Workspace workspace) {
+    if (closed) {
+      workspace.close();
+    } else {
+      idleWorkspaces.push(workspace);
+    }
   }
 }

@@ -23,6 +23,7 @@ import org.muster.core.roster.Charter;
 import org.muster.core.roster.Roster;
 import org.muster.core.runtime.netty.EventLoops;
 import org.muster.core.transport.netty.Tls;
+import org.muster.data.engine.Lanes;
 import org.muster.data.engine.Workers;
 import org.muster.data.sql.Planner;
 
@@ -46,8 +47,11 @@ final class Commons implements Closeable {
   final Pulse pulse;
   final Workers workers;
 
-  /** Plans questions. Throws when too much is waiting, as the next two do. */
-  final Executor questionThreads;
+  /** Plans the questions that are asked at this process. */
+  final Lanes planningThreads;
+
+  /** Prepares replays for operators. Throws when too much is waiting, as the next two do. */
+  final Executor replayThreads;
 
   /** Unpacks answers, which must not miss their deadline behind a question that is hard to plan. */
   final Executor answerThreads;
@@ -69,11 +73,14 @@ final class Commons implements Closeable {
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
     pulse = new Pulse(httpThreads);
-    questionThreads = pool("question", 2);
+    planningThreads = new Lanes("planning", 2, MAX_WAITING_TASKS, 0);
+    replayThreads = pool("replay", 1);
     answerThreads = pool("answer", 2);
     ingestThreads = pool("ingest", Math.min(peers, 8));
     var _ = housekeeping.scheduleWithFixedDelay(new OldGarbage(), 2, 2, TimeUnit.SECONDS);
+    var _ = housekeeping.scheduleWithFixedDelay(workers::tidy, 30, 30, TimeUnit.SECONDS);
     closer.register(housekeeping::shutdown);
+    closer.register(planningThreads::close);
     closer.register(loops::close);
     closer.register(workers::close);
     closer.register(

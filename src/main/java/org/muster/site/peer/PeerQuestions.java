@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -18,6 +19,7 @@ import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Progress;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
+import org.muster.data.engine.Lanes;
 import org.muster.data.sql.InvalidQueryException;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.answers.AnswerCodec;
@@ -81,7 +83,7 @@ final class PeerQuestions implements Questions {
     return leaving;
   }
 
-  private final class Inquiry {
+  private final class Inquiry implements Lanes.Work {
     private final Question question;
     private final @Nullable Consumer<Progress> watcher;
     private final long deadline;
@@ -90,6 +92,7 @@ final class PeerQuestions implements Questions {
 
     // Touched only on the loop.
     private Cancellable timer = Cancellable.NOTHING;
+    private Cancellable planning = Cancellable.NOTHING;
     private Cancellable query = Cancellable.NOTHING;
 
     Inquiry(Question question, @Nullable Consumer<Progress> watcher) {
@@ -125,8 +128,7 @@ final class PeerQuestions implements Questions {
           () ->
               stack
                   .turnAway(deadline - loop.now())
-                  .ifPresentOrElse(
-                      this::conclude, () -> offTheLoop(commons.questionThreads, this::plan)));
+                  .ifPresentOrElse(this::conclude, this::startPlanning));
       return verdict;
     }
 
@@ -138,13 +140,30 @@ final class PeerQuestions implements Questions {
       }
     }
 
-    private void plan() {
+    private void startPlanning() {
+      if (!verdict.isDone()) {
+        planning = commons.planningThreads.submit(0, 0, this);
+      }
+    }
+
+    @Override
+    public void shed() {
+      overloaded("Too many questions are waiting at this peer. Ask again soon, or ask another.");
+    }
+
+    /** Plans the question. */
+    @Override
+    public void run() {
       try {
         Plan plan =
             commons.planner.plan(question.sql(), Instant.ofEpochMilli(question.asOfMillis()));
         loop.execute(() -> put(plan));
       } catch (InvalidQueryException problem) {
         verdict.complete(new Verdict.Invalid(problem));
+      } catch (CancellationException stopped) {
+        throw stopped;
+      } catch (RuntimeException | StackOverflowError bug) {
+        verdict.completeExceptionally(bug);
       }
     }
 
@@ -201,7 +220,7 @@ final class PeerQuestions implements Questions {
               }
             });
       } catch (RejectedExecutionException full) {
-        overloaded("Too many questions are waiting at this peer. Ask again soon, or ask another.");
+        shed();
       }
     }
 
@@ -211,6 +230,7 @@ final class PeerQuestions implements Questions {
 
     private void stop() {
       timer.cancel();
+      planning.cancel();
       query.cancel();
     }
   }

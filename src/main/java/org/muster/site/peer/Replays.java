@@ -50,7 +50,7 @@ record Replays(String site, Questions questions, DuckDbEngine engine, Commons co
     Exchange exchange = call.exchange();
     Replies.whenDone(
         exchange,
-        questions.fetch(call.parameter()).thenComposeAsync(this::replay, commons.questionThreads),
+        questions.fetch(call.parameter()).thenComposeAsync(this::replay, commons.replayThreads),
         exchange::reply);
   }
 
@@ -85,7 +85,7 @@ record Replays(String site, Questions questions, DuckDbEngine engine, Commons co
               case Computed.QueryFault(String why) -> refuse(410, "snapshot_gone", why);
               case Computed.PeerFault(String why) -> refuse(503, "unavailable", why);
             },
-        commons.questionThreads);
+        commons.replayThreads);
   }
 
   private static JsonNode describe(Plan plan, CoveredSite listed, Contribution.Rows rows) {

@@ -20,7 +20,6 @@ import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Cargo;
 import org.muster.data.engine.duckdb.AddedFunctions;
-import org.muster.data.engine.duckdb.Interruption;
 import org.muster.data.engine.duckdb.Workspace;
 import org.muster.data.engine.memory.Memory;
 import org.muster.data.engine.rows.differences.Differences;
@@ -90,7 +89,7 @@ public final class ConvoyBenchmark {
             AddedFunctions.register(snapshot.connection());
           }
           Bundle bundle =
-              new Computation(plan, workspace, new Interruption())
+              new Computation(plan, workspace)
                   .contribute(new SiteData(name, "isp", "eu", store, snapshot, memory));
           if (bundle.getSerializedSize() > Calls.CONTROL_BYTES) {
             contributions.add(

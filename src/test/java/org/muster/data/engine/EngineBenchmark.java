@@ -25,7 +25,6 @@ import org.muster.core.plan.Plan;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.data.engine.duckdb.AddedFunctions;
-import org.muster.data.engine.duckdb.Interruption;
 import org.muster.data.engine.duckdb.Workspace;
 import org.muster.data.engine.memory.Memory;
 import org.muster.data.engine.run.Computation;
@@ -155,7 +154,7 @@ public final class EngineBenchmark {
   }
 
   private void ask(Plan plan) throws Exception {
-    Computation computation = new Computation(plan, workspace, new Interruption());
+    Computation computation = new Computation(plan, workspace);
     List<Bundle> contributions = new ArrayList<>();
     int largest =
         IntStream.range(0, stores.size())

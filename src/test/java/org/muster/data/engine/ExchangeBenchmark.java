@@ -24,7 +24,6 @@ import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.data.engine.duckdb.AddedFunctions;
-import org.muster.data.engine.duckdb.Interruption;
 import org.muster.data.engine.duckdb.Workspace;
 import org.muster.data.engine.memory.Memory;
 import org.muster.data.engine.run.Computation;
@@ -79,7 +78,7 @@ public final class ExchangeBenchmark {
     List<Step> steps = new ArrayList<>();
     for (int number = 0; number < QUESTIONS.size(); number++) {
       Plan plan = plan(QUESTIONS.get(number), 0);
-      Computation computation = new Computation(plan, workspace, new Interruption());
+      Computation computation = new Computation(plan, workspace);
       List<Bundle> cell = whole.get(number);
       List<Bundle> slices = new ArrayList<>();
       for (List<List<Bundle>> share : shares) {
@@ -176,9 +175,7 @@ public final class ExchangeBenchmark {
           SiteData site =
               new SiteData("site-%04d".formatted(number), "isp", "eu", store, snapshot, memory);
           for (SyntheticQuestion question : QUESTIONS) {
-            new Computation(plan(question, hour), own, new Interruption())
-                .contribute(site)
-                .writeDelimitedTo(out);
+            new Computation(plan(question, hour), own).contribute(site).writeDelimitedTo(out);
             own.tidy();
           }
         }

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
-import org.muster.data.engine.duckdb.Interruption;
 import org.muster.data.engine.duckdb.Workspace;
 
 class WorkersTest {
@@ -38,7 +37,7 @@ class WorkersTest {
         Query.newBuilder().setIssuedAtMillis(issuedAt).setKey(key).build(),
         new Workers.Work() {
           @Override
-          public void run(Workspace workspace, Interruption interruption) {
+          public void run(Workspace workspace) {
             body.run();
           }
 

@@ -1,5 +1,6 @@
 package org.muster.site.peer;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -7,11 +8,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +26,7 @@ import org.muster.core.query.Terms;
 import org.muster.core.roster.Directory;
 import org.muster.core.roster.SeededPact;
 import org.muster.core.runtime.Loop;
+import org.muster.data.sql.Planner;
 import org.muster.protocol.ProtocolStack;
 import org.muster.site.api.Questions.Question;
 import org.muster.site.api.Verdict;
@@ -106,6 +112,46 @@ class PeerQuestionsTest {
       // Timers of one thread keep their order, however slow the machine.
       assertThat(commons.httpThreads.schedule(verdict::isDone, 250, TimeUnit.MILLISECONDS).get())
           .isTrue();
+    }
+  }
+
+  @Test
+  void hardQuestionsNeitherHoldUpPlanningNorOutliveTheirDeadlines(@TempDir Path folder)
+      throws Exception {
+    // A chain of joins in a scrambled order, which would take many minutes to plan.
+    int tables = 401;
+    String hard =
+        IntStream.range(0, tables)
+                .mapToObj(n -> "flows t" + n * 97 % tables)
+                .collect(joining(", ", "SELECT count(*) FROM ", " WHERE "))
+            + IntStream.range(1, tables)
+                .mapToObj(n -> "t%d.dst_port = t%d.src_port".formatted(n - 1, n))
+                .collect(joining(" AND "));
+    try (Commons commons = new Commons(1, folder)) {
+      PeerQuestions questions = new PeerQuestions(commons.loops.newLoop(), frozenStack(), commons);
+      Terms patient = Terms.newBuilder().setDeadlineMillis(120_000).build();
+      List<CompletableFuture<Verdict>> abandoned =
+          Stream.generate(() -> questions.ask(new Question("analyst", hard, 0, patient)))
+              .limit(3)
+              .toList();
+
+      assertThat(questions.ask(new Question("analyst", "SELECT nothing", 0, patient)))
+          .succeedsWithin(Duration.ofMinutes(1))
+          .isInstanceOf(Verdict.Invalid.class);
+      assertThat(abandoned).noneMatch(CompletableFuture::isDone);
+
+      abandoned.forEach(verdict -> verdict.cancel(false));
+      Terms hasty = Terms.newBuilder().setDeadlineMillis(300).build();
+      assertThat(questions.ask(new Question("analyst", hard, 0, hasty)))
+          .succeedsWithin(Duration.ofMinutes(1))
+          .isInstanceOf(Verdict.Overloaded.class);
+      Awaitility.await()
+          .atMost(Duration.ofSeconds(20))
+          .until(
+              () ->
+                  Thread.getAllStackTraces().values().stream()
+                      .flatMap(Arrays::stream)
+                      .noneMatch(frame -> frame.getClassName().equals(Planner.class.getName())));
     }
   }
 

@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.duckdb.DuckDBReadableVector;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.runtime.Interruption;
 import org.muster.data.engine.rows.Field;
 import org.muster.data.engine.rows.QueryException;
 import org.muster.data.engine.rows.RowSink;
 import org.muster.data.engine.rows.RowSource;
 import org.muster.data.engine.rows.Rows;
 import org.muster.data.engine.rows.operators.NetworkSet;
+import org.slf4j.LoggerFactory;
 
 /**
  * One run of a statement, with the rows that it reads and the sinks that it fills.
@@ -47,21 +49,15 @@ public final class Execution {
   private final String site;
   private final List<RowSource> inputs;
   private final List<NetworkSet> networkSets;
-  private final Interruption interruption;
   private final List<Output> outputs = new ArrayList<>();
   private final List<Output> outputByPosition = new ArrayList<>();
   private @Nullable RuntimeException thrownInFunction;
 
   /** The site's name is empty after the first stage. */
-  public Execution(
-      String site,
-      List<RowSource> inputs,
-      List<NetworkSet> networkSets,
-      Interruption interruption) {
+  public Execution(String site, List<RowSource> inputs, List<NetworkSet> networkSets) {
     this.site = site;
     this.networkSets = networkSets;
     this.inputs = inputs;
-    this.interruption = interruption;
   }
 
   /** Outputs are added in the statement's order. */
@@ -97,9 +93,17 @@ public final class Execution {
     run(() -> execute(workspace.prepared(sizes.isEmpty() ? sql : sql + " --" + sizes)));
   }
 
-  private boolean execute(PreparedStatement statement) throws SQLException {
-    try (Interruption.Watch _ = interruption.watch(statement)) {
+  private static boolean execute(PreparedStatement statement) throws SQLException {
+    try (Interruption.Watch _ = Interruption.watch(() -> cancel(statement))) {
       return statement.execute();
+    }
+  }
+
+  private static void cancel(PreparedStatement statement) {
+    try {
+      statement.cancel();
+    } catch (SQLException e) {
+      LoggerFactory.getLogger(Execution.class).debug("Could not interrupt a statement", e);
     }
   }
 
@@ -107,7 +111,7 @@ public final class Execution {
     try {
       ScopedValue.where(CURRENT, this).call(work);
     } catch (SQLException e) {
-      interruption.check();
+      Interruption.check();
       if (thrownInFunction != null) {
         throw thrownInFunction;
       }
@@ -129,7 +133,7 @@ public final class Execution {
   /** DuckDB keeps only the text of what a function throws, so the exception is also kept here. */
   <T> T inFunction(Supplier<T> body) {
     try {
-      interruption.check();
+      Interruption.check();
       return body.get();
     } catch (RuntimeException e) {
       thrownInFunction = e;

@@ -1,6 +1,7 @@
 package org.muster.data.engine.memory;
 
 import java.util.List;
+import org.muster.core.runtime.Interruption;
 import org.muster.data.engine.rows.NarrowVector;
 import org.muster.data.engine.rows.Rows;
 
@@ -58,6 +59,8 @@ final class Segment {
   }
 
   void select(List<Test> tests, Picks picks) {
+    Interruption.check();
+
     picks.rows = EVERY_ROW;
     picks.count = size;
     for (Test test : tests) {

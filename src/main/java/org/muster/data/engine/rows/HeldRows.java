@@ -3,6 +3,7 @@ package org.muster.data.engine.rows;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import org.muster.core.runtime.Interruption;
 
 /** Keeps what one statement gives, for others to read. */
 public final class HeldRows implements RowSink, RowSource {
@@ -17,6 +18,8 @@ public final class HeldRows implements RowSink, RowSource {
 
   @Override
   public void accept(Rows run) {
+    Interruption.check();
+
     if (run.size() > 0) {
       runs.add(run);
       count += run.size();

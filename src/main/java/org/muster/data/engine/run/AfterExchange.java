@@ -13,7 +13,6 @@ import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.RelationTrees;
 import org.muster.core.plan.Type;
-import org.muster.data.engine.duckdb.Interruption;
 import org.muster.data.engine.duckdb.Workspace;
 import org.muster.data.engine.rows.HeldRows;
 import org.muster.data.engine.rows.operators.Combiner;
@@ -26,18 +25,15 @@ final class AfterExchange implements Place {
   private final Plan plan;
   private final Map<Integer, Batches> received;
   private final Workspace workspace;
-  private final Interruption interruption;
 
   // Aggregates that differ only in their measures are one merge. The key is one without measures.
   private final Map<Aggregate, List<Measure>> measures = new HashMap<>();
   private final Map<Aggregate, Optional<Merged>> merges = new HashMap<>();
 
-  AfterExchange(
-      Plan plan, Map<Integer, Batches> received, Workspace workspace, Interruption interruption) {
+  AfterExchange(Plan plan, Map<Integer, Batches> received, Workspace workspace) {
     this.plan = plan;
     this.received = received;
     this.workspace = workspace;
-    this.interruption = interruption;
   }
 
   void run(List<Relation> shared, List<Target> targets) throws SQLException {
@@ -78,9 +74,7 @@ final class AfterExchange implements Place {
   @Override
   public void execute(Inputs inputs, List<Relation> shared, List<Target> targets)
       throws SQLException {
-    inputs
-        .execution("", targets, interruption)
-        .run(workspace, inputs.statement(shared, targets, null));
+    inputs.execution("", targets).run(workspace, inputs.statement(shared, targets, null));
   }
 
   @Override

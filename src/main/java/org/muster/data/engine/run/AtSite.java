@@ -8,7 +8,6 @@ import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Table;
 import org.muster.data.engine.duckdb.Execution;
-import org.muster.data.engine.duckdb.Interruption;
 import org.muster.data.engine.duckdb.Workspace;
 import org.muster.data.engine.memory.RecentRows;
 import org.muster.data.engine.memory.Selection;
@@ -23,7 +22,7 @@ import org.muster.data.store.SiteStore;
  * Stage 0. A statement whose scans can all be served from memory runs in the worker's own database,
  * where its plan is kept. Any other runs in the site's.
  */
-record AtSite(SiteData site, Workspace workspace, Interruption interruption) implements Place {
+record AtSite(SiteData site, Workspace workspace) implements Place {
   private record OfBlocklist(SiteStore store, long version, Exchange exchange, Class<?> form) {}
 
   @Override
@@ -49,7 +48,7 @@ record AtSite(SiteData site, Workspace workspace, Interruption interruption) imp
     String sql =
         inputs.statement(
             shared, targets, new HomeSite(site.kind(), site.region(), site.snapshot()::relation));
-    Execution execution = inputs.execution(site.name(), targets, interruption);
+    Execution execution = inputs.execution(site.name(), targets);
     if (Iterables.all(
         Iterables.concat(shared, Iterables.transform(targets, Target::relation)),
         relation ->

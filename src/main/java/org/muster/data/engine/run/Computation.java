@@ -23,7 +23,6 @@ import org.muster.core.plan.Type;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
-import org.muster.data.engine.duckdb.Interruption;
 import org.muster.data.engine.duckdb.Workspace;
 import org.muster.data.engine.rows.Field;
 import org.muster.data.engine.rows.JsonRows;
@@ -49,17 +48,15 @@ public final class Computation {
 
   private final Plan plan;
   private final Workspace workspace;
-  private final Interruption interruption;
 
-  public Computation(Plan plan, Workspace workspace, Interruption interruption) {
+  public Computation(Plan plan, Workspace workspace) {
     checkPlan(plan.getStagesCount() >= 2, "too few stages");
     this.plan = plan;
     this.workspace = workspace;
-    this.interruption = interruption;
   }
 
   public Bundle contribute(SiteData site) throws SQLException {
-    Place place = new AtSite(site, workspace, interruption);
+    Place place = new AtSite(site, workspace);
     SortedMap<Integer, Batch> batches = new TreeMap<>();
     Map<Integer, Packer> packers = new HashMap<>();
     List<Target> targets = new ArrayList<>();
@@ -94,19 +91,19 @@ public final class Computation {
       Optional<Combiner> combiner = combinerOf(number, received);
       if (combiner.isPresent() && !mayBeSpread(number) && Buckets.suit(exchange, received)) {
         Dealer dealer = Buckets.dealer(plan, number);
-        combiner.get().combine(received, interruptible(dealer));
+        combiner.get().combine(received, dealer);
         merged.addAll(Buckets.finish(dealer));
         continue;
       }
       if (combiner.isPresent()) {
         // Straight to the packer, so that the merged rows are never on the heap together.
-        combiner.get().combine(received, interruptible(packer));
+        combiner.get().combine(received, packer);
       } else if (exchange.hasMerge() && received.count() > 0) {
         Stage stage = Stage.newBuilder().addReads(number).build();
         Target target = new Target(exchange.getMerge(), exchange.getTypesList(), packer);
         run(stage, bundles, List.of(target));
       } else {
-        received.copyTo(interruptible(packer), RowSink.RUN_BYTES);
+        received.copyTo(packer, RowSink.RUN_BYTES);
       }
       merged.add(packer.finish());
     }
@@ -126,9 +123,9 @@ public final class Computation {
       }
       Sender sender = sender(number, layout);
       if (batches.areInBuckets() && batches.areSorted()) {
-        batches.copyInOrder(plan.getExchanges(number).getTypesList(), interruptible(sender.sink));
+        batches.copyInOrder(plan.getExchanges(number).getTypesList(), sender.sink);
       } else {
-        batches.copyTo(interruptible(sender.sink), SPLIT_RUN_BYTES);
+        batches.copyTo(sender.sink, SPLIT_RUN_BYTES);
       }
       outputs.add(sender.finish());
     }
@@ -160,7 +157,7 @@ public final class Computation {
   private void run(Stage stage, List<Bundle> bundles, List<Target> targets) throws SQLException {
     Map<Integer, Batches> received = new HashMap<>();
     stage.getReadsList().forEach(number -> received.put(number, received(number, bundles)));
-    new AfterExchange(plan, received, workspace, interruption).run(stage.getSharedList(), targets);
+    new AfterExchange(plan, received, workspace).run(stage.getSharedList(), targets);
   }
 
   private Optional<Combiner> combinerOf(int number, Batches received) {
@@ -174,13 +171,6 @@ public final class Computation {
         .filter(combiner -> Inputs.withoutNullability(combiner.resultTypes()).equals(types))
         .filter(
             combiner -> workspace.reserveHeap(received.count(), combiner.bytesPerRow(received)));
-  }
-
-  private RowSink interruptible(RowSink sink) {
-    return run -> {
-      interruption.check();
-      sink.accept(run);
-    };
   }
 
   private Batches received(int number, List<Bundle> bundles) {

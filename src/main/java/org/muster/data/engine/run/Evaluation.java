@@ -15,6 +15,7 @@ import org.muster.core.plan.Join;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.RelationTrees;
 import org.muster.core.plan.Type;
+import org.muster.core.runtime.Interruption;
 import org.muster.data.engine.rows.operators.NetworkSet;
 import org.muster.data.engine.sql.Statements;
 
@@ -61,6 +62,8 @@ final class Evaluation {
 
   /** The result may lack rows that the keys rule out. */
   private Relation rewrite(Relation relation, Optional<JoinKeys> keys) throws SQLException {
+    Interruption.check();
+
     Optional<Relation> supplied = place.supply(relation, inputs).or(() -> sharedInput(relation));
     if (supplied.isPresent()) {
       return keys.flatMap(

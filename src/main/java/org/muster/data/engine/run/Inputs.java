@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Type;
 import org.muster.data.engine.duckdb.Execution;
-import org.muster.data.engine.duckdb.Interruption;
 import org.muster.data.engine.rows.Field;
 import org.muster.data.engine.rows.HeldRows;
 import org.muster.data.engine.rows.RowSource;
@@ -66,9 +65,9 @@ final class Inputs {
     return Statements.render(inputs, shared, outputs, home);
   }
 
-  Execution execution(String site, List<Target> targets, Interruption interruption) {
+  Execution execution(String site, List<Target> targets) {
 
-    Execution execution = new Execution(site, sources, networkSets, interruption);
+    Execution execution = new Execution(site, sources, networkSets);
     targets.forEach(target -> execution.into(Field.of(target.types()), target.sink()));
     return execution;
   }

@@ -11,7 +11,6 @@ import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
 import org.muster.core.schema.Schema;
 import org.muster.data.engine.duckdb.Execution;
-import org.muster.data.engine.duckdb.Interruption;
 import org.muster.data.engine.memory.Selection;
 import org.muster.data.engine.memory.TableCopy;
 import org.muster.data.engine.rows.Field;
@@ -89,8 +88,7 @@ record SnapshotReader(SiteData site, Table table) implements TableCopy.Reader {
     Inputs none = new Inputs();
     String sql =
         none.statement(List.of(), targets, new HomeSite(site.kind(), site.region(), _ -> rows));
-    // The rows serve the next query even if this one is cancelled, so the read goes on.
-    Execution execution = none.execution(site.name(), targets, new Interruption());
+    Execution execution = none.execution(site.name(), targets);
     snapshot.read(connection -> execution.run(connection, sql));
   }
 

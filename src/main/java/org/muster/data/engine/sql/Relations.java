@@ -15,6 +15,7 @@ import org.muster.core.plan.Type;
 import org.muster.core.plan.Union;
 import org.muster.core.plan.Values;
 import org.muster.core.plan.Window;
+import org.muster.core.runtime.Interruption;
 
 /** Renders the relations of one statement. */
 final class Relations {
@@ -29,6 +30,8 @@ final class Relations {
   }
 
   Select render(Relation relation) {
+    Interruption.check();
+
     return switch (relation.getKindCase()) {
       case SCAN -> leaves.scan(relation.getScan());
       case RECEIVE -> leaves.receive(relation.getReceive());

@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Properties;
 import org.duckdb.DuckDBConnection;
+import org.muster.core.runtime.Interruption;
 
 /** Parses one SELECT. Safe to share between threads. */
 public final class Parser {
@@ -56,6 +57,8 @@ public final class Parser {
   }
 
   private static JsonNode serialize(String sql) {
+    Interruption.check();
+
     try (Connection connection = DATABASE.duplicate();
         PreparedStatement statement = connection.prepareStatement(SERIALIZE)) {
       statement.setString(1, sql);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.muster.core.runtime.Interruption;
 
 /** One node of the parser's tree. A node with no position of its own has that of its parent. */
 public final class Syntax {
@@ -13,6 +14,8 @@ public final class Syntax {
   private final int offset;
 
   Syntax(JsonNode json, int parentOffset) {
+    Interruption.check();
+
     JsonNode location = json.path("query_location");
     this.json = json;
     this.offset = location.isInt() ? location.intValue() : parentOffset;

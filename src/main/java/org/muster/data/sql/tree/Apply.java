@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.muster.core.plan.Call.Operator;
+import org.muster.core.runtime.Interruption;
 import org.muster.data.sql.syntax.Rejection;
 
 /** An operator and its arguments. {@code size} counts the parts of the whole term. */
@@ -17,6 +18,8 @@ public record Apply(Operator operator, SqlType type, List<Term> arguments, int s
   }
 
   public static Apply of(Operator operator, SqlType type, List<? extends Term> arguments) {
+    Interruption.check();
+
     long size = 1;
     for (Term argument : arguments) {
       size += argument instanceof Apply apply ? apply.size : 1;

@@ -1,11 +1,13 @@
 package org.muster.data.sql.tree;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.MapMaker;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -14,6 +16,13 @@ import java.util.Set;
  * the rows that it gives at each site, put together.
  */
 public final class Home {
+  /**
+   * What is known of joins, by their identity. Reordering joins asks about the same subtrees again
+   * and again, and working each one out afresh was most of the cost of planning a large join.
+   */
+  private static final Map<Node.Join, Optional<Set<Variable>>> KNOWN_JOINS =
+      new MapMaker().weakKeys().makeMap();
+
   private Home() {}
 
   public static boolean runs(Node node) {
@@ -40,7 +49,7 @@ public final class Home {
       case Node.Window window ->
           siteColumns(window.input())
               .filter(below -> !Collections.disjoint(below, window.partition()));
-      case Node.Join join -> ofJoin(join);
+      case Node.Join join -> ofKnownJoin(join);
       case Node.Union union -> ofUnion(union);
       case Node.Values _, Node.Sort _, Node.Exchange _, Node.Received _ -> Optional.empty();
     };
@@ -53,6 +62,14 @@ public final class Home {
                 assignments,
                 term -> term instanceof Variable variable && columns.contains(variable))
             .keySet());
+  }
+
+  private static Optional<Set<Variable>> ofKnownJoin(Node.Join join) {
+    // Not computeIfAbsent, which must not be entered again from its own function.
+    if (!KNOWN_JOINS.containsKey(join)) {
+      KNOWN_JOINS.put(join, ofJoin(join).map(ImmutableSet::copyOf));
+    }
+    return Objects.requireNonNull(KNOWN_JOINS.get(join));
   }
 
   private static Optional<Set<Variable>> ofJoin(Node.Join join) {

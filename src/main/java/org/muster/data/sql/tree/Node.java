@@ -12,6 +12,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Exchange.Distribution;
 import org.muster.core.plan.Table;
+import org.muster.core.runtime.Interruption;
 
 /** A relational operator. Maps in a node keep their order, and are not changed once it is built. */
 public sealed interface Node {
@@ -104,10 +105,26 @@ public sealed interface Node {
 
     @Override
     public List<Variable> outputs() {
-      if (mark != null) {
-        return concat(left.outputs(), List.of(mark));
+      ImmutableList.Builder<Variable> outputs = ImmutableList.builder();
+      addOutputs(this, outputs);
+      return outputs.build();
+    }
+
+    /** One list for a whole tree of joins, since a list for each would take quadratic time. */
+    private static void addOutputs(Node node, ImmutableList.Builder<Variable> outputs) {
+      switch (node) {
+        case Filter filter -> addOutputs(filter.input, outputs);
+        case Join join -> {
+          Interruption.check();
+          addOutputs(join.left, outputs);
+          if (join.mark != null) {
+            outputs.add(join.mark);
+          } else if (!join.kind.onlyTests()) {
+            addOutputs(join.right, outputs);
+          }
+        }
+        default -> outputs.addAll(node.outputs());
       }
-      return kind.onlyTests() ? left.outputs() : concat(left.outputs(), right.outputs());
     }
   }
 
@@ -207,6 +224,7 @@ public sealed interface Node {
   }
 
   private static List<Variable> concat(Collection<Variable> first, Collection<Variable> second) {
+
     return ImmutableList.<Variable>builder().addAll(first).addAll(second).build();
   }
 }

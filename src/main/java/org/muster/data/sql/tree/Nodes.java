@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.muster.core.runtime.Interruption;
 
 /** The traversals that every kind of node supports. */
 public final class Nodes {
@@ -69,6 +70,8 @@ public final class Nodes {
   }
 
   static List<Node> inputs(Node node) {
+    Interruption.check();
+
     return switch (node) {
       case Node.Scan _, Node.Values _, Node.Received _ -> List.of();
       case Node.Filter filter -> List.of(filter.input());
@@ -84,6 +87,8 @@ public final class Nodes {
 
   @SuppressWarnings("ReferenceEquality") // Comparing whole trees at each level would be quadratic.
   static Node mapInputs(Node node, UnaryOperator<Node> change) {
+    Interruption.check();
+
     List<Node> before = inputs(node);
     List<Node> after = before.stream().map(change).toList();
     if (IntStream.range(0, before.size()).allMatch(i -> before.get(i) == after.get(i))) {

@@ -1,6 +1,7 @@
 package org.muster.data.engine.rows.ordering;
 
 import java.util.Arrays;
+import org.muster.core.runtime.Interruption;
 import org.muster.data.engine.rows.Bits;
 
 /**
@@ -49,6 +50,8 @@ public final class RadixSort {
     long[] target = spare;
     int[] counts = count(source, from, to, firstBit, digitBits);
     for (int shift = firstBit; shift < endBit; shift += digitBits) {
+      Interruption.check();
+
       toStarts(counts, from);
       counts = distribute(source, target, from, to, shift, digitBits, counts);
       long[] filled = target;

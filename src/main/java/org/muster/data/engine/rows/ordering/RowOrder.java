@@ -135,6 +135,7 @@ public final class RowOrder {
 
   /** Sorts by the leading bits in which the values differ, then sorts each tie in turn. */
   private void sort(int[] rows, int from, int to, int lane) {
+
     if (lane == lanes.size()) {
       Arrays.fill(ties, from + 1, to, true);
       return;

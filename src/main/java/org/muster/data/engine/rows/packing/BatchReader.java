@@ -5,6 +5,7 @@ import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Batch;
+import org.muster.core.runtime.Interruption;
 import org.muster.data.engine.rows.Field;
 import org.muster.data.engine.rows.QueryException;
 import org.muster.data.engine.rows.Rows;
@@ -26,6 +27,8 @@ final class BatchReader extends AbstractIterator<Rows> {
 
   @Override
   protected @Nullable Rows computeNext() {
+    Interruption.check();
+
     try {
       if (in.isAtEnd()) {
         check(rowsLeft == 0);

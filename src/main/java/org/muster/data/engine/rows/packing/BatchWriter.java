@@ -8,6 +8,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Exchange;
 import org.muster.core.query.Batch;
+import org.muster.core.runtime.Interruption;
 import org.muster.data.engine.rows.Field;
 import org.muster.data.engine.rows.QueryException;
 import org.muster.data.engine.rows.Rows;
@@ -59,6 +60,8 @@ public final class BatchWriter {
   void write(Rows rows, int @Nullable [] picks, int from, int to) {
     try {
       for (int start = from; start < to; start += PAGE_ROWS) {
+        Interruption.check();
+
         int end = Math.min(to, start + PAGE_ROWS);
         page.clear();
         if (picks == null) {

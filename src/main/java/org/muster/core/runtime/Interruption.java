@@ -1,0 +1,68 @@
+package org.muster.core.runtime;
+
+import java.util.concurrent.CancellationException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets another thread stop one piece of work.
+ *
+ * <p>The work finds its interruption through its thread, so any loop whose length depends on a
+ * query can call {@link #check} without being handed anything. {@link Thread#interrupt} is not used
+ * for this, because it would also close any file channel that the thread is reading.
+ */
+public final class Interruption {
+  private static final ScopedValue<Interruption> CURRENT = ScopedValue.newInstance();
+
+  /** Stands in for the interruption of work that nothing can stop. */
+  private static final Interruption NEVER = new Interruption();
+
+  /** Ends what {@link #watch} began. */
+  public interface Watch extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  private volatile boolean requested;
+  private @Nullable Runnable stopNativeCall;
+
+  /** Runs work that this interruption can stop, on the calling thread. */
+  public void run(Runnable work) {
+    ScopedValue.where(CURRENT, this).run(work);
+  }
+
+  /**
+   * Asks the work to stop. Native code may miss a request that comes just as it starts, so callers
+   * repeat this until the work has ended.
+   */
+  public synchronized void request() {
+    requested = true;
+    if (stopNativeCall != null) {
+      stopNativeCall.run();
+    }
+  }
+
+  /** Throws {@link CancellationException} if the calling thread's work has been asked to stop. */
+  public static void check() {
+    if (CURRENT.orElse(NEVER).requested) {
+      throw new CancellationException();
+    }
+  }
+
+  /**
+   * Says how to stop a call into native code, which cannot call {@link #check}. The action is never
+   * run once the watch is closed, so it cannot stop later work on the same connection.
+   */
+  public static Watch watch(Runnable stop) {
+    check();
+    if (!CURRENT.isBound()) {
+      return () -> {};
+    }
+    Interruption current = CURRENT.get();
+    current.setStopNativeCall(stop);
+    return () -> current.setStopNativeCall(null);
+  }
+
+  private synchronized void setStopNativeCall(@Nullable Runnable stop) {
+    stopNativeCall = stop;
+  }
+}

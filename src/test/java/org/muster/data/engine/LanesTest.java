@@ -1,0 +1,82 @@
+package org.muster.data.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Interruption;
+
+class LanesTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private final AtomicInteger running = new AtomicInteger();
+  private final AtomicInteger mostRunning = new AtomicInteger();
+
+  /** Uses the processor until it is stopped or released. */
+  private final class Spin implements Lanes.Work {
+    final AtomicInteger starts = new AtomicInteger();
+    final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    volatile boolean released;
+
+    @Override
+    public void run() {
+      starts.incrementAndGet();
+      mostRunning.accumulateAndGet(running.incrementAndGet(), Math::max);
+      try {
+        while (!released) {
+          Interruption.check();
+        }
+        ended.complete(true);
+      } finally {
+        running.decrementAndGet();
+      }
+    }
+
+    @Override
+    public void shed() {
+      ended.complete(false);
+    }
+  }
+
+  @Test
+  void aShortJobPassesManyLongOnesAndTheyAllFinishInTheEnd() {
+    try (Lanes lanes = new Lanes("test", 1, 100, 0)) {
+      List<Spin> longJobs = Stream.generate(Spin::new).limit(5).toList();
+      longJobs.forEach(job -> lanes.submit(0, 0, job));
+
+      assertThat(submitShort(lanes)).succeedsWithin(PATIENCE).isEqualTo(true);
+
+      longJobs.forEach(job -> job.released = true);
+      longJobs.forEach(job -> assertThat(job.ended).succeedsWithin(PATIENCE).isEqualTo(true));
+      assertThat(longJobs.getFirst().starts).as("a job that found room").hasValue(1);
+      assertThat(mostRunning).hasValueLessThanOrEqualTo(3);
+    }
+  }
+
+  @Test
+  void cancelledJobsStopAndDoNotStartAgainInAnyLane() {
+    try (Lanes lanes = new Lanes("test", 1, 100, 0)) {
+      List<Spin> longJobs = Stream.generate(Spin::new).limit(3).toList();
+      List<Cancellable> handles = longJobs.stream().map(job -> lanes.submit(0, 0, job)).toList();
+      assertThat(submitShort(lanes)).succeedsWithin(PATIENCE);
+
+      handles.reversed().forEach(Cancellable::cancel);
+
+      await().atMost(PATIENCE).during(Duration.ofMillis(200)).until(() -> running.get() == 0);
+      assertThat(longJobs).noneMatch(job -> job.ended.isDone());
+    }
+  }
+
+  private CompletableFuture<Boolean> submitShort(Lanes lanes) {
+    Spin job = new Spin();
+    job.released = true;
+    lanes.submit(1, 0, job);
+    return job.ended;
+  }
+}
