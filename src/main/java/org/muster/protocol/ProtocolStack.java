@@ -48,7 +48,7 @@ public final class ProtocolStack {
       Storage storage)
       throws IOException {
     this.transport = transport;
-    this.overlay = new Overlay(directory.site(), loop, transport, directory);
+    this.overlay = new Overlay(directory.site(), loop, transport, directory, notary);
     this.membership = Membership.open(overlay, directory, storage.roster());
     this.recovery =
         new Recovery(overlay, storage.recovery(), storage.history(), membership::isReady);

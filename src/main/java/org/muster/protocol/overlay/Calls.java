@@ -44,22 +44,20 @@ public final class Calls {
   private final Runnable onSuspicion;
   private final IncomingCalls incoming;
   private final Map<String, OutgoingCalls> outgoing = new HashMap<>();
-  private long lastNumber;
 
   Calls(
       String self,
       Loop loop,
       Transport transport,
+      OriginProofs proofs,
       Supplier<List<String>> neighbours,
       Bridges bridges,
       Runnable onSuspicion) {
     this.onSuspicion = onSuspicion;
     this.loop = loop;
     this.bridges = bridges;
-    this.links = new Links(self, loop, transport, new Inbound(), neighbours);
-    this.incoming = new IncomingCalls(loop, links);
-    // Random, so that a reply meant for this peer before a restart matches no call made after it.
-    this.lastNumber = loop.random().nextLong() >>> 2;
+    this.links = new Links(self, loop, transport, proofs, new Inbound(), neighbours);
+    this.incoming = new IncomingCalls(loop, links, proofs);
   }
 
   /** Handles calls and notices of a procedure. Requests that come before this are put again. */
@@ -93,7 +91,7 @@ public final class Calls {
     return outgoing
         .computeIfAbsent(
             site, _ -> new OutgoingCalls(site, loop, links, () -> outgoing.remove(site)))
-        .open(procedure, request(++lastNumber, procedure, request, order), bridge, listener);
+        .open(procedure, request(drawNumber(), procedure, request, order), bridge, listener);
   }
 
   /** Sends a request once, unless the site is suspected. It may be lost, and gets no reply. */
@@ -107,11 +105,25 @@ public final class Calls {
     }
   }
 
-  /** Replies in a callee's name, as a relay would. It may be lost. */
+  /**
+   * Relays a reply that this peer has put together for the callee. The caller takes it only if it
+   * is exactly the reply that the ticket was made for. It may be lost.
+   */
   public void replyFor(String callee, Ticket ticket, MessageLite reply) {
-    var body = Frame.Reply.newBuilder().setCall(ticket.getCall()).setBody(reply.toByteString());
-    links.sendFor(
-        callee, ticket.getCaller(), Frame.newBuilder().setReply(body).build(), ticket.getOrder());
+    links.relay(
+        callee,
+        Frame.Relayed.newBuilder()
+            .setSite(ticket.getCaller())
+            .setFrame(replyFrame(ticket.getCall(), reply).toByteString())
+            .setOrder(ticket.getOrder())
+            .setProof(ticket.getProof())
+            .build());
+  }
+
+  static Frame replyFrame(long call, MessageLite reply) {
+    return Frame.newBuilder()
+        .setReply(Frame.Reply.newBuilder().setCall(call).setBody(reply.toByteString()))
+        .build();
   }
 
   /** Renews calls less often for a while, since their replies are known to be slow in coming. */
@@ -126,6 +138,14 @@ public final class Calls {
 
   Links links() {
     return links;
+  }
+
+  /**
+   * A random number tells nothing of this peer's other calls, and a reply that was meant for this
+   * peer before a restart matches no call made after it. An odd number is never {@link #NOTICE}.
+   */
+  private long drawNumber() {
+    return loop.random().nextLong() | 1;
   }
 
   private static Frame.Request request(

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
@@ -27,10 +28,12 @@ final class IncomingCalls {
       Procedure<Q, R> procedure, BiConsumer<Q, Responder<R>> handler) {}
 
   private final Links links;
+  private final OriginProofs proofs;
   private final Map<String, Service<?, ?>> services = new HashMap<>();
   private final SoftTable<Key, Call<?>> calls;
 
-  IncomingCalls(Loop loop, Links links) {
+  IncomingCalls(Loop loop, Links links, OriginProofs proofs) {
+    this.proofs = proofs;
     this.links = links;
     this.calls = new SoftTable<>(loop, Call::abandon);
   }
@@ -113,6 +116,11 @@ final class IncomingCalls {
     }
 
     @Override
+    public Optional<String> relay() {
+      return Optional.ofNullable(route.relay());
+    }
+
+    @Override
     public long ageMillis() {
       return ageMillis;
     }
@@ -123,23 +131,24 @@ final class IncomingCalls {
         return;
       }
       ended = true;
-      ByteString body = reply.toByteString();
-      var frame = Frame.Reply.newBuilder().setCall(key.number()).setBody(body);
+      Frame frame = Calls.replyFrame(key.number(), reply);
       // The call is held until its reply has left, or a probe would have a large one sent twice.
       queuedReply =
           links.sendBy(
               route,
-              Frame.newBuilder().setReply(frame).build(),
-              body.size() > Calls.CONTROL_BYTES ? order : Transport.URGENT,
+              frame,
+              frame.getReply().getBody().size() > Calls.CONTROL_BYTES ? order : Transport.URGENT,
               () -> calls.remove(key, this));
     }
 
     @Override
-    public Ticket ticket() {
+    public Ticket ticket(String carrier, R reply) {
+      ByteString frame = Calls.replyFrame(key.number(), reply).toByteString();
       return Ticket.newBuilder()
           .setCaller(key.caller())
           .setCall(key.number())
           .setOrder(order)
+          .setProof(proofs.sign(key.caller(), carrier, frame))
           .build();
     }
 

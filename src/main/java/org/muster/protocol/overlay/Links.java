@@ -18,7 +18,7 @@ public final class Links {
   }
 
   private final String self;
-  private final Loop loop;
+
   private final Transport transport;
   private final Listener listener;
   private final Inbound inbound = new Inbound();
@@ -29,13 +29,14 @@ public final class Links {
       String self,
       Loop loop,
       Transport transport,
+      OriginProofs proofs,
       Listener listener,
       Supplier<List<String>> neighbours) {
     this.self = self;
-    this.loop = loop;
+
     this.transport = transport;
     this.listener = listener;
-    this.router = new Router(self, loop, transport, inbound);
+    this.router = new Router(self, loop, transport, inbound, proofs);
     this.liveness = new Liveness(self, loop, transport, router, neighbours, listener);
   }
 
@@ -61,13 +62,10 @@ public final class Links {
     return router.send(route, frame, order, left);
   }
 
-  void sendFor(String origin, String site, Frame frame, long order) {
-    if (site.equals(self)) {
-      loop.execute(() -> listener.received(Route.direct(origin), frame));
-    } else if (!liveness.suspects(site)) {
-      var relayed =
-          Frame.Relayed.newBuilder().setSite(site).setFrame(frame.toByteString()).setOrder(order);
-      router.forward(origin, relayed.build());
+  /** Passes on a frame that its origin has signed, unless the destination is suspected. */
+  void relay(String origin, Frame.Relayed relayed) {
+    if (!liveness.suspects(relayed.getSite())) {
+      router.forward(origin, relayed);
     }
   }
 
@@ -80,16 +78,12 @@ public final class Links {
       switch (frame.getKindCase()) {
         case DOUBT -> liveness.verdicts().doubted(frame.getDoubt());
         case HEALED -> liveness.verdicts().healedElsewhere();
-        case TO_RELAY -> {
-          if (!liveness.suspects(frame.getToRelay().getSite())) {
-            router.forward(site, frame.getToRelay());
-          }
-        }
+        case TO_RELAY -> relay(site, frame.getToRelay());
         case FROM_RELAY -> {
           String origin = frame.getFromRelay().getSite();
           if (!origin.equals(self)) {
-            Router.unwrap(frame.getFromRelay())
-                .ifPresent(inner -> deliver(new Route(origin, site), inner));
+            Route route = site.equals(self) ? Route.direct(origin) : new Route(origin, site);
+            router.unwrap(site, frame.getFromRelay()).ifPresent(inner -> deliver(route, inner));
           }
         }
         default -> deliver(Route.direct(site), frame);

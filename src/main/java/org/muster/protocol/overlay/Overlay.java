@@ -1,5 +1,6 @@
 package org.muster.protocol.overlay;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.identity.Notary;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Loop;
@@ -26,13 +28,16 @@ public final class Overlay {
   private final String self;
   private final Loop loop;
   private final Supplier<Roster> roster;
+  private final Notary notary;
   private final Calls calls;
   private @Nullable Roster neighboursRoster;
   private List<String> neighbours = List.of();
   private boolean settled;
   private long turns;
 
-  public Overlay(String self, Loop loop, Transport transport, Supplier<Roster> roster) {
+  public Overlay(
+      String self, Loop loop, Transport transport, Supplier<Roster> roster, Notary notary) {
+    this.notary = notary;
     this.self = self;
     this.loop = loop;
     this.roster = roster;
@@ -41,6 +46,7 @@ public final class Overlay {
             self,
             loop,
             transport,
+            new OriginProofs(self, notary, roster, loop.random().nextLong()),
             this::neighbours,
             new Bridges(this),
             new Inheritance(this)::reviewSoon);
@@ -61,6 +67,15 @@ public final class Overlay {
 
   public Roster roster() {
     return roster.get();
+  }
+
+  public Notary notary() {
+    return notary;
+  }
+
+  /** Empty for a stranger and for a site that has departed, whose signatures then fail. */
+  public ByteString keyOf(String site) {
+    return roster().find(site).map(Member::publicKey).orElse(ByteString.EMPTY);
   }
 
   public Calls calls() {

@@ -1,10 +1,14 @@
 package org.muster.protocol.overlay;
 
+import java.util.Optional;
 import org.muster.core.transport.Ticket;
 
 /** The callee's end of one call. */
 public interface Responder<R> {
   String caller();
+
+  /** The peer that a reply would now pass through, and that could read it. */
+  Optional<String> relay();
 
   /** How long ago the caller wrote the request. It may have been held back, or put again. */
   long ageMillis();
@@ -12,8 +16,11 @@ public interface Responder<R> {
   /** Only the first reply counts, and none once the call is abandoned. */
   void reply(R reply);
 
-  /** Lets another peer hand in the reply: see {@link Calls#replyFor}. The call stays held here. */
-  Ticket ticket();
+  /**
+   * Lets that peer hand in this reply, and no other: see {@link Calls#replyFor}. The call stays
+   * held here.
+   */
+  Ticket ticket(String carrier, R reply);
 
   /** Forgets the call, so that its caller's next renewal puts it again. For "not yet". */
   void putOff();

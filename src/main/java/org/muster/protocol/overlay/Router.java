@@ -1,5 +1,6 @@
 package org.muster.protocol.overlay;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.Optional;
@@ -21,8 +22,15 @@ final class Router {
   private final Loop loop;
   private final Transport transport;
   private final Transport.Receiver loopback;
+  private final OriginProofs proofs;
 
-  Router(String self, Loop loop, Transport transport, Transport.Receiver loopback) {
+  Router(
+      String self,
+      Loop loop,
+      Transport transport,
+      Transport.Receiver loopback,
+      OriginProofs proofs) {
+    this.proofs = proofs;
     this.self = self;
     this.loop = loop;
     this.transport = transport;
@@ -40,10 +48,12 @@ final class Router {
     } else if (route.relay() == null) {
       return transport.send(route.site(), frame, order, left);
     } else {
+      ByteString bytes = frame.toByteString();
       var relayed =
           Frame.Relayed.newBuilder()
               .setSite(route.site())
-              .setFrame(frame.toByteString())
+              .setFrame(bytes)
+              .setProof(proofs.sign(route.site(), route.relay(), bytes))
               .setOrder(order);
       return transport.send(
           route.relay(), Frame.newBuilder().setToRelay(relayed).build(), order, left);
@@ -72,10 +82,14 @@ final class Router {
   /** Passes on a frame for which this peer is the relay. */
   void forward(String origin, Frame.Relayed relayed) {
     Frame frame = Frame.newBuilder().setFromRelay(relayed.toBuilder().setSite(origin)).build();
-    transport.send(relayed.getSite(), frame, relayed.getOrder(), IGNORE);
+    send(Route.direct(relayed.getSite()), frame, relayed.getOrder(), IGNORE);
   }
 
-  static Optional<Frame> unwrap(Frame.Relayed relayed) {
+  /** Empty unless the origin that it names really sent it, through that relay. */
+  Optional<Frame> unwrap(String relay, Frame.Relayed relayed) {
+    if (!proofs.accepts(relay, relayed)) {
+      return Optional.empty();
+    }
     try {
       return Optional.of(Messages.parse(Frame.parser(), relayed.getFrame()));
     } catch (InvalidProtocolBufferException malformed) {

@@ -152,7 +152,9 @@ public final class Recovery {
 
   /** Holds what a witness remembers against the disk. */
   private void compare(Note note) {
-    if (note.getRun() == run || note.getIncarnation() < incarnation.getNumber()) {
+    if (note.getRun() == run
+        || note.getIncarnation() < incarnation.getNumber()
+        || !NoteSignatures.isOwn(overlay, note)) {
       return;
     }
     Mark noted = new Mark(note.getSequence(), note.getChain());
@@ -219,13 +221,15 @@ public final class Recovery {
 
   private Note present() {
     Mark newest = history.newest();
-    return Note.newBuilder()
-        .setIncarnation(incarnation.getNumber())
-        .setRecovering(incarnation.getRecovering())
-        .setSequence(newest.sequence())
-        .setChain(newest.chain())
-        .setRun(run)
-        .build();
+    return NoteSignatures.sign(
+        overlay,
+        Note.newBuilder()
+            .setIncarnation(incarnation.getNumber())
+            .setRecovering(incarnation.getRecovering())
+            .setSequence(newest.sequence())
+            .setChain(newest.chain())
+            .setRun(run)
+            .build());
   }
 
   private static final class Once implements Runnable {

@@ -22,7 +22,7 @@ final class Witness {
   /** How long a note that need not be durable may stay in memory alone. */
   static final long LAZY_SAVE_MILLIS = 30_000;
 
-  private static final int LARGEST_NOTE_BYTES = 128;
+  private static final int LARGEST_NOTE_BYTES = 256;
   private static final Comparator<Note> PROGRESS =
       Comparator.comparingLong(Note::getIncarnation).thenComparingLong(Note::getSequence);
 
@@ -66,7 +66,9 @@ final class Witness {
     Note note = request.getNote();
     if (request.hasNote()
         && note.getSerializedSize() <= LARGEST_NOTE_BYTES
-        && (earlier == null || PROGRESS.compare(note, earlier) > 0)) {
+        && (earlier == null
+            || earlier.getSignature().isEmpty()
+            || PROGRESS.compare(note, earlier) > 0)) {
       notes.put(responder.caller(), note);
       unsaved = true;
     }

@@ -55,7 +55,7 @@ final class Insider implements AutoCloseable {
             Tls.create(),
             new Credentials(notary, directory),
             LinkSettings.listeningOn(SiteConfiguration.socket(site.links().listen())));
-    overlay = new Overlay(site.site(), loop, transport, directory);
+    overlay = new Overlay(site.site(), loop, transport, directory, notary);
     QuerySignatures signatures = new QuerySignatures(overlay, notary);
     overlay
         .calls()

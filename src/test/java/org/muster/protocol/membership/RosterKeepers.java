@@ -14,6 +14,7 @@ import org.muster.core.roster.Directory;
 import org.muster.core.roster.SeededPact;
 import org.muster.core.roster.SiteRecords;
 import org.muster.protocol.overlay.Overlay;
+import org.muster.testing.simulation.model.ModelNotary;
 import org.muster.testing.simulation.world.Host;
 import org.muster.testing.simulation.world.World;
 
@@ -125,7 +126,9 @@ final class RosterKeepers {
       directory = fresh;
       host.transport()
           .restrict(site -> fresh.get().find(site).isPresent(), site -> accepts(fresh, site));
-      Overlay overlay = new Overlay(site(), host.loop(), host.transport(), fresh);
+      Overlay overlay =
+          new Overlay(
+              site(), host.loop(), host.transport(), fresh, ModelNotary.of(fresh.get(), site()));
       try {
         membership = Membership.open(overlay, fresh, host.disk());
       } catch (IOException e) {

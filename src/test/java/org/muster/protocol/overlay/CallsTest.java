@@ -15,6 +15,7 @@ import org.muster.core.roster.Roster;
 import org.muster.core.roster.SeededPact;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.transport.Frame;
+import org.muster.testing.simulation.model.ModelNotary;
 import org.muster.testing.simulation.world.Flakiness;
 import org.muster.testing.simulation.world.Host;
 import org.muster.testing.simulation.world.World;
@@ -250,7 +251,9 @@ class CallsTest {
 
   private void start(String site) {
     Host host = host(site);
-    Overlay overlay = new Overlay(site, host.loop(), host.transport(), () -> roster);
+    Overlay overlay =
+        new Overlay(
+            site, host.loop(), host.transport(), () -> roster, ModelNotary.of(roster, site));
     overlay
         .calls()
         .serve(

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SeededPact;
+import org.muster.testing.simulation.model.ModelNotary;
 import org.muster.testing.simulation.world.Host;
 import org.muster.testing.simulation.world.World;
 
@@ -86,7 +87,13 @@ class CellsTest {
       Host host = world.addHost(member.site());
       hosts.put(member.site(), host);
       overlays.put(
-          member.site(), new Overlay(member.site(), host.loop(), host.transport(), () -> roster));
+          member.site(),
+          new Overlay(
+              member.site(),
+              host.loop(),
+              host.transport(),
+              () -> roster,
+              ModelNotary.of(roster, member.site())));
     }
     overlays.values().forEach(Overlay::start);
     world.runFor(3_000);
@@ -121,6 +128,7 @@ class CellsTest {
 
   private Overlay overlay(String site) {
     Host host = world.addHost(site);
-    return new Overlay(site, host.loop(), host.transport(), () -> ROSTER);
+    return new Overlay(
+        site, host.loop(), host.transport(), () -> ROSTER, ModelNotary.of(ROSTER, site));
   }
 }

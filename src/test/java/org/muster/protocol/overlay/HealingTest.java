@@ -12,6 +12,7 @@ import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SeededPact;
 import org.muster.core.runtime.Cancellable;
+import org.muster.testing.simulation.model.ModelNotary;
 import org.muster.testing.simulation.world.Host;
 import org.muster.testing.simulation.world.World;
 
@@ -28,7 +29,13 @@ class HealingTest {
     for (Member member : roster.members()) {
       Host host = world.addHost(member.site(), 20);
       overlays.put(
-          member.site(), new Overlay(member.site(), host.loop(), host.transport(), () -> roster));
+          member.site(),
+          new Overlay(
+              member.site(),
+              host.loop(),
+              host.transport(),
+              () -> roster,
+              ModelNotary.of(roster, member.site())));
     }
     overlays.values().forEach(Overlay::start);
     world.runFor(3_000);

@@ -21,6 +21,7 @@ import org.muster.core.roster.SeededPact;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.transport.Frame;
+import org.muster.testing.simulation.model.ModelNotary;
 import org.muster.testing.simulation.world.Host;
 import org.muster.testing.simulation.world.World;
 
@@ -177,7 +178,8 @@ class OverlayTest {
   }
 
   private Overlay overlayOn(String site, Loop loop) {
-    Overlay overlay = new Overlay(site, loop, host(site).transport(), () -> roster);
+    Overlay overlay =
+        new Overlay(site, loop, host(site).transport(), () -> roster, ModelNotary.of(roster, site));
     overlay
         .calls()
         .serve(

@@ -20,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SeededPact;
 import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.recovery.OwnBatches.Mark;
+import org.muster.testing.simulation.model.ModelNotary;
 import org.muster.testing.simulation.world.Flakiness;
 import org.muster.testing.simulation.world.Host;
 import org.muster.testing.simulation.world.SimulatedDisk;
@@ -359,7 +361,9 @@ class RecoveryTest {
     }
 
     private void build() {
-      overlay = new Overlay(name, host.loop(), host.transport(), () -> roster);
+      overlay =
+          new Overlay(
+              name, host.loop(), host.transport(), () -> roster, ModelNotary.of(roster, name));
       try {
         recovery = new Recovery(overlay, host.disk(), this, () -> true);
       } catch (IOException e) {

@@ -15,7 +15,6 @@ import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.Query;
 import org.muster.core.query.Receipt;
-import org.muster.core.roster.Member;
 import org.muster.protocol.dataflow.rules.Choice;
 import org.muster.protocol.dataflow.rules.Sealed;
 import org.muster.protocol.dataflow.wire.Seal;
@@ -54,7 +53,7 @@ public final class Attestations {
     ByteString digest = Claim.digestOf(rows.getBundle());
     Claim claim = Claim.ofContribution(Subject.of(query), rows.getSnapshot(), digest);
     if (!rows.getSnapshot().getSite().equals(site)
-        || !claim.isSigned(notary, keyOf(site), rows.getSignature())) {
+        || !claim.isSigned(notary, overlay.keyOf(site), rows.getSignature())) {
       return Optional.empty();
     }
     return Optional.of(
@@ -79,7 +78,7 @@ public final class Attestations {
   public boolean isSealedBy(String custodian, Query query, Seal seal) {
     Attestation given = seal.getAttestation();
     return given.getSite().equals(custodian)
-        && given.getPublicKey().equals(keyOf(custodian))
+        && given.getPublicKey().equals(overlay.keyOf(custodian))
         && Claim.ofSeal(Subject.of(query), seal.getCoveredList(), given.getEvidence())
             .isSigned(notary, given.getPublicKey(), given.getSignature());
   }
@@ -107,12 +106,7 @@ public final class Attestations {
   private Attestation.Builder attest(Claim claim) {
     return Attestation.newBuilder()
         .setSite(overlay.self())
-        .setPublicKey(keyOf(overlay.self()))
+        .setPublicKey(overlay.keyOf(overlay.self()))
         .setSignature(claim.sign(notary));
-  }
-
-  /** Empty for a site that has departed, whose signatures then fail. */
-  private ByteString keyOf(String site) {
-    return overlay.roster().find(site).map(Member::publicKey).orElse(ByteString.EMPTY);
   }
 }

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Cargo;
+import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
@@ -18,6 +19,11 @@ public abstract class ContributionFilter implements Engine {
 
   protected ContributionFilter(Engine engine) {
     this.engine = engine;
+  }
+
+  @Override
+  public boolean release(Query query, Contribution.Rows rows, String recipient) {
+    return engine.release(query, rows, recipient);
   }
 
   @Override

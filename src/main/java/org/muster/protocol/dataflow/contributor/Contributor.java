@@ -139,7 +139,7 @@ public final class Contributor {
     }
   }
 
-  private static ContributeReply absent(MissingSite.Reason reason) {
+  static ContributeReply absent(MissingSite.Reason reason) {
     return ContributeReply.newBuilder()
         .setContribution(Contribution.newBuilder().setAbsent(reason))
         .build();

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Optional;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Cargo;
+import org.muster.core.query.Contribution;
+import org.muster.core.query.MissingSite;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Scope;
@@ -51,7 +53,7 @@ public final class Convoys {
   /** For a reply that has left the carrier to overtake its custodian's next renewal. */
   private static final long HANDOVER_MILLIS = 3_000;
 
-  private static final class Load {
+  private final class Load {
     final Query query;
     final Responder<ContributeReply> custodian;
     final ContributeReply reply;
@@ -69,8 +71,22 @@ public final class Convoys {
       return reply.getContribution().getRows().getBundle().getBatchesList();
     }
 
+    boolean releaseTo(String recipient) {
+      Contribution contribution = reply.getContribution();
+      return !contribution.hasRows()
+          || context.engine().release(query, contribution.getRows(), recipient);
+    }
+
     void sendAlone() {
-      custodian.reply(reply);
+      if (custodian.relay().map(this::releaseTo).orElse(true)) {
+        custodian.reply(reply);
+      } else {
+        decline();
+      }
+    }
+
+    void decline() {
+      custodian.reply(Contributor.absent(MissingSite.Reason.DECLINED));
     }
   }
 
@@ -87,6 +103,10 @@ public final class Convoys {
 
   void send(Query query, Responder<ContributeReply> custodian, ContributeReply reply) {
     Load load = new Load(query, custodian, reply, context.loop().now());
+    if (!load.releaseTo(custodian.caller())) {
+      load.decline();
+      return;
+    }
     if (load.batches().stream().mapToLong(Batch::getRows).sum() < LEAST_ROWS
         || custodian.caller().equals(context.overlay().self())
         || (waiting.isEmpty() && lineMillis() < BUSY_LINE_MILLIS)
@@ -162,8 +182,9 @@ public final class Convoys {
                       Math.max(LEAST_SHRINKING_MILLIS, context.loop().now() - startedAt);
                   Optional<String> carrier = carrierFor(loads);
                   if (computed instanceof Computed.Value(List<Cargo> shrunk)
-                      && carrier.isPresent()) {
-                    new Journey(loads).begin(carrier.get(), convoyOf(loads, shrunk));
+                      && carrier.isPresent()
+                      && releaseAll(loads, carrier.get())) {
+                    new Journey(loads).begin(carrier.get(), convoyOf(loads, shrunk, carrier.get()));
                   } else {
                     loads.forEach(Load::sendAlone);
                   }
@@ -179,20 +200,25 @@ public final class Convoys {
     List<String> custodians =
         loads.stream()
             .map(load -> load.custodian.caller())
-            .filter(context.overlay().liveness()::isLinked)
+            .filter(context.overlay().liveness()::isLinkedDirectly)
             .toList();
     return custodians.isEmpty()
         ? Optional.empty()
         : Optional.of(custodians.get(context.loop().random().nextInt(custodians.size())));
   }
 
-  private static Convoy convoyOf(List<Load> loads, List<Cargo> shrunk) {
+  private static boolean releaseAll(List<Load> loads, String carrier) {
+    return loads.stream()
+        .allMatch(load -> load.custodian.caller().equals(carrier) || load.releaseTo(carrier));
+  }
+
+  private static Convoy convoyOf(List<Load> loads, List<Cargo> shrunk, String carrier) {
     Convoy.Builder convoy = Convoy.newBuilder().addAllCargoes(shrunk);
     for (Load load : loads) {
       Convoy.Load.Builder told =
           convoy
               .addLoadsBuilder()
-              .setTicket(load.custodian.ticket())
+              .setTicket(load.custodian.ticket(carrier, load.reply))
               .setReply(load.reply)
               .setCargoes(load.batches().size());
       told.getReplyBuilder().getContributionBuilder().getRowsBuilder().clearBundle();

@@ -13,8 +13,8 @@ import org.muster.protocol.overlay.Responder;
 
 /**
  * Restores the contributions of a cell-mate's convoy, hands each to its custodian, and keeps
- * nothing. A custodian checks the site's signature on the rows as it always does, so it need not
- * trust the carrier, nor know of it.
+ * nothing. The site has signed each reply as it must come out, so a custodian need not trust the
+ * carrier, nor know of it.
  */
 public final class Carrier {
   /** Of convoys that wait for the engine. The rest are put off. */

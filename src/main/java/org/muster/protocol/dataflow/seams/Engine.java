@@ -25,6 +25,15 @@ public interface Engine {
   /** Runs stage 0 on one snapshot, which holds every batch acknowledged before this call. */
   Cancellable contribute(Query query, Consumer<Contribution> done);
 
+  /**
+   * Asked each time that a copy of this site's rows is about to go to a peer, whether they have
+   * just been computed or were kept. The recipient is an aggregator, which may be this site, or a
+   * peer that will pass the rows on to one. They are sent only if the answer is true.
+   */
+  default boolean release(Query query, Contribution.Rows rows, String recipient) {
+    return true;
+  }
+
   /** Makes one bundle of any number of contributions and earlier merges; possibly of none. */
   Cancellable merge(Query query, List<Bundle> bundles, Consumer<Computed<Bundle>> done);
 

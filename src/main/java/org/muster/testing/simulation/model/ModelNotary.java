@@ -3,6 +3,8 @@ package org.muster.testing.simulation.model;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import org.muster.core.identity.Notary;
+import org.muster.core.roster.Member;
+import org.muster.core.roster.Roster;
 
 /** Signatures of the real length that anyone could forge, and that cost almost nothing. */
 public final class ModelNotary implements Notary {
@@ -12,6 +14,12 @@ public final class ModelNotary implements Notary {
 
   public ModelNotary(ByteString publicKey) {
     this.publicKey = publicKey;
+  }
+
+  /** Signs as that site. Nobody accepts the signatures of one that the roster lacks. */
+  public static ModelNotary of(Roster roster, String site) {
+    return new ModelNotary(
+        roster.find(site).map(Member::publicKey).orElse(ByteString.copyFromUtf8(site)));
   }
 
   @Override

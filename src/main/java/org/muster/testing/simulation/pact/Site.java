@@ -122,7 +122,7 @@ public final class Site {
     directory.learn(admission);
     host.transport().restrict(site -> directory.get().find(site).isPresent(), this::greetedBy);
     ModelEngine engine = new ModelEngine(model, host.loop());
-    ModelNotary notary = new ModelNotary(directory.get().find(name()).orElseThrow().publicKey());
+    ModelNotary notary = ModelNotary.of(directory.get(), name());
     try {
       var storage =
           new ProtocolStack.Storage(

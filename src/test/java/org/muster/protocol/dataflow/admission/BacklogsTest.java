@@ -14,6 +14,7 @@ import org.muster.protocol.dataflow.rules.Procedures;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.testing.simulation.model.ModelEngine;
+import org.muster.testing.simulation.model.ModelNotary;
 import org.muster.testing.simulation.model.ModelSite;
 import org.muster.testing.simulation.world.Host;
 import org.muster.testing.simulation.world.World;
@@ -31,7 +32,13 @@ class BacklogsTest {
   void fallBehind() {
     for (Member member : roster.members()) {
       Host host = world.addHost(member.site());
-      Overlay overlay = new Overlay(member.site(), host.loop(), host.transport(), () -> roster);
+      Overlay overlay =
+          new Overlay(
+              member.site(),
+              host.loop(),
+              host.transport(),
+              () -> roster,
+              ModelNotary.of(roster, member.site()));
       var model = new ModelSite(member.site(), 1, 0.01, 1, world::now);
       Backlogs own = new Backlogs(overlay, new ModelEngine(model, host.loop()));
       overlay.calls().serve(Procedures.BUSY, own::heard);

@@ -71,7 +71,13 @@ class RoundsTest {
     int smaller = cells.members(0).size() < cells.members(1).size() ? 0 : 1;
     for (Member member : roster.members()) {
       Host host = world.addHost(member.site());
-      Overlay overlay = new Overlay(member.site(), host.loop(), host.transport(), () -> roster);
+      Overlay overlay =
+          new Overlay(
+              member.site(),
+              host.loop(),
+              host.transport(),
+              () -> roster,
+              ModelNotary.of(roster, member.site()));
       Notary notary = new ModelNotary(member.publicKey());
       if (cells.cellOf(member.id()) == smaller) {
         var model = new ModelSite(member.site(), 1, 0.01, 1, world::now);

@@ -11,6 +11,7 @@ import org.muster.core.query.Terms;
 import org.muster.core.roster.Directory;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
+import org.muster.testing.simulation.model.ModelNotary;
 import org.muster.testing.simulation.model.Shape;
 import org.muster.testing.simulation.world.Host;
 import org.muster.testing.simulation.world.World;
@@ -149,7 +150,13 @@ class MuteMemberTest {
     Host host = site.host();
     host.restart();
     Directory directory = new Directory(site.name(), pact.keys().roster());
-    new Overlay(site.name(), host.loop(), host.transport(), directory).start();
+    new Overlay(
+            site.name(),
+            host.loop(),
+            host.transport(),
+            directory,
+            ModelNotary.of(directory.get(), site.name()))
+        .start();
     pact.world().runFor(10_000);
   }
 }
