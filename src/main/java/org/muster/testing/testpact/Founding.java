@@ -121,6 +121,7 @@ public final class Founding {
         SeededPact.siteName(number),
         state,
         pidFile,
+        null,
         identity,
         new Links(listening(at.peer()), limit == 0 ? null : limit, contactAddresses(number)),
         new Api(listening(at.api()), Tokens.sha256(token(number)), null, null, true),
