@@ -50,6 +50,7 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [agreeing-with-postgres.md](agreeing-with-postgres.md), [unseen-questions.md](unseen-questions.md): what fuzzing and fresh questions found
 - [site-store.md](site-store.md): batches and snapshots
 - [long-history.md](long-history.md): what 50 GB at a site costs a question
+- [long-questions.md](long-questions.md): keeping long questions from holding up short ones, and stopping cancelled work
 - [engine.md](engine.md), [sharing-between-queries.md](sharing-between-queries.md), [merging-and-packing.md](merging-and-packing.md): the cost of a query at a site and at a custodian
 - [halving-the-engine.md](halving-the-engine.md): the same again, for the surge at 3,000 sites
 

@@ -30,6 +30,11 @@ public final class Interruption {
     ScopedValue.where(CURRENT, this).run(work);
   }
 
+  /** The same for work that has a result. */
+  public <T, X extends Throwable> T call(ScopedValue.CallableOp<T, X> work) throws X {
+    return ScopedValue.where(CURRENT, this).call(work);
+  }
+
   /**
    * Asks the work to stop. Native code may miss a request that comes just as it starts, so callers
    * repeat this until the work has ended.

@@ -10,9 +10,12 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
+import org.muster.core.plan.Plan;
 import org.muster.core.query.Outcome.Refusal;
+import org.muster.core.runtime.Interruption;
 import org.muster.data.sql.InvalidQueryException;
 import org.muster.data.sql.Planner;
 import org.muster.site.api.Questions;
@@ -43,8 +46,7 @@ final class PactQuestions {
     String sql = coverage.question().toString();
     try {
       List<ResultColumn> fields = new ArrayList<>();
-      new Planner()
-          .plan(sql, Instant.ofEpochMilli(settings.asOfMillis()))
+      plan(sql)
           .getColumnsList()
           .forEach(
               column ->
@@ -55,6 +57,28 @@ final class PactQuestions {
       return fields;
     } catch (InvalidQueryException problem) {
       throw invalid(problem, sql);
+    }
+  }
+
+  /** Plans on this connection's own thread, until it is cancelled or the deadline passes. */
+  private Plan plan(String sql) throws InvalidQueryException, SqlError {
+    Interruption interruption = new Interruption();
+    CompletableFuture<Void> planning = new CompletableFuture<>();
+    var _ =
+        planning
+            .orTimeout(settings.terms().getDeadlineMillis(), TimeUnit.MILLISECONDS)
+            .whenComplete((_, _) -> interruption.request());
+    underWay = planning;
+    try {
+      return interruption.call(
+          () -> new Planner().plan(sql, Instant.ofEpochMilli(settings.asOfMillis())));
+    } catch (CancellationException stopped) {
+      throw planning.isCancelled()
+          ? new SqlError(State.CANCELLED, "The question was cancelled.")
+          : new SqlError(
+              State.OVERLOADED, "This peer could not plan the question by its deadline.");
+    } finally {
+      planning.complete(null);
     }
   }
 
