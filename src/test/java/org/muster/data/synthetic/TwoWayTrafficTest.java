@@ -1,6 +1,5 @@
 package org.muster.data.synthetic;
 
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -9,6 +8,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -85,14 +85,16 @@ class TwoWayTrafficTest {
   void everyPlantedAttackShowsWithinAQuarterOfAnHour() {
     Set<AddressBlock> involved = new HashSet<>();
     LogDesign small = new LogDesign(7, 0.001, ORIGIN, 15, new LogDesign.TwoWay(0, 0));
-    small.site(1).scan(
-        new Batch(Table.FLOWS, 0, 90),
-        row -> {
-          if (((Conversation) row).isHostile()) {
-            involved.add(AddressBlock.around(row.source(), 32, 128));
-            involved.add(AddressBlock.around(row.source(), 24, 48));
-          }
-        });
+    small
+        .site(1)
+        .scan(
+            new Batch(Table.FLOWS, 0, 90),
+            row -> {
+              if (((Conversation) row).isHostile()) {
+                involved.add(AddressBlock.around(row.source(), 32, 128));
+                involved.add(AddressBlock.around(row.source(), 24, 48));
+              }
+            });
     for (PlantedAttack attack : PlantedAttack.values()) {
       int bits = attack == PlantedAttack.SUBNET_SCAN ? 24 : 32;
       assertThat(involved).as(attack.name()).contains(new AddressBlock(attack.outsider(), bits));
