@@ -76,6 +76,7 @@ public final class ProtocolStack {
     membership.start(() -> contacts.forEach(transport::greet));
     recovery.start();
     answers.start();
+    membership.whenReady(answers::catchUp);
   }
 
   /** A recovering site is ready too: it serves others, and its operator must be able to ask it. */

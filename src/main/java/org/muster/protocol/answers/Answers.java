@@ -29,12 +29,15 @@ public final class Answers {
   private final Keepers keepers;
   private final Shelves shelves;
   private final Repair repair;
+  private final CatchUp catchUp;
 
   public Answers(Overlay overlay, Disk disk) {
     this.overlay = overlay;
     this.keepers = new Keepers(overlay);
     this.shelves = new Shelves(overlay.loop(), disk);
-    this.repair = new Repair(overlay, keepers, shelves);
+    Pulls pulls = new Pulls(overlay, shelves);
+    this.repair = new Repair(overlay, keepers, shelves, pulls);
+    this.catchUp = new CatchUp(overlay, keepers, pulls);
     overlay.calls().serve(AnswerProcedures.KEEP, this::keep);
     overlay
         .calls()
@@ -48,8 +51,13 @@ public final class Answers {
     repair.start();
   }
 
+  /** Fetches the answers that this peer should hold. Call it once the roster has been learned. */
+  public void catchUp() {
+    catchUp.start();
+  }
+
   public boolean isCaughtUp() {
-    return repair.isCaughtUp();
+    return catchUp.isDone();
   }
 
   /** How many copies are on this peer's disk. */

@@ -1,9 +1,15 @@
 package org.muster.protocol.answers;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.MapMaker;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.muster.core.roster.Member;
+import org.muster.core.roster.Roster;
 import org.muster.protocol.overlay.Overlay;
 
 /**
@@ -18,6 +24,10 @@ final class Keepers {
   private static final int SAFE_COPIES = 12;
 
   private static final int SHELF_BITS = 12;
+
+  /** Ranking every shelf takes some tens of milliseconds, so the peers of a process share it. */
+  private static final Map<Roster, List<Set<String>>> REPLICA_SETS =
+      new MapMaker().weakKeys().makeMap();
 
   private final Overlay overlay;
 
@@ -39,6 +49,31 @@ final class Keepers {
     return Math.min(SAFE_COPIES, overlay.roster().members().size() / 2 + 1);
   }
 
+  /**
+   * How many of a shelf's other replicas a peer must hear from to be sure that one of them has each
+   * answer, even if the peer's own lost copy was among the {@link #safeCopies}.
+   */
+  int readQuorum() {
+    int replicas = Math.min(COPIES, overlay.roster().members().size());
+    return Math.min(replicas - 1, replicas - safeCopies() + 1);
+  }
+
+  /** The replicas of each shelf that this site is a replica of, without repetitions. */
+  List<Set<String>> replicaSetsOf(String site) {
+    return REPLICA_SETS
+        .computeIfAbsent(
+            overlay.roster(),
+            _ ->
+                IntStream.range(0, 1 << SHELF_BITS)
+                    .<Set<String>>mapToObj(shelf -> ImmutableSet.copyOf(nearest(shelf, COPIES)))
+                    .distinct()
+                    .toList())
+        .stream()
+        .filter(replicas -> replicas.contains(site))
+        .toList();
+  }
+
+  /** The first members in the shelf's order of rank. Nothing else decides where a copy belongs. */
   List<String> nearest(int shelf, int count) {
     return overlay.nearest(pointOf(shelf), count).stream().map(Member::site).toList();
   }

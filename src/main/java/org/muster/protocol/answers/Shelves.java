@@ -20,6 +20,8 @@ import java.util.function.Consumer;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.Loop;
+import org.muster.protocol.answers.wire.ListRequest;
+import org.muster.protocol.answers.wire.Listing;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,20 +76,29 @@ final class Shelves {
     return inventory.digests();
   }
 
-  /** The copies on those shelves. No further shelf is begun once there are enough. */
-  void list(List<Integer> shelves, int enough, Consumer<List<String>> done) {
-    List<Integer> filled = shelves.stream().distinct().filter(digests()::containsKey).toList();
+  /** Lists one page of the copies on the requested shelves, in the order of their locators. */
+  void list(ListRequest request, int pageSize, Consumer<Listing> done) {
+    String after = request.getAfter();
+    int firstShelf = AnswerCodec.isLocator(after) ? Keepers.shelfOf(after) : 0;
+    List<Integer> filled =
+        request.getShelvesList().stream()
+            .filter(digests().tailMap(firstShelf)::containsKey)
+            .distinct()
+            .sorted()
+            .toList();
     loop.offload(
-        () -> {
-          List<String> found = new ArrayList<>();
-          for (int shelf : filled) {
-            if (found.size() < enough) {
-              files.locators(shelf).ifPresent(found::addAll);
-            }
-          }
-          return found;
-        },
-        found -> done.accept(withoutDamaged(found)));
+        () ->
+            filled.stream()
+                .flatMap(shelf -> files.locators(shelf).orElse(List.of()).stream())
+                .filter(locator -> locator.compareTo(after) > 0)
+                .limit(pageSize)
+                .toList(),
+        page ->
+            done.accept(
+                Listing.newBuilder()
+                    .addAllLocators(withoutDamaged(page))
+                    .setResumeAfter(page.size() == pageSize ? page.getLast() : "")
+                    .build()));
   }
 
   /** Those of the copies that are not here, or are damaged. */

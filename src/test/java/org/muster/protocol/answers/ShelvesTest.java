@@ -14,6 +14,8 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.muster.core.runtime.Cancellable;
+import org.muster.protocol.answers.wire.ListRequest;
+import org.muster.protocol.answers.wire.Listing;
 import org.muster.testing.simulation.world.Host;
 import org.muster.testing.simulation.world.SimulatedDisk;
 import org.muster.testing.simulation.world.World;
@@ -74,7 +76,7 @@ class ShelvesTest {
     }
 
     List<String> lacking = world.await(1_000, done -> shelves.findLacking(all, done));
-    List<String> listed = world.await(1_000, done -> shelves.list(List.of(0, 1, 2), 1_000, done));
+    List<String> listed = listInPagesOf(40);
     assertThat(lacking).containsExactly(all.getFirst(), all.get(40), vanished, all.getLast());
     assertThat(listed).hasSize(146).doesNotContainAnyElementsOf(lacking);
     assertThat(shelves.size()).isEqualTo(146);
@@ -102,6 +104,17 @@ class ShelvesTest {
 
     await().until(() -> isCollected(name));
     assertThat(shelves.size()).isEqualTo(1);
+  }
+
+  private List<String> listInPagesOf(int size) {
+    List<String> listed = new ArrayList<>();
+    var request = ListRequest.newBuilder().addAllShelves(List.of(2, 0, 1));
+    do {
+      Listing page = world.await(1_000, done -> shelves.list(request.build(), size, done));
+      listed.addAll(page.getLocatorsList());
+      request.setAfter(page.getResumeAfter());
+    } while (!request.getAfter().isEmpty());
+    return listed;
   }
 
   private WeakReference<String> writeAndLetGo() {

@@ -134,8 +134,8 @@ class DeliberateBugsTest {
         Bug.of(
                 "lost copies are not repaired",
                 "progress",
-                "answers/Repair.java",
-                "sourceByWanted.put(locator, holder);",
+                "answers/Pulls.java",
+                "wanted.addAll(lacking);",
                 "")
             .under(Scenario.DURABILITY),
         Bug.of(
