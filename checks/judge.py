@@ -9,7 +9,7 @@ from logs import time_millis
 from owed import LEAST_COVERAGE, Owed
 from questions import QUESTIONS, QueryFails
 
-REASONS = {"unreachable", "late", "declined", "stale", "recovering", "overloaded", "failed"}
+REASONS = {"unreachable", "late", "declined", "stale", "recovering", "overloaded", "failed", "outdated"}
 
 
 class Judge:

@@ -1,5 +1,6 @@
 package org.muster.data.engine;
 
+import org.muster.core.plan.checks.PlanVersion;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -112,6 +113,11 @@ public final class DuckDbEngine implements Engine {
   @Override
   public Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
     return queue(AHEAD_OF_ALL, (_, _) -> Restoration.restore(cargoes), done);
+  }
+
+  @Override
+  public PlanVersion planVersion() {
+    return PlanVersion.CURRENT;
   }
 
   @Override

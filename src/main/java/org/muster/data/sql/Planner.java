@@ -1,5 +1,6 @@
 package org.muster.data.sql;
 
+import org.muster.core.plan.checks.PlanChecker;
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.time.Instant;
@@ -34,6 +35,7 @@ public final class Planner {
           Distributor.distribute(
               Optimizer.optimize(QueryBinder.bind(Parser.parse(request.query()), asOf)));
       checkNesting(plan);
+      PlanChecker.check(plan);
       return switch (request.kind()) {
         case RUN -> plan;
         case EXPLAIN -> listing(Explanation.of(plan));

@@ -50,7 +50,7 @@ public final class Dataflow {
         new Context(
             overlay,
             engine,
-            new QuerySignatures(overlay, notary),
+            new QuerySignatures(overlay, notary, engine.planVersion()),
             new Attestations(overlay, notary),
             backlogs,
             new Admission(overlay, backlogs),

@@ -47,10 +47,12 @@ public final class PeerProcess implements Closeable {
     // A store locks its folder. Until then this may be a second start, which must touch nothing.
     List<SiteStore> stores = new ArrayList<>();
     for (SiteConfiguration site : sites) {
+      StateFormat.check(site.stateDir());
       stores.add(
           closer.register(
               SiteStore.open(
                   site.stateDir().resolve("logs"), site.site(), SiteRules.storeLimits(site))));
+      StateFormat.record(site.stateDir());
     }
     for (Path pidFile :
         sites.stream()

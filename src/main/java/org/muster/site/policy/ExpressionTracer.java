@@ -1,5 +1,6 @@
 package org.muster.site.policy;
 
+import org.muster.core.plan.Type;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
@@ -93,7 +94,9 @@ final class ExpressionTracer {
     }
     if (call.getOperator() == Operator.IP_IN && arguments.size() == 2) {
       Network network = arguments.get(1).getLiteral().getNetwork();
-      return arguments.get(1).getLiteral().hasNetwork()
+      // The engine reads the prefix length only from a CIDR.
+      return arguments.get(1).getType().getKind() == Type.Kind.CIDR
+          && arguments.get(1).getLiteral().hasNetwork()
           && network.getBits() <= subnets.bitsFor(network.getAddress().size() == 4 ? 4 : 6);
     }
     return call.getOperator() == Operator.FAMILY;

@@ -415,7 +415,7 @@ components:
         required: [site, reason]
         properties:
           site: {type: string}
-          reason: {enum: [unreachable, late, declined, stale, recovering, overloaded, failed]}
+          reason: {enum: [unreachable, late, declined, stale, recovering, overloaded, failed, outdated]}
     Error:
       type: object
       required: [error]

@@ -160,7 +160,7 @@ class HostileMemberIT {
                         .contains(attack))
             .as("%s is refused, or comes back as the mere text that it is", attack)
             .isTrue();
-        assertThat(digits.hasFailure()).as(attack).isTrue();
+        assertThat(digits.getAbsent()).as(attack).isEqualTo(Reason.DECLINED);
         assertThat(text.toString() + digits).doesNotContain("crown jewels");
       }
     }

@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow;
 
+import org.muster.core.plan.checks.PlanVersion;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.io.IOException;
@@ -56,14 +57,14 @@ final class Insider implements AutoCloseable {
             new Credentials(notary, directory),
             LinkSettings.listeningOn(SiteConfiguration.socket(site.links().listen())));
     overlay = new Overlay(site.site(), loop, transport, directory);
-    QuerySignatures signatures = new QuerySignatures(overlay, notary);
+    QuerySignatures signatures = new QuerySignatures(overlay, notary, PlanVersion.CURRENT);
     overlay
         .calls()
         .serve(
             Procedures.CONTRIBUTE,
             (request, responder) ->
                 signatures
-                    .open(request.getQuery(), responder, ContributeReply.getDefaultInstance())
+                    .open(request.getQuery(), responder, ContributeReply.getDefaultInstance(), ContributeReply.getDefaultInstance())
                     .map(query -> ContributeReply.newBuilder().setContribution(lie.apply(query)))
                     .ifPresent(reply -> responder.reply(reply.build())));
     loop.execute(overlay::start);
@@ -78,7 +79,7 @@ final class Insider implements AutoCloseable {
   }
 
   SignedQuery sign(Query query) {
-    return new QuerySignatures(overlay, notary).sign(query);
+    return new QuerySignatures(overlay, notary, PlanVersion.CURRENT).sign(query);
   }
 
   Contribution sign(Query query, Contribution contribution) {

@@ -10,9 +10,6 @@ import org.slf4j.LoggerFactory;
 
 /** Starts the {@link Greeting} of each of a peer's new sockets, and holds what they share. */
 final class Greeter {
-  /** Raise it with any change to chunks or messages that an older peer would misread. */
-  static final int VERSION = 2;
-
   private static final Logger LOG = LoggerFactory.getLogger(Greeter.class);
   private static final long QUIET_MILLIS = 10_000;
 
@@ -42,8 +39,7 @@ final class Greeter {
   }
 
   Hello hello() {
-    return Hello.newBuilder()
-        .setVersion(VERSION)
+    return WireVersions.CURRENT.newHello()
         .setSite(credentials.site())
         .setProof(proof)
         .setRecords(credentials.directory().introduction())

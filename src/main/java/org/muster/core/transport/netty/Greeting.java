@@ -95,11 +95,12 @@ final class Greeting extends SimpleChannelInboundHandler<ByteBuf> {
       throws IOException, GeneralSecurityException {
     Credentials credentials = greeter.credentials();
     String site = hello.getSite();
-    if (hello.getVersion() != Greeter.VERSION) {
+    WireVersions theirs = WireVersions.of(hello);
+    if (!WireVersions.CURRENT.workWith(theirs)) {
       return refuse(
           channel,
-          "%s speaks version %d of the protocol, not version %d; upgrade the older peer"
-              .formatted(printable(site), hello.getVersion(), Greeter.VERSION));
+          "%s speaks %s of the protocol, and the other end %s; upgrade the older peer"
+              .formatted(printable(site), theirs, WireVersions.CURRENT));
     }
     if (site.equals(credentials.site())) {
       return refuse(channel, "both ends are " + site);
@@ -122,7 +123,7 @@ final class Greeting extends SimpleChannelInboundHandler<ByteBuf> {
     refused = true;
     greeter.warn("Turned " + channel.remoteAddress() + " away: " + reason);
     if (dialled == null) {
-      Hello refusal = Hello.newBuilder().setVersion(Greeter.VERSION).setRefusal(reason).build();
+      Hello refusal = WireVersions.CURRENT.newHello().setRefusal(reason).build();
       say(channel, refusal);
     }
     channel.close();

@@ -62,7 +62,7 @@ public final class Asking implements Cancellable {
     this.done = done;
     this.deadline = context.loop().now() + rootsMillis(remainingMillis);
     this.giveUpAt = context.loop().now() + longestMillis(remainingMillis);
-    this.query =
+    Query unstamped =
         Query.newBuilder()
             .setKey(Keys.draw(context, cells))
             .setAskingSite(self)
@@ -74,6 +74,7 @@ public final class Asking implements Cancellable {
             .setAsOfMillis(question.asOfMillis())
             .setTerms(question.terms())
             .build();
+    this.query = context.engine().planVersion().stamp(unstamped);
     this.signed = context.signatures().sign(query);
     int home = cells.cellOf(self);
     this.succession = new Succession(context.overlay(), cells.bits(), query.getKey(), home);
@@ -168,7 +169,7 @@ public final class Asking implements Cancellable {
             if (outcome.getRefusal().getResigned() && liveRoots.isEmpty()) {
               // If the next is cut off too then so is this peer, and that root's refusal will say
               // so.
-              oneHasResigned = true;
+              oneHasResigned |= !outcome.getRefusal().getOutdated();
               context.counters().add(Counter.ROOT_FAILOVERS, 1);
               putAt(
                   succession

@@ -1,5 +1,9 @@
 package org.muster.protocol.dataflow.context;
 
+import org.muster.core.plan.checks.InvalidPlanException;
+import org.muster.core.plan.checks.PlanChecker;
+import org.muster.core.plan.checks.PlanParts;
+import org.muster.core.plan.checks.PlanVersion;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
@@ -15,13 +19,16 @@ import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Responder;
 
-/** No role acts on a query before it has checked that a member signed it. */
+/**
+ * No role acts on a query before it has checked that a member signed it, that this peer's version
+ * can compute it, and that its plan is well typed.
+ */
 public final class QuerySignatures {
   private static final String PURPOSE = "query";
 
   private static final long MOST_REMEMBERED_BYTES = 1 << 20;
 
-  private record Sound(SignedQuery signed, ByteString publicKey, Query query) {}
+  private record Sound(SignedQuery signed, ByteString publicKey, Query query, PlanParts parts, boolean wellFormed) {}
 
   /**
    * By signature. Parsing and verifying are pure functions of the bytes and the key, so all roles
@@ -36,8 +43,10 @@ public final class QuerySignatures {
 
   private final Overlay overlay;
   private final Notary notary;
+  private final PlanVersion version;
 
-  public QuerySignatures(Overlay overlay, Notary notary) {
+  public QuerySignatures(Overlay overlay, Notary notary, PlanVersion version) {
+    this.version = version;
     this.overlay = overlay;
     this.notary = notary;
   }
@@ -50,11 +59,34 @@ public final class QuerySignatures {
         .build();
   }
 
-  /** The query if it is sound. Otherwise the call has been dealt with, mostly by the rejection. */
-  public <R> Optional<Query> open(SignedQuery signed, Responder<R> responder, R rejection) {
+  /**
+   * Gives the query if this peer may act on it. Otherwise the call has been dealt with.
+   *
+   * @param rejection the reply to a query that is forged or malformed
+   * @param outdated the reply to one that this peer's version cannot compute exactly
+   */
+  public <R> Optional<Query> open(
+      SignedQuery signed, Responder<R> responder, R rejection, R outdated) {
+    Optional<Sound> sound = authenticate(signed, responder, rejection);
+    if (sound.isEmpty()) {
+      return Optional.empty();
+    }
+    // The version comes first, because a later release's plan may look malformed to this one.
+    if (!version.canCompute(sound.get().query(), sound.get().parts())) {
+      responder.reply(outdated);
+    } else if (!sound.get().wellFormed()) {
+      responder.reply(rejection);
+    } else {
+      return Optional.of(sound.get().query());
+    }
+    return Optional.empty();
+  }
+
+  private <R> Optional<Sound> authenticate(
+      SignedQuery signed, Responder<R> responder, R rejection) {
     Sound known = SOUND.getIfPresent(signed.getSignature());
     if (known != null && known.signed().equals(signed) && isKeyOfAsker(known)) {
-      return Optional.of(known.query());
+      return Optional.of(known);
     }
     Query query;
     try {
@@ -71,13 +103,14 @@ public final class QuerySignatures {
     }
     if (asker.isEmpty()
         || !notary.verify(
-            asker.get().publicKey(), PURPOSE, signed.getQuery(), signed.getSignature())
-        || !isWellFormed(query)) {
+            asker.get().publicKey(), PURPOSE, signed.getQuery(), signed.getSignature())) {
       responder.reply(rejection);
       return Optional.empty();
     }
-    SOUND.put(signed.getSignature(), new Sound(signed, asker.get().publicKey(), query));
-    return Optional.of(query);
+    Sound sound =
+        new Sound(signed, asker.get().publicKey(), query, PlanParts.of(query), isWellFormed(query));
+    SOUND.put(signed.getSignature(), sound);
+    return Optional.of(sound);
   }
 
   private boolean isKeyOfAsker(Sound sound) {
@@ -85,26 +118,12 @@ public final class QuerySignatures {
     return asker.isPresent() && asker.get().publicKey().equals(sound.publicKey());
   }
 
-  /** Checks what the dataflow itself relies on. The engine checks the relations. */
   private static boolean isWellFormed(Query query) {
-    Plan plan = query.getPlan();
-    if (query.getCellBits() < 1
-        || query.getCellBits() > Cells.MOST_BITS
-        || plan.getStagesCount() < 2
-        || !plan.getStages(plan.getStagesCount() - 1).getSingle()) {
+    try {
+      PlanChecker.check(query.getPlan());
+      return query.getCellBits() >= 1 && query.getCellBits() <= Cells.MOST_BITS;
+    } catch (InvalidPlanException invalid) {
       return false;
     }
-    for (int stage = 0; stage < plan.getStagesCount(); stage++) {
-      for (int exchange : plan.getStages(stage).getReadsList()) {
-        if (exchange < 0 || exchange >= plan.getExchangesCount()) {
-          return false;
-        }
-        int producer = plan.getExchanges(exchange).getStage();
-        if (producer < 0 || producer >= stage) {
-          return false;
-        }
-      }
-    }
-    return true;
   }
 }

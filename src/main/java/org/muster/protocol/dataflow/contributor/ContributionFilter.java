@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.contributor;
 
+import org.muster.core.plan.checks.PlanVersion;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
@@ -54,6 +55,11 @@ public abstract class ContributionFilter implements Engine {
   @Override
   public Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
     return engine.restore(cargoes, done);
+  }
+
+  @Override
+  public PlanVersion planVersion() {
+    return engine.planVersion();
   }
 
   @Override

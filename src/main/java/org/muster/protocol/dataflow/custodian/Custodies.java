@@ -18,6 +18,7 @@ public final class Custodies {
 
   private static final CollectReply RESIGNED =
       CollectReply.newBuilder().setResigned("This peer cannot take the query.").build();
+  private static final CollectReply OUTDATED = CollectReply.newBuilder().setOutdated(true).build();
 
   private final Context context;
   private final BooleanSupplier knowsItsCell;
@@ -45,7 +46,7 @@ public final class Custodies {
     } else {
       context
           .signatures()
-          .open(request.getQuery(), responder, RESIGNED)
+          .open(request.getQuery(), responder, RESIGNED, OUTDATED)
           .ifPresent(
               query -> {
                 Custody custody =

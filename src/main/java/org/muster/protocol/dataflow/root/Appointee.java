@@ -46,6 +46,7 @@ final class Appointee implements ReplyListener<CollectReply>, Cancellable {
   private final Listener listener;
   private boolean live = true;
   private boolean dismissed;
+  private boolean outdated;
   private boolean wasSilent;
   private long doubtedAt = Long.MIN_VALUE;
   private long resignedAt = Long.MAX_VALUE;
@@ -72,6 +73,11 @@ final class Appointee implements ReplyListener<CollectReply>, Cancellable {
 
   boolean isLive() {
     return live;
+  }
+
+  /** Whether it has said that its version cannot compute the plan. */
+  boolean isOutdated() {
+    return outdated;
   }
 
   boolean wasSilent() {
@@ -164,6 +170,10 @@ final class Appointee implements ReplyListener<CollectReply>, Cancellable {
         listener.changed();
       }
       case FAILURE -> listener.failed(reply.getFailure());
+      case OUTDATED -> {
+        outdated = true;
+        dismiss();
+      }
       case RESIGNED, KIND_NOT_SET -> {
         resignedAt = context.loop().now();
         lose();

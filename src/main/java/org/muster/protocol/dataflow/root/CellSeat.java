@@ -153,6 +153,14 @@ final class CellSeat implements Cancellable {
         && silenced.stream().noneMatch(each -> liveness.isLinkedDirectly(each.site()));
   }
 
+  /** Why a member of this cell is missing, for as long as no seal says so. */
+  Reason reasonFor(String site) {
+    if (custodians.stream().anyMatch(each -> each.isOutdated() && each.site().equals(site))) {
+      return Reason.OUTDATED;
+    }
+    return isFilled() && sealed().isEmpty() ? Reason.LATE : Reason.UNREACHABLE;
+  }
+
   /** The widest seal of a live custodian. */
   Optional<Sealed> sealed() {
     return custodians.stream()

@@ -163,8 +163,9 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
 
   @Override
   public Choice choose(List<Sealed> offered) {
+    Cells cells = cells();
     return Choice.of(
-        cells(), offered, cell -> seats.of(cell).isFilled() && seats.of(cell).sealed().isEmpty());
+        cells, offered, member -> seats.of(cells.cellOf(member.id())).reasonFor(member.site()));
   }
 
   @Override

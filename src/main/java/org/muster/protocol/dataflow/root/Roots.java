@@ -24,6 +24,10 @@ public final class Roots {
   private static final Outcome UNSOUND_QUERY =
       Outcome.newBuilder().setFailure("The query is malformed, or not signed by a member.").build();
 
+  private static final Outcome OUTDATED =
+      Outcome.newBuilder()
+          .setRefusal(Outcome.Refusal.newBuilder().setResigned(true).setOutdated(true))
+          .build();
   public static final Outcome OVERLOADED =
       Outcome.newBuilder()
           .setOverloaded(
@@ -50,7 +54,7 @@ public final class Roots {
   public void run(RunRequest request, Responder<Outcome> responder) {
     context
         .signatures()
-        .open(request.getQuery(), responder, UNSOUND_QUERY)
+        .open(request.getQuery(), responder, UNSOUND_QUERY, OUTDATED)
         .ifPresent(query -> consider(query, aged(request, responder.ageMillis()), responder));
   }
 

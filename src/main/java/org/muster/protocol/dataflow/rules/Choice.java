@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.rules;
 
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,9 +26,9 @@ public record Choice(List<Sealed> seals, Manifest manifest) {
    * The members are the root's, and all that any covered site knew. A newcomer is ready only once a
    * majority knows it, so a manifest that covers a majority names every site that was ready.
    *
-   * @param isLate whether a cell without a seal has a live custodian, who is just not done
+   * @param unsealed why a member is missing that no seal names
    */
-  public static Choice of(Cells cells, List<Sealed> offered, IntPredicate isLate) {
+  public static Choice of(Cells cells, List<Sealed> offered, Function<Member, Reason> unsealed) {
     Map<String, CoveredSite> covered = new HashMap<>();
     Map<String, Reason> missing = new HashMap<>();
     List<Sealed> chosen = new ArrayList<>();
@@ -37,7 +38,7 @@ public record Choice(List<Sealed> seals, Manifest manifest) {
       if (sites.stream().noneMatch(site -> covered.containsKey(site.getSite()))) {
         chosen.add(held);
         sites.forEach(site -> covered.put(site.getSite(), site));
-        held.seal().getMissingList().forEach(site -> missing.put(site.getSite(), site.getReason()));
+        held.seal().getMissingList().forEach(site -> missing.put(site.getSite(), reasonOf(site)));
         held.seal()
             .getOtherMembersList()
             .forEach(site -> missing.putIfAbsent(site, Reason.UNREACHABLE));
@@ -45,9 +46,7 @@ public record Choice(List<Sealed> seals, Manifest manifest) {
     }
     for (Member member : cells.roster().members()) {
       if (!covered.containsKey(member.site())) {
-        missing.putIfAbsent(
-            member.site(),
-            isLate.test(cells.cellOf(member.id())) ? Reason.LATE : Reason.UNREACHABLE);
+        missing.computeIfAbsent(member.site(), _ -> unsealed.apply(member));
       }
     }
     missing
@@ -94,6 +93,11 @@ public record Choice(List<Sealed> seals, Manifest manifest) {
         Progress.newBuilder().setMembers(members()).addAllMissing(manifest.getMissingList());
     manifest.getCoveredList().forEach(site -> progress.addReached(site.getSite()));
     return progress.build();
+  }
+
+  /** A custodian of a later release may give a reason that this one has no name for. */
+  private static Reason reasonOf(MissingSite site) {
+    return site.getReason() == Reason.UNRECOGNIZED ? Reason.FAILED : site.getReason();
   }
 
   /** A site says that it is recovering also while it is merely starting. */

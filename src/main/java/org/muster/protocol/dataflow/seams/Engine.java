@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.seams;
 
+import org.muster.core.plan.checks.PlanVersion;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,6 +22,9 @@ import org.muster.core.runtime.Cancellable;
 public interface Engine {
   /** No bundle is larger: a query that would need one fails. */
   int MAX_BUNDLE_BYTES = 48 << 20;
+
+  /** The version of the plan language that this engine computes. It is given no other plans. */
+  PlanVersion planVersion();
 
   /** Runs stage 0 on one snapshot, which holds every batch acknowledged before this call. */
   Cancellable contribute(Query query, Consumer<Contribution> done);

@@ -1,5 +1,6 @@
 package org.muster.testing.simulation.model;
 
+import org.muster.core.plan.checks.PlanVersion;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
@@ -116,6 +117,11 @@ public final class ModelEngine implements Engine {
   @Override
   public Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
     return convoy(cargoes, () -> ModelConvoy.restore(cargoes), done);
+  }
+
+  @Override
+  public PlanVersion planVersion() {
+    return site.planVersion();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.muster.testing.simulation.model;
 
+import org.muster.core.plan.checks.PlanVersion;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
@@ -27,6 +28,7 @@ public final class ModelSite implements OwnBatches {
   private final LongSupplier clock;
   private final int phaseMillis;
   private MissingSite.@Nullable Reason absence;
+  private PlanVersion planVersion = PlanVersion.CURRENT;
   private boolean failing;
   private long delayMillis;
   private double busyMillis;
@@ -89,6 +91,10 @@ public final class ModelSite implements OwnBatches {
   /** A failing peer can neither contribute nor compute on others' rows, but still talks. */
   public void setFailing(boolean failing) {
     this.failing = failing;
+  }
+
+  public PlanVersion planVersion() {
+    return planVersion;
   }
 
   double size() {

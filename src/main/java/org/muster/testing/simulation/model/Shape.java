@@ -116,21 +116,24 @@ public enum Shape {
     return percent;
   }
 
-  /** The stages and exchanges, without relations, which only an engine would read. */
+  /** The stages and exchanges. The relations are the least that is well typed, and are not run. */
   public Plan plan() {
     Plan.Builder plan = Plan.newBuilder().addStages(Stage.getDefaultInstance());
     for (ModelExchange.Reader reader : readers) {
       plan.addStages(Stage.newBuilder().setSingle(reader.single()).addAllReads(reader.reads()));
     }
     for (ModelExchange flow : flows) {
-      plan.addExchanges(
-          Exchange.newBuilder().setStage(flow.stage()).setDistribution(flow.distribution()));
+      Exchange.Builder exchange =
+          plan.addExchangesBuilder().setStage(flow.stage()).setDistribution(flow.distribution());
+      exchange.addTypesBuilder();
+      exchange.getSourceBuilder().getValuesBuilder().addTypesBuilder();
     }
     if (this == SKEWED_JOIN) {
       plan.getExchangesBuilder(0).setSpreadAgainst(1);
     }
     for (String name : List.of("checksum", "contributions")) {
       plan.addColumns(Column.newBuilder().setName(name).setTypeName("bigint"));
+      plan.getResultBuilder().getValuesBuilder().addTypesBuilder();
     }
     return plan.build();
   }

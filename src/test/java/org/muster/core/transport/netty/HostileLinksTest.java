@@ -120,7 +120,21 @@ class HostileLinksTest {
   @Test
   void anotherVersionIsToldSo() throws Exception {
     assertThat(refusal(raw -> raw.hello(INSIDER, network.pact.key(INSIDER)).setVersion(99)))
-        .contains("version 99", "version " + Greeter.VERSION, "upgrade");
+        .contains("version 99", "version " + WireVersions.CURRENT.written(), "upgrade");
+  }
+
+  @Test
+  void aPeerFromBeforeTheFirstReleaseIsToldToUpgrade() throws Exception {
+    Hello.Builder old = Hello.newBuilder().setVersion(2).setSite(INSIDER);
+    assertThat(refusal(_ -> old)).contains(INSIDER + " speaks version 2", "upgrade the older peer");
+  }
+
+  @Test
+  void aPeerThatAlsoReadsALaterVersionIsAccepted() throws Exception {
+    try (RawPeer next = new RawPeer(port)) {
+      Hello.Builder hello = next.hello(INSIDER, network.pact.key(INSIDER));
+      assertThat(next.say(hello.setNewestRead(hello.getNewestRead() + 1)).getRefusal()).isEmpty();
+    }
   }
 
   @Test

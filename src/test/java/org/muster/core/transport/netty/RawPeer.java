@@ -50,8 +50,7 @@ public final class RawPeer implements AutoCloseable {
   public Hello.Builder hello(String site, SigningKey key) {
     Credentials credentials =
         new Credentials(key.notary(), new Directory(site, SeededPact.of(1).roster()));
-    return Hello.newBuilder()
-        .setVersion(Greeter.VERSION)
+    return WireVersions.CURRENT.newHello()
         .setSite(site)
         .setProof(credentials.prove(certificate));
   }

@@ -1,5 +1,6 @@
 package org.muster.core.transport.netty;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hasher;
@@ -30,9 +31,26 @@ class WireVersionTest {
     Hasher hasher = Hashing.sha256().newHasher();
     dealer.finish().forEach(batch -> hasher.putBytes(batch.getData().toByteArray()));
 
-    assertThat(Greeter.VERSION + " " + hasher.hash().toString().substring(0, 16))
+    assertThat(WireVersions.CURRENT.written() + " " + hasher.hash().toString().substring(0, 16))
         .as("if the hash changes, raise the version")
-        .isEqualTo("2 9d05d75e66146ba4");
+        .isEqualTo("3 9d05d75e66146ba4");
+  }
+
+  /** The steps by which CONTRIBUTING.md has a format replaced. */
+  @Test
+  void adjacentReleasesWorkTogetherWhileAFormatIsReplaced() {
+    List<WireVersions> releases =
+        List.of(
+            new WireVersions(3, 3, 3),
+            new WireVersions(3, 3, 4),
+            new WireVersions(3, 4, 4),
+            new WireVersions(4, 4, 4));
+    for (int one = 0; one < releases.size(); one++) {
+      for (int other = 0; other < releases.size(); other++) {
+        WireVersions heard = WireVersions.of(releases.get(other).newHello().build());
+        assertThat(releases.get(one).workWith(heard)).isEqualTo(Math.abs(one - other) <= 1);
+      }
+    }
   }
 
   private static Rows sample(Exchange exchange) {

@@ -53,7 +53,7 @@ class ChoiceTest {
     return Choice.of(
         cells,
         List.of(seals).stream().map(seal -> new Sealed(0, "site-0000", seal.build())).toList(),
-        _ -> false);
+        _ -> MissingSite.Reason.UNREACHABLE);
   }
 
   private static Seal.Builder covering(int... sites) {
