@@ -1,11 +1,11 @@
 package org.muster.data.engine;
 
-import org.muster.core.plan.checks.PlanVersion;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Consumer;
+import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Cargo;

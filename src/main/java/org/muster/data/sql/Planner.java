@@ -1,11 +1,11 @@
 package org.muster.data.sql;
 
-import org.muster.core.plan.checks.PlanChecker;
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import org.muster.core.plan.Plan;
+import org.muster.core.plan.checks.PlanChecker;
 import org.muster.data.sql.bind.Listings;
 import org.muster.data.sql.bind.QueryBinder;
 import org.muster.data.sql.distribute.Distributor;

@@ -1,6 +1,5 @@
 package org.muster.site.policy;
 
-import org.muster.core.plan.Type;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
@@ -10,6 +9,7 @@ import org.muster.core.plan.Call;
 import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Network;
+import org.muster.core.plan.Type;
 
 /**
  * Works out an expression's {@link Lineage}, and declines one that uses a column more finely than

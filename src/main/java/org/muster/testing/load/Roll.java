@@ -14,7 +14,14 @@ import org.muster.data.synthetic.LogDesign;
 public final class Roll {
   private static final ImmutableSet<String> REASONS =
       ImmutableSet.of(
-          "unreachable", "late", "declined", "stale", "recovering", "overloaded", "failed", "outdated");
+          "unreachable",
+          "late",
+          "declined",
+          "stale",
+          "recovering",
+          "overloaded",
+          "failed",
+          "outdated");
 
   private final int members;
   private final BitSet covered = new BitSet();

@@ -1,6 +1,5 @@
 package org.muster.protocol.dataflow;
 
-import org.muster.core.plan.checks.PlanVersion;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.muster.core.identity.Notary;
 import org.muster.core.identity.SigningKey;
+import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Query;
 import org.muster.core.roster.Charter;
@@ -64,7 +64,11 @@ final class Insider implements AutoCloseable {
             Procedures.CONTRIBUTE,
             (request, responder) ->
                 signatures
-                    .open(request.getQuery(), responder, ContributeReply.getDefaultInstance(), ContributeReply.getDefaultInstance())
+                    .open(
+                        request.getQuery(),
+                        responder,
+                        ContributeReply.getDefaultInstance(),
+                        ContributeReply.getDefaultInstance())
                     .map(query -> ContributeReply.newBuilder().setContribution(lie.apply(query)))
                     .ifPresent(reply -> responder.reply(reply.build())));
     loop.execute(overlay::start);

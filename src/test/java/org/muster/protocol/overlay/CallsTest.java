@@ -99,6 +99,33 @@ class CallsTest {
   }
 
   @Test
+  void aCalleeThatLacksTheProcedureCountsAsSilentUntilItIsUpgraded() {
+    host(callee).crash();
+    host(callee).restart();
+    new Overlay(callee, host(callee).loop(), host(callee).transport(), () -> roster).start();
+    world.runFor(10_000);
+    call(10);
+    world.runFor(1_000);
+    assertThat(events).containsExactly("silent");
+    world.runFor(30_000);
+    assertThat(overlay(caller).liveness().suspects(callee)).isFalse();
+    host(callee).crash();
+    host(callee).restart();
+    start(callee);
+    world.runFor(20_000);
+    assertThat(events).endsWith("replied");
+  }
+
+  @Test
+  void aFrameOfALaterReleaseIsIgnored() throws Exception {
+    Frame unknown = Frame.parseFrom(ByteString.fromHex("c03e01"));
+    host(caller).transport().send(callee, unknown, 0, () -> {});
+    call(10);
+    world.runFor(1_000);
+    assertThat(events).containsExactly("replied");
+  }
+
+  @Test
   void aCallThatIsPutAgainSaysHowOldItIs() {
     host(callee).crash();
     call(10);

@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.muster.core.identity.Notary;
+import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
+import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Cargo;
@@ -94,6 +96,12 @@ public final class TamperedPact {
     plan.addStagesBuilder().addReads(1).setSingle(true);
     plan.addExchangesBuilder().addKeys(0);
     plan.addExchangesBuilder().setStage(1);
+    for (Exchange.Builder exchange : plan.getExchangesBuilderList()) {
+      exchange.addTypesBuilder();
+      exchange.getSourceBuilder().getValuesBuilder().addTypesBuilder();
+    }
+    plan.getResultBuilder().setReceive(1);
+    plan.addColumnsBuilder();
     Terms terms = Terms.newBuilder().setMinCoverage(0.5).setDeadlineMillis(3_000).build();
     return new PlannedQuestion("SELECT 1", plan.build(), 0, terms, "analyst");
   }
@@ -182,6 +190,11 @@ public final class TamperedPact {
     @Override
     public Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
       return give(cargoes.stream().map(Cargo::getBatch).toList(), done);
+    }
+
+    @Override
+    public PlanVersion planVersion() {
+      return PlanVersion.CURRENT;
     }
 
     @Override

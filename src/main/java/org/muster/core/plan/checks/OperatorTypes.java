@@ -44,13 +44,7 @@ final class OperatorTypes {
     return switch (operator) {
       case AND, OR -> result == Kind.BOOLEAN && allAre(Kind.BOOLEAN);
       case NOT -> are(BOOLEAN, BOOLEAN);
-      case EQUAL,
-          NOT_EQUAL,
-          LESS,
-          LESS_OR_EQUAL,
-          GREATER,
-          GREATER_OR_EQUAL,
-          IS_NOT_DISTINCT_FROM ->
+      case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, IS_NOT_DISTINCT_FROM ->
           are(BOOLEAN, ANY, ANY) && allAre(arguments.getFirst());
       case IS_NULL -> are(BOOLEAN, ANY);
       case IN -> result == Kind.BOOLEAN && arguments.size() > 1 && allAre(arguments.getFirst());
@@ -60,7 +54,8 @@ final class OperatorTypes {
       case ADD -> isArithmetic() || are(INSTANT, INSTANT, INTERVAL);
       case SUBTRACT ->
           isArithmetic() || are(INSTANT, INSTANT, INTERVAL) || are(INTERVAL, INSTANT, INSTANT);
-      case MULTIPLY, DIVIDE, MODULO, POWER -> are(NUMBER, NUMBER, NUMBER);
+      case MULTIPLY -> are(NUMBER, NUMBER, NUMBER) || are(INTERVAL, INTERVAL, WHOLE);
+      case DIVIDE, MODULO, POWER -> are(NUMBER, NUMBER, NUMBER);
       case NEGATE, ABS -> are(NUMBER, NUMBER) || are(INTERVAL, INTERVAL);
       case SUBNET -> are(CIDR, ADDRESS, WHOLE, WHOLE);
       case IP_IN -> are(BOOLEAN, ADDRESS, CIDR);

@@ -39,7 +39,8 @@ final class Greeter {
   }
 
   Hello hello() {
-    return WireVersions.CURRENT.newHello()
+    return WireVersions.CURRENT
+        .newHello()
         .setSite(credentials.site())
         .setProof(proof)
         .setRecords(credentials.directory().introduction())

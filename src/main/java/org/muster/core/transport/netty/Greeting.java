@@ -123,7 +123,8 @@ final class Greeting extends SimpleChannelInboundHandler<ByteBuf> {
     refused = true;
     greeter.warn("Turned " + channel.remoteAddress() + " away: " + reason);
     if (dialled == null) {
-      Hello refusal = WireVersions.CURRENT.newHello().setRefusal(reason).build();
+      Hello refusal =
+          Hello.newBuilder().setVersion(WireVersions.CURRENT.written()).setRefusal(reason).build();
       say(channel, refusal);
     }
     channel.close();

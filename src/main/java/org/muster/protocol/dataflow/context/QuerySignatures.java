@@ -1,16 +1,15 @@
 package org.muster.protocol.dataflow.context;
 
-import org.muster.core.plan.checks.InvalidPlanException;
-import org.muster.core.plan.checks.PlanChecker;
-import org.muster.core.plan.checks.PlanParts;
-import org.muster.core.plan.checks.PlanVersion;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Optional;
 import org.muster.core.identity.Notary;
-import org.muster.core.plan.Plan;
+import org.muster.core.plan.checks.InvalidPlanException;
+import org.muster.core.plan.checks.PlanChecker;
+import org.muster.core.plan.checks.PlanParts;
+import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Query;
 import org.muster.core.roster.Member;
 import org.muster.core.transport.Messages;
@@ -28,7 +27,8 @@ public final class QuerySignatures {
 
   private static final long MOST_REMEMBERED_BYTES = 1 << 20;
 
-  private record Sound(SignedQuery signed, ByteString publicKey, Query query, PlanParts parts, boolean wellFormed) {}
+  private record Sound(
+      SignedQuery signed, ByteString publicKey, Query query, PlanParts parts, boolean wellFormed) {}
 
   /**
    * By signature. Parsing and verifying are pure functions of the bytes and the key, so all roles

@@ -1,9 +1,9 @@
 package org.muster.protocol.dataflow.contributor;
 
-import org.muster.core.plan.checks.PlanVersion;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
+import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Cargo;

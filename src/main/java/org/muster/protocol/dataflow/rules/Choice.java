@@ -1,6 +1,5 @@
 package org.muster.protocol.dataflow.rules;
 
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -8,7 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Manifest;

@@ -1,12 +1,12 @@
 package org.muster.testing.simulation.model;
 
-import org.muster.core.plan.checks.PlanVersion;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
 import org.muster.protocol.recovery.OwnBatches;

@@ -50,9 +50,7 @@ public final class RawPeer implements AutoCloseable {
   public Hello.Builder hello(String site, SigningKey key) {
     Credentials credentials =
         new Credentials(key.notary(), new Directory(site, SeededPact.of(1).roster()));
-    return WireVersions.CURRENT.newHello()
-        .setSite(site)
-        .setProof(credentials.prove(certificate));
+    return WireVersions.CURRENT.newHello().setSite(site).setProof(credentials.prove(certificate));
   }
 
   /** Gives the peer's reply. */

@@ -1,10 +1,10 @@
 package org.muster.core.transport.netty;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.muster.core.plan.Exchange;

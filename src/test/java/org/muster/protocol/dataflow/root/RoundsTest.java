@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.muster.core.identity.Notary;
+import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Query;
@@ -120,8 +121,12 @@ class RoundsTest {
       if (calls.isEmpty()) {
         appointed.add(this);
         query =
-            new QuerySignatures(overlay, notary)
-                .open(request.getQuery(), responder, CollectReply.getDefaultInstance())
+            new QuerySignatures(overlay, notary, PlanVersion.CURRENT)
+                .open(
+                    request.getQuery(),
+                    responder,
+                    CollectReply.getDefaultInstance(),
+                    CollectReply.getDefaultInstance())
                 .orElseThrow();
       }
       calls.add(responder);
