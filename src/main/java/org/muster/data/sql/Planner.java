@@ -35,12 +35,15 @@ public final class Planner {
           Distributor.distribute(
               Optimizer.optimize(QueryBinder.bind(Parser.parse(request.query()), asOf)));
       checkNesting(plan);
-      PlanChecker.check(plan);
-      return switch (request.kind()) {
-        case RUN -> plan;
-        case EXPLAIN -> listing(Explanation.of(plan));
-        case EXPLAIN_ANALYZE -> Explanation.analyzing(plan);
-      };
+      Plan requested =
+          switch (request.kind()) {
+            case RUN -> plan;
+            case EXPLAIN -> listing(Explanation.of(plan));
+            case EXPLAIN_ANALYZE -> Explanation.analyzing(plan);
+          };
+      // Every peer will check it too, but could tell the analyst only that it is malformed.
+      PlanChecker.check(requested);
+      return requested;
     } catch (Rejection rejection) {
       throw invalid(sql, rejection);
     } catch (StackOverflowError e) {

@@ -150,7 +150,6 @@ public final class Calls {
         case REPLY -> withCallsTo(site, calls -> calls.replied(frame.getReply()));
         case PROBE_REPLY ->
             withCallsTo(site, calls -> calls.unknown(frame.getProbeReply().getUnknownCallsList()));
-        case UNSUPPORTED -> withCallsTo(site, calls -> calls.unsupported(frame.getUnsupported()));
         case DOUBT, HEALED, TO_RELAY, FROM_RELAY, KIND_NOT_SET -> {}
       }
     }

@@ -51,9 +51,6 @@ final class IncomingCalls {
     Key key = new Key(route.site(), request.getCall());
     if (service != null && calls.get(key) == null && calls.size() < MOST_CALLS) {
       run(service, key, route, request);
-    } else if (service == null && key.number() != Calls.NOTICE) {
-      Frame unsupported = Frame.newBuilder().setUnsupported(key.number()).build();
-      links.sendBy(route, unsupported, Transport.URGENT, Router.IGNORE);
     }
   }
 

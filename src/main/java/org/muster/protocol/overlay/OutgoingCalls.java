@@ -61,17 +61,6 @@ final class OutgoingCalls {
     }
   }
 
-  /**
-   * The callee lacks the procedure, so the caller should go on as if it were silent. The call stays
-   * open, and is put again at each renewal, because the callee may be upgraded meanwhile.
-   */
-  void unsupported(long number) {
-    Call<?> call = calls.get(number);
-    if (call != null) {
-      call.setSilent(true);
-    }
-  }
-
   /** The request or its reply was lost, or the callee has restarted. */
   void unknown(List<Long> numbers) {
     boolean lost = false;

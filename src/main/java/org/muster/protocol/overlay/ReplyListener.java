@@ -7,10 +7,7 @@ public interface ReplyListener<R> {
   /** A closely watched callee is slow to show that it is alive. Soon it may be suspected. */
   default void overdue() {}
 
-  /**
-   * The callee is suspected, perhaps since before the call, or its release lacks the procedure. The
-   * call stays open.
-   */
+  /** The callee is suspected, perhaps since before the call. The call stays open. */
   default void silent() {}
 
   /** The callee is no longer suspected, after {@link #silent}. */

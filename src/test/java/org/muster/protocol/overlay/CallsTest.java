@@ -99,15 +99,14 @@ class CallsTest {
   }
 
   @Test
-  void aCalleeThatLacksTheProcedureCountsAsSilentUntilItIsUpgraded() {
+  void aCallOfAnUnknownProcedureHarmsNoLinkAndIsAnsweredAfterAnUpgrade() {
     host(callee).crash();
     host(callee).restart();
     new Overlay(callee, host(callee).loop(), host(callee).transport(), () -> roster).start();
     world.runFor(10_000);
     call(10);
-    world.runFor(1_000);
-    assertThat(events).containsExactly("silent");
     world.runFor(30_000);
+    assertThat(events).isEmpty();
     assertThat(overlay(caller).liveness().suspects(callee)).isFalse();
     host(callee).crash();
     host(callee).restart();

@@ -121,7 +121,7 @@ public final class ModelEngine implements Engine {
 
   @Override
   public PlanVersion planVersion() {
-    return site.planVersion();
+    return PlanVersion.CURRENT;
   }
 
   @Override

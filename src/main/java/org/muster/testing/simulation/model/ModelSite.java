@@ -6,7 +6,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
 import org.muster.protocol.recovery.OwnBatches;
@@ -28,7 +27,6 @@ public final class ModelSite implements OwnBatches {
   private final LongSupplier clock;
   private final int phaseMillis;
   private MissingSite.@Nullable Reason absence;
-  private PlanVersion planVersion = PlanVersion.CURRENT;
   private boolean failing;
   private long delayMillis;
   private double busyMillis;
@@ -91,10 +89,6 @@ public final class ModelSite implements OwnBatches {
   /** A failing peer can neither contribute nor compute on others' rows, but still talks. */
   public void setFailing(boolean failing) {
     this.failing = failing;
-  }
-
-  public PlanVersion planVersion() {
-    return planVersion;
   }
 
   double size() {
