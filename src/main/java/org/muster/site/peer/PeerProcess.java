@@ -51,7 +51,10 @@ public final class PeerProcess implements Closeable {
       stores.add(
           closer.register(
               SiteStore.open(
-                  site.stateDir().resolve("logs"), site.site(), SiteRules.storeLimits(site))));
+                  site.stateDir().resolve("logs"),
+                  site.site(),
+                  SiteRules.storeLimits(site),
+                  site.ownNetworks())));
       StateFormat.record(site.stateDir());
     }
     for (Path pidFile :
