@@ -103,7 +103,7 @@ class CallsTest {
   void aCallOfAnUnknownProcedureHarmsNoLinkAndIsAnsweredAfterAnUpgrade() {
     host(callee).crash();
     host(callee).restart();
-    new Overlay(callee, host(callee).loop(), host(callee).transport(), () -> roster).start();
+    newOverlay(callee).start();
     world.runFor(10_000);
     call(10);
     world.runFor(30_000);
@@ -275,11 +275,14 @@ class CallsTest {
     return world.network().cutPair(caller, callee);
   }
 
-  private void start(String site) {
+  private Overlay newOverlay(String site) {
     Host host = host(site);
-    Overlay overlay =
-        new Overlay(
-            site, host.loop(), host.transport(), () -> roster, ModelNotary.of(roster, site));
+    return new Overlay(
+        site, host.loop(), host.transport(), () -> roster, ModelNotary.of(roster, site));
+  }
+
+  private void start(String site) {
+    Overlay overlay = newOverlay(site);
     overlay
         .calls()
         .serve(
