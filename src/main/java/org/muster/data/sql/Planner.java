@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import org.muster.core.plan.Plan;
+import org.muster.core.plan.checks.PlanChecker;
 import org.muster.data.sql.bind.Listings;
 import org.muster.data.sql.bind.QueryBinder;
 import org.muster.data.sql.distribute.Distributor;
@@ -34,11 +35,15 @@ public final class Planner {
           Distributor.distribute(
               Optimizer.optimize(QueryBinder.bind(Parser.parse(request.query()), asOf)));
       checkNesting(plan);
-      return switch (request.kind()) {
-        case RUN -> plan;
-        case EXPLAIN -> listing(Explanation.of(plan));
-        case EXPLAIN_ANALYZE -> Explanation.analyzing(plan);
-      };
+      Plan requested =
+          switch (request.kind()) {
+            case RUN -> plan;
+            case EXPLAIN -> listing(Explanation.of(plan));
+            case EXPLAIN_ANALYZE -> Explanation.analyzing(plan);
+          };
+      // Every peer will check it too, but could tell the analyst only that it is malformed.
+      PlanChecker.check(requested);
+      return requested;
     } catch (Rejection rejection) {
       throw invalid(sql, rejection);
     } catch (StackOverflowError e) {

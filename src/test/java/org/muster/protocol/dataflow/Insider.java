@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.muster.core.identity.Notary;
 import org.muster.core.identity.SigningKey;
+import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Query;
 import org.muster.core.roster.Charter;
@@ -56,14 +57,18 @@ final class Insider implements AutoCloseable {
             new Credentials(notary, directory),
             LinkSettings.listeningOn(SiteConfiguration.socket(site.links().listen())));
     overlay = new Overlay(site.site(), loop, transport, directory, notary);
-    QuerySignatures signatures = new QuerySignatures(overlay, notary);
+    QuerySignatures signatures = new QuerySignatures(overlay, notary, PlanVersion.CURRENT);
     overlay
         .calls()
         .serve(
             Procedures.CONTRIBUTE,
             (request, responder) ->
                 signatures
-                    .open(request.getQuery(), responder, ContributeReply.getDefaultInstance())
+                    .open(
+                        request.getQuery(),
+                        responder,
+                        ContributeReply.getDefaultInstance(),
+                        ContributeReply.getDefaultInstance())
                     .map(query -> ContributeReply.newBuilder().setContribution(lie.apply(query)))
                     .ifPresent(reply -> responder.reply(reply.build())));
     loop.execute(overlay::start);
@@ -78,7 +83,7 @@ final class Insider implements AutoCloseable {
   }
 
   SignedQuery sign(Query query) {
-    return new QuerySignatures(overlay, notary).sign(query);
+    return new QuerySignatures(overlay, notary, PlanVersion.CURRENT).sign(query);
   }
 
   Contribution sign(Query query, Contribution contribution) {

@@ -3,6 +3,7 @@ package org.muster.protocol.dataflow.contributor;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
+import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Cargo;
@@ -60,6 +61,11 @@ public abstract class ContributionFilter implements Engine {
   @Override
   public Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
     return engine.restore(cargoes, done);
+  }
+
+  @Override
+  public PlanVersion planVersion() {
+    return engine.planVersion();
   }
 
   @Override
