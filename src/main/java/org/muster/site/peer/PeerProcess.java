@@ -47,6 +47,7 @@ public final class PeerProcess implements Closeable {
     // A store locks its folder. Until then this may be a second start, which must touch nothing.
     List<SiteStore> stores = new ArrayList<>();
     for (SiteConfiguration site : sites) {
+      StateFormat.check(site.stateDir());
       stores.add(
           closer.register(
               SiteStore.open(
@@ -54,6 +55,7 @@ public final class PeerProcess implements Closeable {
                   site.site(),
                   SiteRules.storeLimits(site),
                   site.ownNetworks())));
+      StateFormat.record(site.stateDir());
     }
     for (Path pidFile :
         sites.stream()

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Cargo;
@@ -116,6 +117,11 @@ public final class ModelEngine implements Engine {
   @Override
   public Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
     return convoy(cargoes, () -> ModelConvoy.restore(cargoes), done);
+  }
+
+  @Override
+  public PlanVersion planVersion() {
+    return PlanVersion.CURRENT;
   }
 
   @Override
