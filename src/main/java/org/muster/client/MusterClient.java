@@ -78,11 +78,25 @@ public final class MusterClient {
    * reply, it is safe to send it again with the same key.
    */
   public Receipt ingest(String table, BodyPublisher csv, String idempotencyKey) throws IOException {
+    return Json.MAPPER.readValue(sendBatch(table, csv, idempotencyKey).body(), Receipt.class);
+  }
+
+  /** Like {@link #ingest}. False if the peer had seen the key before, and so stored nothing. */
+  public boolean ingestIfNew(String table, BodyPublisher csv, String idempotencyKey)
+      throws IOException {
+    return !sendBatch(table, csv, idempotencyKey)
+        .headers()
+        .allValues("Idempotent-Replayed")
+        .contains("true");
+  }
+
+  private HttpResponse<String> sendBatch(String table, BodyPublisher csv, String idempotencyKey)
+      throws IOException {
     HttpRequest.Builder request =
         request(table.equals("blocklist") ? "PUT" : "POST", "/v1/tables/" + table, csv)
             .header("Content-Type", "text/csv")
             .header("Idempotency-Key", idempotencyKey);
-    return Json.MAPPER.readValue(send(request, INGEST_PATIENCE), Receipt.class);
+    return successful(request, INGEST_PATIENCE);
   }
 
   public Answer ask(Question question) throws IOException {
@@ -125,11 +139,16 @@ public final class MusterClient {
   }
 
   private String send(HttpRequest.Builder request, Duration patience) throws IOException {
+    return successful(request, patience).body();
+  }
+
+  private HttpResponse<String> successful(HttpRequest.Builder request, Duration patience)
+      throws IOException {
     HttpResponse<String> response = exchange(request, BodyHandlers.ofString(UTF_8), patience);
     if (response.statusCode() != 200) {
       throw PeerException.parse(response.body());
     }
-    return response.body();
+    return response;
   }
 
   /**

@@ -1,7 +1,5 @@
 package org.muster.cli.operating;
 
-import static java.util.stream.Collectors.joining;
-
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
@@ -11,11 +9,13 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.muster.cli.options.PeerOptions;
 import org.muster.client.MusterClient;
 import org.muster.client.display.StatusLine;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.Schema;
+import org.muster.data.ingest.DropReason;
 import org.muster.data.ingest.RecordTally;
 import org.muster.data.ingest.files.Importer;
 import org.muster.data.ingest.files.LogFormat;
@@ -53,17 +53,34 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Option(
       names = "--default-action",
-      description = "For netfilter lines whose prefix names no verdict. Default: drop.")
-  private String defaultAction = LineOptions.USUAL_ACTION;
+      description = "For netfilter lines whose prefix names no verdict. Default: report them.")
+  private @Nullable String defaultAction;
 
   @Parameters(paramLabel = "FILE", arity = "1..*")
   private List<Path> files;
 
   @Override
   public Integer call() throws IOException {
-    RecordTally tally = importAll(checkUsage());
-    spec.commandLine().getOut().println(summary(tally));
-    return tally.stored() == 0 && tally.malformedInAll() > 0 ? ExitCode.SOFTWARE : ExitCode.OK;
+    LogFormat known = checkUsage();
+    RecordTally tally = importAll(known);
+    spec.commandLine().getOut().println(tally.summary());
+    // An empty blocklist is a list too, and has replaced the site's.
+    if (tally.stored() + tally.alreadyStored() > 0 || known == LogFormat.BLOCKLIST) {
+      return ExitCode.OK;
+    }
+    spec.commandLine().getErr().printf("Nothing was stored: %s.%n", whyNothing(known, tally));
+    return ExitCode.SOFTWARE;
+  }
+
+  private static String whyNothing(LogFormat known, RecordTally tally) {
+    if (tally.malformed().containsKey(DropReason.NO_VERDICT)) {
+      return "the lines name no verdict. If they all had the same one, give it with --default-action";
+    }
+    return tally.skipped() + tally.malformedInAll() == 0
+        ? "the files hold no records"
+        : "no record is a flow or a firewall event in the format "
+            + known
+            + ". Check --format against docs/ingest.md";
   }
 
   private RecordTally importAll(LogFormat known) throws IOException {
@@ -74,7 +91,7 @@ public final class ImportCommand implements Callable<Integer> {
           new Importer(
               known,
               (table, csv, key) ->
-                  client.ingest(Schema.name(table), BodyPublishers.ofByteArray(csv), key),
+                  client.ingestIfNew(Schema.name(table), BodyPublishers.ofByteArray(csv), key),
               status::note);
       status.follow(() -> progress(importer, totalBytes));
       for (Path file : files) {
@@ -109,7 +126,7 @@ public final class ImportCommand implements Callable<Integer> {
   }
 
   private LogFormat checkUsage() {
-    if (!FirewallEvent.ACTIONS.contains(defaultAction)) {
+    if (defaultAction != null && !FirewallEvent.ACTIONS.contains(defaultAction)) {
       throw new ParameterException(
           spec.commandLine(), "The default action must be one of " + FirewallEvent.ACTIONS + ".");
     }
@@ -118,19 +135,5 @@ public final class ImportCommand implements Callable<Integer> {
     } catch (IllegalArgumentException unknown) {
       throw new ParameterException(spec.commandLine(), unknown.getMessage() + ".");
     }
-  }
-
-  private static String summary(RecordTally tally) {
-    String reasons =
-        tally.malformed().entrySet().stream()
-            .map(count -> count.getValue() + " " + count.getKey())
-            .collect(joining(", ", " (", ")"));
-    return String.format(
-        Locale.ROOT,
-        "%,d rows stored; %,d other records skipped; %,d malformed%s",
-        tally.stored(),
-        tally.skipped(),
-        tally.malformedInAll(),
-        tally.malformedInAll() > 0 ? reasons : "");
   }
 }

@@ -15,7 +15,7 @@ public enum Direction {
 
   private final String text = Ascii.toLowerCase(name());
 
-  static Direction between(boolean sourceIsOwn, boolean destinationIsOwn) {
+  public static Direction between(boolean sourceIsOwn, boolean destinationIsOwn) {
     if (sourceIsOwn) {
       return destinationIsOwn ? INTERNAL : OUTBOUND;
     }

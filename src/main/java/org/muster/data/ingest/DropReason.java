@@ -8,6 +8,10 @@ public enum DropReason {
   MISSING_FIELD,
   BAD_VALUE,
   NO_HEADER,
+  /**
+   * A firewall line does not say what became of the packet, and the operator has not said either.
+   */
+  NO_VERDICT,
   TOO_LONG,
   TRUNCATED,
   UNKNOWN_VERSION,

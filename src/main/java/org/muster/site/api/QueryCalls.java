@@ -20,6 +20,9 @@ import org.muster.site.http.HttpException;
 
 /** Asking, watching, cancelling, and fetching an answer again. */
 public final class QueryCalls {
+  /** Room for a list of 10,000 IPv6 indicators with a label each, as in the parser. */
+  private static final long MAX_QUESTION_BYTES = 1 << 20;
+
   private final Questions questions;
 
   /** By handle, which is random, so that only the client that was given it can cancel. */
@@ -31,7 +34,7 @@ public final class QueryCalls {
 
   public static void addTo(Routes routes, Questions questions) {
     QueryCalls calls = new QueryCalls(questions);
-    routes.add("POST /v1/queries", Right.ASK, calls::ask);
+    routes.add("POST /v1/queries", Right.ASK, MAX_QUESTION_BYTES, calls::ask);
     routes.add("DELETE /v1/queries/{handle}", Right.ASK, calls::cancel);
     routes.add("GET /v1/answers/{id}", Right.ASK, calls::fetch);
   }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.muster.core.plan.Column;
@@ -24,10 +25,17 @@ public final class TableCalls {
   private static final long MAX_BATCH_BYTES = 64 << 20;
   private static final int MAX_KEY_LENGTH = 256;
 
+  /**
+   * What became of a batch.
+   *
+   * @param replayed its key had been seen, so nothing was stored and this is the first receipt
+   */
+  public record Outcome(Receipt receipt, boolean replayed) {}
+
   /** Stores batches. Never blocks. */
   public interface Intake {
     /** Completes when the batch may be acknowledged, or with a {@link BadRowException}. */
-    CompletableFuture<Receipt> append(Table table, InputStream csv, Optional<String> key);
+    CompletableFuture<Outcome> append(Table table, InputStream csv, Optional<String> key);
   }
 
   private TableCalls() {}
@@ -58,12 +66,18 @@ public final class TableCalls {
     whenDone(
         exchange,
         intake.append(table, exchange.body(), key),
-        receipt ->
-            exchange.reply(
-                JSON.createObjectNode()
-                    .put("rows", receipt.rows())
-                    .put("snapshot", receipt.snapshotText())
-                    .put("sequence", receipt.sequence())));
+        outcome -> acknowledge(exchange, outcome));
+  }
+
+  /** A replay has the same body as the first reply, so only a header tells them apart. */
+  private static void acknowledge(Exchange exchange, Outcome outcome) {
+    Receipt receipt = outcome.receipt();
+    exchange.reply(
+        JSON.createObjectNode()
+            .put("rows", receipt.rows())
+            .put("snapshot", receipt.snapshotText())
+            .put("sequence", receipt.sequence()),
+        Map.of("Idempotent-Replayed", Boolean.toString(outcome.replayed())));
   }
 
   private static ObjectNode describeTables() {

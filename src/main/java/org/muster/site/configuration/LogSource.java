@@ -20,7 +20,7 @@ public record LogSource(
     @Comment("The networks that may send. Default: any.") @Nullable List<String> allow,
     @Comment("For syslog times that have none, as in Europe/Paris. Default: this machine's.")
         @Nullable String timeZone,
-    @Comment("For netfilter lines whose prefix names no verdict. Default: drop.")
+    @Comment("For netfilter lines whose prefix names no verdict. Default: report them.")
         @Nullable String defaultAction) {
 
   public LogSource {

@@ -49,7 +49,8 @@ record Vitals(String site, Standing standing, Network network, Storage storage) 
    * The logs, and the disk that holds them.
    *
    * @param newestRecordAge empty if the site holds no log record
-   * @param failingSources the name and the trouble of each log source that is held up
+   * @param failingSources the name and the trouble of each log source that is held up, or that
+   *     stores little or nothing
    */
   public record Storage(
       Optional<Duration> newestRecordAge,

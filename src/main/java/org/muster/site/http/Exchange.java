@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -74,6 +75,12 @@ public final class Exchange {
     replyJson(ByteString.copyFromUtf8(json.toString()));
   }
 
+  public void reply(JsonNode json, Map<String, String> headers) {
+    HttpResponse response = response(200, ByteString.copyFromUtf8(json.toString()));
+    headers.forEach(response.headers()::set);
+    end(withHeaders(response, JSON));
+  }
+
   public void replyJson(ByteString json) {
     reply(200, JSON, json);
   }
@@ -88,6 +95,10 @@ public final class Exchange {
   }
 
   public void reply(int status, String contentType, ByteString content) {
+    end(withHeaders(response(status, content), contentType));
+  }
+
+  private static HttpResponse response(int status, ByteString content) {
     HttpResponse response =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
@@ -99,7 +110,7 @@ public final class Exchange {
     } else if (status == 429) {
       response.headers().set(HttpHeaderNames.RETRY_AFTER, 1);
     }
-    end(withHeaders(response, contentType));
+    return response;
   }
 
   /** For what no handler expected: the client learns that much, and the log has the rest. */

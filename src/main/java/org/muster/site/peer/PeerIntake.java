@@ -11,6 +11,7 @@ import org.muster.data.store.SiteStore;
 import org.muster.data.store.StoreException;
 import org.muster.protocol.recovery.Recovery;
 import org.muster.site.api.TableCalls;
+import org.muster.site.api.TableCalls.Outcome;
 
 /** Stores a client's batches, and has witnesses note each before it is acknowledged. */
 final class PeerIntake implements TableCalls.Intake {
@@ -27,21 +28,23 @@ final class PeerIntake implements TableCalls.Intake {
   }
 
   @Override
-  public CompletableFuture<Receipt> append(Table table, InputStream csv, Optional<String> key) {
+  public CompletableFuture<Outcome> append(Table table, InputStream csv, Optional<String> key) {
     return CompletableFuture.completedFuture(csv)
         .thenApplyAsync(text -> write(table, text, key), commons.ingestThreads)
         .thenCompose(this::whenNoted);
   }
 
-  private CompletableFuture<Receipt> whenNoted(Receipt receipt) {
-    CompletableFuture<Receipt> noted = new CompletableFuture<>();
-    loop.execute(() -> recovery.whenNoted(() -> noted.complete(receipt)));
+  private CompletableFuture<Outcome> whenNoted(Outcome outcome) {
+    CompletableFuture<Outcome> noted = new CompletableFuture<>();
+    loop.execute(() -> recovery.whenNoted(() -> noted.complete(outcome)));
     return noted;
   }
 
-  private Receipt write(Table table, InputStream csv, Optional<String> key) {
+  private Outcome write(Table table, InputStream csv, Optional<String> key) {
     try {
-      return store.appendCsv(table, csv, key.orElse(null));
+      long before = store.head().sequence();
+      Receipt receipt = store.appendCsv(table, csv, key.orElse(null));
+      return new Outcome(receipt, receipt.sequence() <= before);
     } catch (StoreException failure) {
       throw new CompletionException(failure);
     }

@@ -107,8 +107,7 @@ final class PeerLogs implements Closeable {
 
   private static LineOptions options(@Nullable String zone, @Nullable String defaultAction) {
     return new LineOptions(
-        Clock.system(zone == null ? ZoneId.systemDefault() : ZoneId.of(zone)),
-        requireNonNullElse(defaultAction, LineOptions.USUAL_ACTION));
+        Clock.system(zone == null ? ZoneId.systemDefault() : ZoneId.of(zone)), defaultAction);
   }
 
   private static Retention retention(SiteStore store, @Nullable LogRetention configured) {

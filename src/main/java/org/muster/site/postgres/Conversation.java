@@ -24,7 +24,7 @@ import org.muster.site.postgres.wire.ValueType;
 /** The simple and the extended query protocol, with a client that has logged in. */
 final class Conversation {
   private static final int MOST_PORTALS = 16;
-  private static final int MOST_CHARACTERS = 256 << 10;
+  private static final int MOST_CHARACTERS = 1 << 20;
 
   private final Interpreter interpreter;
   private final Outgoing output;

@@ -34,12 +34,34 @@ class RealLogsIT {
       Result firewall = load(peer, "netfilter", "iptables/iptables-logs.log");
       assertThat(firewall.exit()).isZero();
       assertThat(firewall.err()).contains("iptables-logs.log:3: no IN=");
-      assertThat(firewall.out()).contains("3 rows stored", "1 malformed (1 missing_field)");
+      assertThat(firewall.out()).contains("1 rows stored", "3 malformed (1 missing_field, 2 no_verdict)");
+
+      Result again = load(peer, "netfilter", "iptables/iptables-logs.log");
+      assertThat(again.exit()).isZero();
+      assertThat(again.out()).startsWith("0 rows stored; 1 already stored");
+
+      Result unknown = load(peer, "netfilter", "unsupported/mikrotik-logs.log");
+      assertThat(unknown.exit()).isEqualTo(1);
+      assertThat(unknown.err()).contains("Nothing was stored");
 
       load(peer, "blocklist", "blocklist/vpn-ipv4.txt", "blocklist/vpn-ipv6.txt");
       assertThat(load(peer, "blocklist", "zeek-tsv/conn.log").exit()).isEqualTo(1);
       assertThat(peer.ask("SELECT count(*) FROM blocklist")).isEqualTo("11360");
       assertThat(load(peer, "zeke", "zeek-tsv/conn.log").exit()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void statusNamesASourceThatStoresNothingThoughOtherLogsArrive() throws Exception {
+    Path log = Files.copy(SAMPLES.resolve("unsupported/mikrotik-logs.log"), folder.resolve("router.log"));
+    try (LoneSite peer = new LoneSite(folder, "[[sources]]\nformat = 'netfilter'\npath = '" + log + "'")) {
+      assertThat(load(peer, "zeek", "zeek-json/conn.log").exit()).isZero();
+      await().atMost(PATIENCE).until(() -> peer.firstSource().get("skipped").asLong() == 7);
+      assertThat(Launcher.muster("status", "--url", peer.site().url(), "--token", peer.site().token()).out())
+          .contains("router.log", "none of its records gives a row");
+
+      Files.write(log, Files.readAllBytes(SAMPLES.resolve("iptables/unifi-logs.log")), APPEND);
+      await().atMost(PATIENCE).until(() -> !peer.site().client().get("/v1/health").toString().contains("router.log"));
     }
   }
 

@@ -24,9 +24,9 @@ class SamplesTest {
     assertThat(tsv.sum(flow -> flow.durationMillis() == null ? 1 : 0)).isEqualTo(149);
     assertThat(tsv.lines())
         .startsWith(
-            "2013-09-15T23:44:27.706Z,447,192.168.33.10,54.245.228.191,1032,80,6,22,1489,,,,",
-            "2013-09-15T23:44:27.706Z,447,54.245.228.191,192.168.33.10,80,1032,6,31,39641,,,,")
-        .contains("2013-09-15T23:44:59.242Z,,130.185.105.223,192.168.33.10,,,1,1,72,,,,");
+            "2013-09-15T23:44:27.706Z,447,192.168.33.10,54.245.228.191,1032,80,6,22,1489,22,,false,",
+            "2013-09-15T23:44:27.706Z,447,54.245.228.191,192.168.33.10,80,1032,6,31,39641,18,,true,")
+        .contains("2013-09-15T23:44:59.242Z,,130.185.105.223,192.168.33.10,,,1,1,72,,,false,");
 
     Findings json = Findings.of(LogFormat.ZEEK, "zeek-json/conn.log");
     assertThat(json.problems).isEmpty();
@@ -38,6 +38,38 @@ class SamplesTest {
   }
 
   @Test
+  void corelightsLongConnectionsAndOtherLogsAreSkipped() throws IOException {
+    Findings found = Findings.of(LogFormat.ZEEK, "zeek-json/corelight-excerpt.json");
+    assertThat(found.lines())
+        .containsExactly(
+            "2020-02-26T03:40:03.724Z,1196975,193.10.255.99,141.9.40.50,6667,21,6,194,7760,2,inbound,false,",
+            "2020-02-26T03:40:03.724Z,1196975,141.9.40.50,193.10.255.99,21,6667,6,191,8404,18,outbound,true,",
+            "2020-04-01T16:19:42.100Z,3423,45.231.152.1,141.9.170.208,21,21,6,3,120,18,inbound,false,",
+            "2020-04-01T16:19:42.100Z,3423,141.9.170.208,45.231.152.1,21,21,6,3,120,4,outbound,true,");
+    assertThat(found.skipped).isEqualTo(5);
+    assertThat(found.problems).hasSize(2);
+  }
+
+  @Test
+  void unifisVerdictComesFromItsMarkAndNotFromTheDescription() throws IOException {
+    Findings found = Findings.of(LogFormat.NETFILTER, "iptables/unifi-logs.log");
+    assertThat(events(found).map(event -> event.action() + " " + event.rule()))
+        .containsExactly("drop WAN_LOCAL-D-2147483647", "drop WAN_LOCAL-D-2147483647", "allow WAN_LOCAL-A-2147483647");
+  }
+
+  @Test
+  void anAsaConnectionCountsOnceThoughItIsReportedThreeTimes() throws IOException {
+    String start = "netflow-v9/netflow9_test_cisco_asa_2_";
+    Findings found = Findings.of(LogFormat.NETFLOW, start + "tpl_26x.dat", start + "tpl_27x.dat", start + "data.dat");
+    assertThat(found.problems).isEmpty();
+    assertThat(found.rows).hasSize(2 * 8);
+    assertThat(found.sum(Flow::bytes)).isEqualTo(65_603);
+    assertThat(found.lines()).filteredOn(line -> line.contains(",56651,")).satisfiesExactly(
+        request -> assertThat(request).endsWith(",56651,80,6,0,69,,,false,"),
+        reply -> assertThat(reply).endsWith(",80,56651,6,0,14178,,,true,"));
+  }
+
+  @Test
   void suricata() throws IOException {
     Findings found =
         Findings.of(
@@ -46,12 +78,12 @@ class SamplesTest {
     assertThat(found.skipped).isEqualTo(6 + 6);
     assertThat(found.lines())
         .containsExactly(
-            "2024-05-28T09:39:37.032Z,2,1.1.1.1,2.2.2.2,5555,389,6,5,358,26,,,",
-            "2024-05-28T09:39:37.032Z,2,2.2.2.2,1.1.1.1,389,5555,6,4,305,26,,,",
-            "2022-07-11T05:48:21.714Z,19,1.2.3.6,127.0.0.1,56814,2352,6,2,108,6,,,",
-            "2022-07-11T05:48:21.714Z,19,127.0.0.1,1.2.3.6,2352,56814,6,1,54,20,,,",
-            "2022-07-12T05:48:21.714Z,,1.2.3.6,127.0.0.1,56814,2352,6,2,108,6,,,",
-            "2022-07-12T05:48:21.714Z,,127.0.0.1,1.2.3.6,2352,56814,6,1,54,20,,,");
+            "2024-05-28T09:39:37.032Z,2,1.1.1.1,2.2.2.2,5555,389,6,5,358,26,,false,",
+            "2024-05-28T09:39:37.032Z,2,2.2.2.2,1.1.1.1,389,5555,6,4,305,26,,true,",
+            "2022-07-11T05:48:21.714Z,19,1.2.3.6,127.0.0.1,56814,2352,6,2,108,6,,false,",
+            "2022-07-11T05:48:21.714Z,19,127.0.0.1,1.2.3.6,2352,56814,6,1,54,20,,true,",
+            "2022-07-12T05:48:21.714Z,,1.2.3.6,127.0.0.1,56814,2352,6,2,108,6,,false,",
+            "2022-07-12T05:48:21.714Z,,127.0.0.1,1.2.3.6,2352,56814,6,1,54,20,,true,");
   }
 
   @Test
@@ -70,9 +102,9 @@ class SamplesTest {
         events(scan)
             .map(event -> event.source() + " " + event.action() + " " + event.rule())
             .toList();
-    assertThat(kinds).hasSize(49);
+    assertThat(kinds).hasSize(33);
     assertThat(kinds).filteredOn("62.34.17.168 drop null"::equals).hasSize(17);
-    assertThat(kinds).filteredOn("127.0.0.1 allow UFW AUDIT"::equals).hasSize(16);
+    assertThat(scan.skipped).as("UFW AUDIT lines, which precede the decision").isEqualTo(16);
     assertThat(kinds).filteredOn("127.0.0.2 deny UFW BLOCK"::equals).hasSize(16);
   }
 

@@ -1,5 +1,8 @@
 package org.muster.data.sql;
 
+import static com.google.common.collect.ImmutableMap.toImmutableMap;
+
+import com.google.common.collect.ImmutableMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,15 +11,19 @@ import java.util.regex.Pattern;
 
 /** The questions in docs/cookbook.md. */
 public final class Cookbook {
-  private static final Pattern BLOCK = Pattern.compile("(?s)```sql\n(.*?)```");
+  private static final Pattern RECIPE = Pattern.compile("(?s)### ([^\n]*)\n.*?```sql\n(.*?)```");
 
   private Cookbook() {}
 
-  public static List<String> questions() throws IOException {
-    return BLOCK
+  /** Each recipe's SQL, by its heading. */
+  public static ImmutableMap<String, String> recipes() throws IOException {
+    return RECIPE
         .matcher(Files.readString(Path.of("docs/cookbook.md")))
         .results()
-        .map(block -> block.group(1))
-        .toList();
+        .collect(toImmutableMap(recipe -> recipe.group(1), recipe -> recipe.group(2)));
+  }
+
+  public static List<String> questions() throws IOException {
+    return recipes().values().asList();
   }
 }

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.TestFactory;
 import org.muster.data.engine.rows.QueryException;
 import org.muster.data.sql.reference.LoadedPact;
 import org.muster.data.sql.reference.Postgres;
-import org.muster.data.sql.reference.ResultRows;
 import org.muster.data.sql.reference.SampleLogs;
 
 /**
@@ -87,6 +86,7 @@ final class SqlFilesTest {
         each -> each.expecting(oneSiteReference.ask(each.sql())).check(oneSite.ask(each.sql(), 1)));
   }
 
+  /** These logs have NULLs and extreme values. CookbookTest has the attacks for recipes to find. */
   @TestFactory
   Stream<DynamicTest> theCookbookFindsWhatPostgresFinds() throws IOException {
     assertThat(Cookbook.questions()).hasSizeGreaterThanOrEqualTo(20);
@@ -95,11 +95,10 @@ final class SqlFilesTest {
             sql ->
                 DynamicTest.dynamicTest(
                     sql,
-                    () -> {
-                      ResultRows expected = reference.ask(sql);
-                      assertThat(expected.rows()).as(sql).isNotEmpty();
-                      assertThat(pact.ask(sql, 3).differenceFrom(expected, true)).as(sql).isEmpty();
-                    }));
+                    () ->
+                        assertThat(pact.ask(sql, 3).differenceFrom(reference.ask(sql), true))
+                            .as(sql)
+                            .isEmpty()));
   }
 
   @Test

@@ -1,5 +1,9 @@
 package org.muster.site.api;
 
+import static java.util.Objects.requireNonNull;
+import org.muster.data.sql.Cookbook;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -73,6 +77,22 @@ class HttpApiIT {
     assertThat(api(0).call("GET /v1/answers/nonsense", "").status()).isEqualTo(404);
     assertThat(api(0).call("GET /v1/answers/" + "0".repeat(40), "").code())
         .isEqualTo("unavailable");
+  }
+
+  @Test
+  void theCookbooksListTakesTenThousandIndicators() throws Exception {
+    String last = "2001:db8:ffff:ffff:abcd:ef01:2345:270f";
+    api(2).call("POST /v1/tables/flows", FLOWS + flow(99, 1).replace("192.0.2.1", last));
+    String list =
+        IntStream.range(0, 10_000)
+            .mapToObj("('2001:db8:ffff:ffff:abcd:ef01:2345:%x'::inet, 'heron')"::formatted)
+            .collect(Collectors.joining(", ", "VALUES ", ")"));
+    String recipe = requireNonNull(Cookbook.recipes().get("A list of indicators"));
+
+    JsonNode rows = ask(0, question(recipe.replaceFirst("VALUES .*", list))).json().path("rows");
+
+    assertThat(rows).hasSize(10_000);
+    assertThat(rows.path(0).toString()).contains(last + "\",1,");
   }
 
   @Test

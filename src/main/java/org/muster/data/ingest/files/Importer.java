@@ -33,7 +33,8 @@ public final class Importer implements RecordSink {
   private long rowsRead;
 
   /**
-   * @param problems hears of the first few malformed records of each reason
+   * @param problems hears of the first few malformed records of each reason, and of logs that give
+   *     no row
    */
   public Importer(LogFormat format, Upload.Destination destination, Consumer<String> problems) {
     this.format = format;
@@ -65,6 +66,9 @@ public final class Importer implements RecordSink {
         && tally.malformedInAll() > malformedBefore) {
       throw new IOException(path + " is no blocklist, so the site's own has been left as it was.");
     }
+    if (format.isLineLog() && rowsRead == rowsBefore) {
+      problems.accept(path + ": no line of it gave a row");
+    }
     finishLogs();
   }
 
@@ -72,7 +76,7 @@ public final class Importer implements RecordSink {
   public void finish() throws IOException {
     reader.finish();
     if (format == LogFormat.BLOCKLIST || uploads.containsKey(Table.BLOCKLIST)) {
-      tally.addStored(upload(Table.BLOCKLIST).finish());
+      upload(Table.BLOCKLIST).finish();
     }
   }
 
@@ -80,7 +84,7 @@ public final class Importer implements RecordSink {
   public void row(Row row) {
     rowsRead++;
     try {
-      tally.addStored(upload(row.table()).add(row));
+      upload(row.table()).add(row);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -113,12 +117,12 @@ public final class Importer implements RecordSink {
   private void finishLogs() throws IOException {
     for (Map.Entry<Table, Upload> upload : uploads.entrySet()) {
       if (upload.getKey() != Table.BLOCKLIST) {
-        tally.addStored(upload.getValue().finish());
+        upload.getValue().finish();
       }
     }
   }
 
   private Upload upload(Table table) {
-    return uploads.computeIfAbsent(table, _ -> new Upload(table, destination));
+    return uploads.computeIfAbsent(table, _ -> new Upload(table, destination, tally));
   }
 }

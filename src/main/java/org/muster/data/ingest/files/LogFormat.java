@@ -51,7 +51,7 @@ public enum LogFormat {
   /** A parser for one file or stream of lines. */
   public LineParser newParser(String fileName, LineOptions options) {
     return switch (this) {
-      case ZEEK -> new ZeekParser();
+      case ZEEK -> new ZeekParser(fileName);
       case SURICATA -> new SuricataParser();
       case NETFILTER -> new NetfilterParser(options);
       case PF -> new PfParser(options);

@@ -11,6 +11,7 @@ import java.util.UUID;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
 import org.muster.core.schema.RowText;
+import org.muster.data.ingest.RecordTally;
 
 /** One table's rows on their way to a peer, as batches of CSV. */
 final class Upload {
@@ -19,53 +20,60 @@ final class Upload {
 
   /** Stores one batch at the peer. */
   public interface Destination {
-    void send(Table table, byte[] csv, String idempotencyKey) throws IOException;
+    /** Returns false if the peer had seen the key before, and so stored nothing. */
+    boolean send(Table table, byte[] csv, String idempotencyKey) throws IOException;
   }
 
   private final Table table;
   private final Destination destination;
+  private final RecordTally tally;
   private final ByteArrayOutputStream csv = new ByteArrayOutputStream();
   private CsvWriter writer;
   private HashCode sentOfThisFile = HashCode.fromInt(0);
   private int rows;
 
-  Upload(Table table, Destination destination) {
+  Upload(Table table, Destination destination, RecordTally tally) {
+    this.tally = tally;
     this.table = table;
     this.destination = destination;
     writer = newBatch();
   }
 
-  /** Returns how many rows have been sent by this call. */
-  int add(Row row) throws IOException {
+  void add(Row row) throws IOException {
     writer.writeRecord(RowText.format(row));
     rows++;
     if (table == Table.BLOCKLIST && csv.size() > LARGEST_BLOCKLIST_BYTES) {
       throw new IOException("The blocklist is over 64 MB; make it a source of the peer instead.");
     }
-    return table != Table.BLOCKLIST && csv.size() >= BATCH_BYTES ? send() : 0;
+    if (table != Table.BLOCKLIST && csv.size() >= BATCH_BYTES) {
+      send();
+    }
   }
 
-  /** Sends the rest of a file's log records, or the whole blocklist. Returns how many rows. */
-  int finish() throws IOException {
-    int sent = rows > 0 || table == Table.BLOCKLIST ? send() : 0;
+  /** Sends the rest of a file's log records, or the whole blocklist. */
+  void finish() throws IOException {
+    if (rows > 0 || table == Table.BLOCKLIST) {
+      send();
+    }
     sentOfThisFile = HashCode.fromInt(0);
-    return sent;
   }
 
   /**
    * A key stands for all of the file up to its batch's end, so an import that was cut short can
    * simply be run again. A blocklist's is random: going back to an earlier list is a change too.
    */
-  private int send() throws IOException {
+  private void send() throws IOException {
     writer.close();
     byte[] body = csv.toByteArray();
     sentOfThisFile =
         Hashing.sha256().newHasher().putBytes(sentOfThisFile.asBytes()).putBytes(body).hash();
-    destination.send(
-        table, body, "import-" + (table == Table.BLOCKLIST ? UUID.randomUUID() : sentOfThisFile));
-    int sent = rows;
+    String key = "import-" + (table == Table.BLOCKLIST ? UUID.randomUUID() : sentOfThisFile);
+    if (destination.send(table, body, key)) {
+      tally.addStored(rows);
+    } else {
+      tally.addAlreadyStored(rows);
+    }
     writer = newBatch();
-    return sent;
   }
 
   private CsvWriter newBatch() {

@@ -3,6 +3,7 @@ package org.muster.data.ingest.lines;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.time.Clock;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.FirewallEvent;
 
 /**
@@ -10,15 +11,13 @@ import org.muster.core.schema.FirewallEvent;
  *
  * @param clock traditional syslog has no zone and no year. This gives the zone, and a time that no
  *     line is much later than
- * @param defaultAction for a netfilter line whose prefix names no verdict
+ * @param defaultAction the operator's verdict for a netfilter line whose prefix names none. If it
+ *     is null, such a line is reported and not stored
  */
-public record LineOptions(Clock clock, String defaultAction) {
-  /** Rules usually log a packet just before they drop it. */
-  public static final String USUAL_ACTION = "drop";
-
+public record LineOptions(Clock clock, @Nullable String defaultAction) {
   public LineOptions {
     checkArgument(
-        FirewallEvent.ACTIONS.contains(defaultAction),
+        defaultAction == null || FirewallEvent.ACTIONS.contains(defaultAction),
         "The default action must be one of %s.",
         FirewallEvent.ACTIONS);
   }

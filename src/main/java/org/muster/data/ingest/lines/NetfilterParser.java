@@ -1,12 +1,10 @@
 package org.muster.data.ingest.lines;
 
-import com.google.common.base.Ascii;
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
-import com.google.common.collect.ImmutableMap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.muster.core.schema.FirewallEvent;
@@ -19,26 +17,7 @@ import org.muster.data.ingest.RecordSink;
 public final class NetfilterParser extends LineParser {
   private static final Pattern INTERFACES = Pattern.compile("IN=\\S{0,32} OUT=");
 
-  /** All that comes before the rule's own prefix: the syslog tag, then the kernel's uptime. */
-  private static final Pattern PREAMBLE =
-      Pattern.compile(
-          "(?:.*?(?:kernel(?::|(?: -)+)|ulogd\\[\\d+]:) *)?(?:.*?\\[ *\\d+\\.\\d+] *)?");
-
   private static final int LONGEST_PREAMBLE = 1_000;
-
-  /** The verdict is only in the prefix, which each site chooses. The first word found wins. */
-  private static final ImmutableMap<String, String> VERDICTS =
-      ImmutableMap.<String, String>builder()
-          .put("reject", "reject")
-          .put("drop", "drop")
-          .put("deny", "deny")
-          .put("denied", "deny")
-          .put("block", "deny")
-          .put("disallow", "deny")
-          .put("accept", "allow")
-          .put("allow", "allow")
-          .put("audit", "allow")
-          .buildOrThrow();
 
   private final LineOptions options;
 
@@ -57,7 +36,11 @@ public final class NetfilterParser extends LineParser {
       return;
     }
     Fields fields = pairs(line.substring(start.start()));
-    String prefix = prefix(line.substring(0, start.start()));
+    NetfilterPrefix prefix = NetfilterPrefix.of(line.substring(0, start.start()));
+    if (prefix.precedesTheDecision()) {
+      sink.skipped();
+      return;
+    }
     int protocol = Protocols.number(fields.text("PROTO"));
     sink.row(
         new FirewallEvent(
@@ -68,7 +51,7 @@ public final class NetfilterParser extends LineParser {
             fields.port("DPT", protocol),
             protocol,
             action(prefix),
-            Strings.emptyToNull(prefix)));
+            Strings.emptyToNull(prefix.rule())));
   }
 
   /** The first of each name: an ICMP error goes on to quote the packet that caused it. */
@@ -83,21 +66,16 @@ public final class NetfilterParser extends LineParser {
     return values::get;
   }
 
-  private static String prefix(String head) {
-    Matcher preamble = PREAMBLE.matcher(head);
-    boolean found = preamble.lookingAt() && preamble.end() > 0;
-    // With no tag, as from some routers, the prefix is what follows the time and the host.
-    String prefix =
-        found ? head.substring(preamble.end()) : head.replaceFirst(".*?:\\d\\d\\S* \\S+ ", "");
-    return CharMatcher.anyOf(" []:").trimFrom(prefix);
-  }
-
-  private String action(String prefix) {
-    String lowerCase = Ascii.toLowerCase(prefix);
-    return VERDICTS.entrySet().stream()
-        .filter(verdict -> lowerCase.contains(verdict.getKey()))
-        .map(Map.Entry::getValue)
-        .findFirst()
-        .orElse(options.defaultAction());
+  private String action(NetfilterPrefix prefix) {
+    return prefix
+        .verdict()
+        .or(() -> Optional.ofNullable(options.defaultAction()))
+        .orElseThrow(
+            () ->
+                new MalformedException(
+                    DropReason.NO_VERDICT,
+                    "the prefix '"
+                        + prefix.rule()
+                        + "' names no verdict; put one in it, or set the default action"));
   }
 }

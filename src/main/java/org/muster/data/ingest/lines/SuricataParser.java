@@ -33,7 +33,10 @@ public final class SuricataParser extends LineParser {
             protocol,
             flow.number("pkts_toserver"),
             flow.number("bytes_toserver"),
-            flags(tcp.find("tcp_flags_ts")));
+            flags(tcp.find("tcp_flags_ts")),
+            null,
+            false,
+            null);
     out.withReply(
             flow.numberOrZero("pkts_toclient"),
             flow.numberOrZero("bytes_toclient"),

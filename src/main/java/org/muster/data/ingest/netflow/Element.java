@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 enum Element {
   BYTES,
   PACKETS,
+  INITIATOR_BYTES,
+  INITIATOR_PACKETS,
   OUT_BYTES,
   OUT_PACKETS,
   TOTAL_BYTES,
@@ -36,7 +38,16 @@ enum Element {
   DURATION_MILLIS,
   BOOT_MILLIS,
   EVENT_MILLIS,
-  FIREWALL_EVENT;
+  FIREWALL_EVENT,
+  END_REASON,
+  BIFLOW_DIRECTION,
+  INPUT_INTERFACE,
+  SAMPLER,
+  SAMPLING_INTERVAL,
+  PACKETS_SAMPLED,
+  PACKETS_PASSED_OVER,
+  SAMPLING_SIZE,
+  SAMPLING_POPULATION;
 
   /** RFC 5103: under this enterprise number, an element describes the opposite direction. */
   private static final long REVERSE_ENTERPRISE = 29_305;
@@ -60,12 +71,13 @@ enum Element {
 
   private static @Nullable Element forward(int number) {
     return switch (number) {
-      case 1, 231 -> BYTES;
-      case 2, 298 -> PACKETS;
+      case 1 -> BYTES;
+      case 2 -> PACKETS;
       case 4 -> PROTOCOL;
       case 6 -> TCP_FLAGS;
       case 7, 180, 182 -> SOURCE_PORT;
       case 8 -> SOURCE_V4;
+      case 10 -> INPUT_INTERFACE;
       case 11, 181, 183 -> DESTINATION_PORT;
       case 12 -> DESTINATION_V4;
       case 21 -> END_UPTIME;
@@ -74,8 +86,11 @@ enum Element {
       case 24 -> OUT_PACKETS;
       case 27 -> SOURCE_V6;
       case 28 -> DESTINATION_V6;
+      case 34, 50 -> SAMPLING_INTERVAL;
+      case 48, 302 -> SAMPLER;
       case 85 -> TOTAL_BYTES;
       case 86 -> TOTAL_PACKETS;
+      case 136 -> END_REASON;
       case 150 -> START_SECONDS;
       case 151 -> END_SECONDS;
       case 152 -> START_MILLIS;
@@ -86,10 +101,17 @@ enum Element {
       case 159 -> END_MICROS_AGO;
       case 160 -> BOOT_MILLIS;
       case 161 -> DURATION_MILLIS;
+      case 231 -> INITIATOR_BYTES;
+      case 298 -> INITIATOR_PACKETS;
       case 232 -> REVERSE_BYTES;
       case 299 -> REVERSE_PACKETS;
       // Cisco's ASA used its own number before there was a standard one.
       case 233, 40_005 -> FIREWALL_EVENT;
+      case 239 -> BIFLOW_DIRECTION;
+      case 305 -> PACKETS_SAMPLED;
+      case 306 -> PACKETS_PASSED_OVER;
+      case 309 -> SAMPLING_SIZE;
+      case 310 -> SAMPLING_POPULATION;
       case 323 -> EVENT_MILLIS;
       default -> null;
     };

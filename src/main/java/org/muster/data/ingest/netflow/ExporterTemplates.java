@@ -47,8 +47,7 @@ final class ExporterTemplates {
     return changes;
   }
 
-  SavedTemplates save() {
-    SavedTemplates.Builder saved = SavedTemplates.newBuilder();
+  void saveInto(SavedTemplates.Builder saved) {
     templates
         .asMap()
         .forEach(
@@ -60,7 +59,6 @@ final class ExporterTemplates {
                     .setDomain(key.exporter().domain())
                     .setOptions(template.options())
                     .setRecord(template.record()));
-    return saved.build();
   }
 
   void restore(SavedTemplates saved) {

@@ -42,6 +42,14 @@ record FlowTimes(long startMillis, @Nullable Integer durationMillis) {
     return new FlowTimes(end - record.get(Element.DURATION_MILLIS), statedDuration(record));
   }
 
+  /** A value that is the same in every report of one flow; 0 if the record has none. */
+  static long startAsSent(DataRecord record) {
+    return record.get(Element.START_MILLIS)
+        + record.get(Element.START_NTP)
+        + record.get(Element.START_SECONDS)
+        + record.get(Element.START_UPTIME);
+  }
+
   /** An IPFIX exporter that never says when it started is taken to export as a flow ends. */
   private static long uptimeAtExport(DataRecord record, Header header, long bootMillis) {
     if (!header.exporter().isIpfix()) {

@@ -13,6 +13,12 @@ import org.muster.data.ingest.netflow.WaitingSets.Waiting;
 public final class NetflowDecoder {
   private static final int NETFLOW_V5 = 5;
   private static final int V5_MOST_RECORDS = 30;
+
+  /**
+   * The two highest bits of the header's last field are the sampling mode, and the rest the rate.
+   */
+  private static final int V5_SAMPLING_MASK = 0x3fff;
+
   private static final int SET_HEADER_BYTES = 4;
 
   /** Version 5's fixed record, written as the version 9 template that describes it. */
@@ -35,6 +41,8 @@ public final class NetflowDecoder {
 
   private final RecordSink sink;
   private final ExporterTemplates templates = new ExporterTemplates();
+  private final SamplingRates rates = new SamplingRates();
+  private final RunningTotals totals = new RunningTotals();
   private final WaitingSets waiting;
   private final DataRecord record = new DataRecord();
 
@@ -70,15 +78,19 @@ public final class NetflowDecoder {
 
   /** Rises whenever {@link #saveTemplates} would give something new. */
   public long templateChanges() {
-    return templates.changes();
+    return templates.changes() + rates.changes();
   }
 
   public SavedTemplates saveTemplates() {
-    return templates.save();
+    SavedTemplates.Builder saved = SavedTemplates.newBuilder();
+    templates.saveInto(saved);
+    rates.saveInto(saved);
+    return saved.build();
   }
 
   public void restoreTemplates(SavedTemplates saved) {
     templates.restore(saved);
+    rates.restore(saved);
   }
 
   private void message(String sender, ByteBuffer bytes, Supplier<String> place, long now) {
@@ -96,7 +108,8 @@ public final class NetflowDecoder {
             CheckedReads.unsigned(fields, 4) * 1000 + CheckedReads.unsigned(fields, 4) / 1_000_000;
         int length = countOrLength * V5_RECORD.shortestRecord();
         int present = Math.min(length, bytes.remaining());
-        Header header = new Header(new Exporter(sender, version, 0), export, uptime);
+        int sampling = fields.getShort(18) & V5_SAMPLING_MASK;
+        Header header = new Header(new Exporter(sender, version, 0), export, uptime, sampling);
         records(header, V5_RECORD, CheckedReads.take(bytes, present), place);
         CheckedReads.skip(bytes, length - present);
       }
@@ -105,13 +118,13 @@ public final class NetflowDecoder {
         long uptime = CheckedReads.unsigned(fields, 4);
         long export = CheckedReads.unsigned(fields, 4) * 1000;
         Exporter exporter = new Exporter(sender, version, fields.getInt(12));
-        sets(new Header(exporter, export, uptime), bytes, place, now);
+        sets(new Header(exporter, export, uptime, 0), bytes, place, now);
       }
       case Exporter.IPFIX -> {
         ByteBuffer body = CheckedReads.take(bytes, countOrLength - 4);
         ByteBuffer fields = CheckedReads.take(body, 12);
         Exporter exporter = new Exporter(sender, version, fields.getInt(8));
-        sets(new Header(exporter, CheckedReads.unsigned(fields, 4) * 1000, 0), body, place, now);
+        sets(new Header(exporter, CheckedReads.unsigned(fields, 4) * 1000, 0, 0), body, place, now);
       }
       default -> throw new MalformedException(DropReason.UNKNOWN_VERSION, "version " + version);
     }
@@ -180,13 +193,23 @@ public final class NetflowDecoder {
       if (record.has(Element.BOOT_MILLIS)) {
         templates.noteBoot(header.exporter(), record.get(Element.BOOT_MILLIS));
       }
+      rates.learn(header.exporter(), record);
       sink.skipped();
     }
   }
 
   private void emit(Header header, long bootMillis, Supplier<String> place) {
     try {
-      record.emit(FlowTimes.of(record, header, bootMillis), sink);
+      if (header.sampling() != 0) {
+        record.set(Element.SAMPLING_INTERVAL, header.sampling());
+      }
+      Exporter exporter = header.exporter();
+      record.emit(
+          exporter,
+          FlowTimes.of(record, header, bootMillis),
+          rates.of(exporter, record),
+          totals,
+          sink);
     } catch (MalformedException e) {
       sink.malformed(place.get(), e);
     } catch (IllegalArgumentException e) {

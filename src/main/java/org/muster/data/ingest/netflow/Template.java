@@ -22,6 +22,7 @@ record Template(
 
   private static final int VARIABLE_LENGTH = 0xffff;
   private static final int ENTERPRISE_BIT = 0x8000;
+  private static final int INTERFACE_SCOPE = 2;
   private static final int MOST_FIELDS = 512;
 
   record Field(@Nullable Element element, int length) {}
@@ -53,7 +54,7 @@ record Template(
               ? Element.find(CheckedReads.unsigned(set, 4), number & ~ENTERPRISE_BIT, length)
               : Element.find(0, number, length);
       if (length > 0) {
-        fields.add(new Field(i < scopeFields ? null : element, length));
+        fields.add(new Field(i < scopeFields ? version9Scope(number, length) : element, length));
         shortest += length == VARIABLE_LENGTH ? 1 : length;
       }
     }
@@ -63,6 +64,11 @@ record Template(
     }
     ByteString record = ByteString.copyFrom(set.slice(start, set.position() - start));
     return new Template(id, options, List.copyOf(fields), shortest, record);
+  }
+
+  /** Of version 9's scopes, only an interface narrows what an options record applies to. */
+  private static @Nullable Element version9Scope(int type, int length) {
+    return type == INTERFACE_SCOPE && length <= Long.BYTES ? Element.INPUT_INTERFACE : null;
   }
 
   void read(ByteBuffer set, DataRecord into) {

@@ -49,7 +49,7 @@ final class BlocklistLoader {
       if (version.equals(version())) {
         store.append(
             LogBatch.of(Table.BLOCKLIST, list.rows).withBookmark(new Bookmark(SOURCE, version)));
-        status.tally().addStored(list.rows.size());
+        status.stored(list.rows.size());
         loaded = version;
       }
     }

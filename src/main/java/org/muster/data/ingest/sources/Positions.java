@@ -41,7 +41,7 @@ record Positions(Path live, Rotations rotations, SiteStore store, SourceStatus s
     Table table = batch.rows.isEmpty() ? Table.FLOWS : batch.rows.getFirst().table();
     String text = Base64.getEncoder().encodeToString(position.toByteArray());
     store.append(LogBatch.of(table, batch.rows).withBookmark(new Bookmark(sourceName(), text)));
-    status.tally().addStored(batch.rows.size());
+    status.stored(batch.rows.size());
   }
 
   private String sourceName() {

@@ -102,7 +102,7 @@ final class RowQueue implements RecordSink, Closeable {
                   batches.add(LogBatch.of(table, some).withKey(UUID.randomUUID().toString())));
     }
     while (!batches.isEmpty()) {
-      status.tally().addStored(store.append(batches.getFirst()).rows());
+      status.stored(store.append(batches.getFirst()).rows());
       batches.removeFirst();
     }
   }

@@ -1,5 +1,6 @@
 package org.muster.data.ingest.sources;
 
+import com.google.common.base.Ticker;
 import com.google.common.io.Closer;
 import java.io.Closeable;
 import java.io.IOException;
@@ -32,17 +33,21 @@ public final class Sources implements Closeable {
 
   /** Starts at the file's first line, unless this site has followed it before. */
   public void follow(Path file, LogFormat format, LineOptions options) {
-    SourceStatus status = add(format + " " + file);
+    SourceStatus status = add(format + " " + file, true);
     FileFollower follower =
         closer.register(
             new FileFollower(
-                file, () -> format.newParser(file.toString(), options), store, status, QUIET_TIME));
+                file,
+                () -> format.newParser(String.valueOf(file.getFileName()), options),
+                store,
+                status,
+                QUIET_TIME));
     closer.register(new Poller(status, LOOK_EVERY, follower::step));
   }
 
   /** A site has one blocklist, so all its files must be given in one call. */
   public void loadBlocklists(List<Path> files, LineOptions options) throws IOException {
-    SourceStatus status = add("blocklist");
+    SourceStatus status = add("blocklist", false);
     closer.register(
         new Poller(status, LOOK_EVERY, new BlocklistLoader(files, options, store, status)::step));
   }
@@ -76,7 +81,7 @@ public final class Sources implements Closeable {
   }
 
   private void listen(String name, Binding binding) throws IOException {
-    RowQueue queue = closer.register(new RowQueue(store, add(name)));
+    RowQueue queue = closer.register(new RowQueue(store, add(name, true)));
     try {
       closer.register(binding.open(queue, name));
     } catch (BindException taken) {
@@ -87,8 +92,8 @@ public final class Sources implements Closeable {
     }
   }
 
-  private SourceStatus add(String name) {
-    SourceStatus status = new SourceStatus(name);
+  private SourceStatus add(String name, boolean continuous) {
+    SourceStatus status = new SourceStatus(name, continuous, Ticker.systemTicker());
     statuses.add(status);
     return status;
   }

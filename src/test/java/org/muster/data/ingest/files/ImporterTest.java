@@ -119,7 +119,10 @@ class ImporterTest {
     Importer importer =
         new Importer(
             format,
-            (table, csv, key) -> store.appendCsv(table, new ByteArrayInputStream(csv), key),
+            (table, csv, key) -> {
+              long before = store.head().sequence();
+              return store.appendCsv(table, new ByteArrayInputStream(csv), key).sequence() > before;
+            },
             problems::add);
     for (Path file : files) {
       importer.read(file, Findings.OPTIONS);

@@ -41,7 +41,8 @@ class FileFollowerTest {
     live = folder.resolve("conn.log");
     Files.writeString(live, ZeekLog.header(0));
     store = SiteStore.open(folder.resolve("store"), "site");
-    follower = new FileFollower(live, ZeekParser::new, store, status, Duration.ZERO);
+    follower =
+        new FileFollower(live, () -> new ZeekParser("conn.log"), store, status, Duration.ZERO);
   }
 
   @AfterEach
