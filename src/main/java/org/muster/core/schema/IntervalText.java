@@ -40,21 +40,21 @@ public final class IntervalText {
   private final String written;
   private final Set<Long> unitsUsed = new HashSet<>();
   private boolean clockRead;
+  private long days;
 
   private IntervalText(String written) {
     this.written = written;
   }
 
   public static long parse(String text) {
+    return new IntervalText(text).read();
+  }
+
+  /** The days that PostgreSQL keeps apart from the hours: '36 hours' has none, '1.5 days' one. */
+  public static long days(String text) {
     IntervalText reader = new IntervalText(text);
-    try {
-      reader.require(text.length() <= LONGEST_TEXT);
-      return ISO_8601.matcher(text).matches()
-          ? TimeUnit.MICROSECONDS.convert(Duration.parse(text))
-          : reader.sumOfParts();
-    } catch (DateTimeParseException | ArithmeticException e) {
-      throw reader.invalid();
-    }
+    reader.read();
+    return reader.days;
   }
 
   /** The length of a unit such as "minutes". */
@@ -74,6 +74,20 @@ public final class IntervalText {
     };
   }
 
+  private long read() {
+    try {
+      require(written.length() <= LONGEST_TEXT);
+      if (!ISO_8601.matcher(written).matches()) {
+        return sumOfParts();
+      }
+      long length = TimeUnit.MICROSECONDS.convert(Duration.parse(written));
+      days = written.contains("D") ? Long.parseLong(written, 1, written.indexOf('D'), 10) : 0;
+      return length;
+    } catch (DateTimeParseException | ArithmeticException e) {
+      throw invalid();
+    }
+  }
+
   private long sumOfParts() {
     Matcher ago = AGO.matcher(Ascii.toLowerCase(written));
     boolean isAgo = ago.find();
@@ -91,6 +105,7 @@ public final class IntervalText {
       total = Math.addExact(total, length);
     }
     require(end > 0 && end == text.length());
+    days = isAgo ? -days : days;
     return isAgo ? -total : total;
   }
 
@@ -128,14 +143,19 @@ public final class IntervalText {
         use(MILLISECOND, 1);
       }
     }
-    return times(amount, unit);
+    long length = times(amount, unit);
+    days += unit >= DAY ? length / DAY : 0;
+    return length;
   }
 
   private static long times(BigDecimal amount, long unit) {
-    return amount
-        .multiply(BigDecimal.valueOf(unit))
-        .setScale(0, RoundingMode.HALF_DOWN)
-        .longValueExact();
+    BigDecimal exact = amount.multiply(BigDecimal.valueOf(unit));
+    long rounded = exact.setScale(0, RoundingMode.HALF_DOWN).longValueExact();
+    if (rounded != exact.setScale(0, RoundingMode.HALF_UP).longValueExact()) {
+      // PostgreSQL works in doubles, whose noise decides which way such a half goes.
+      throw new DateTimeException("an interval cannot have half a microsecond");
+    }
+    return rounded;
   }
 
   /** No unit may be given twice. */

@@ -12,6 +12,7 @@ import java.math.BigInteger;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.DateTimeException;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
@@ -38,14 +39,9 @@ final class ValueFunctions {
 
   static void register(Connection connection) throws SQLException {
     rowWise(connection, scalar("finite", DOUBLE, DOUBLE), ValueFunctions::finite);
-    rowWise(
-        connection,
-        scalar("quotient_digits", VARCHAR, VARCHAR, VARCHAR),
-        (arguments, row, result) ->
-            result.setString(
-                row,
-                Numerics.divide(number(arguments, 0, row), number(arguments, 1, row))
-                    .toPlainString()));
+    arithmetic(connection, "sum_digits", BigDecimal::add);
+    arithmetic(connection, "product_digits", BigDecimal::multiply);
+    arithmetic(connection, "quotient_digits", Numerics::divide);
     spread(connection, "variance_digits", variance -> variance);
     spread(connection, "deviation_digits", Numerics::root);
     rowWise(
@@ -54,9 +50,12 @@ final class ValueFunctions {
         ValueFunctions::addressText);
     rowWise(
         connection,
-        scalar("interval_text", VARCHAR, BIGINT),
+        scalar("interval_text", VARCHAR, BIGINT, INTEGER),
         (arguments, row, result) ->
-            result.setString(row, JsonRows.interval(arguments.vector(0).getLong(row))));
+            result.setString(
+                row,
+                JsonRows.interval(
+                    arguments.vector(0).getLong(row), arguments.vector(1).getInt(row))));
     rowWise(
         connection,
         scalar("address_part", UBIGINT, VARCHAR, INTEGER),
@@ -77,6 +76,19 @@ final class ValueFunctions {
       throw new QueryException("value out of range: overflow");
     }
     result.setDouble(row, value);
+  }
+
+  private static void arithmetic(
+      Connection connection, String name, BinaryOperator<BigDecimal> operator) throws SQLException {
+    rowWise(
+        connection,
+        scalar(name, VARCHAR, VARCHAR, VARCHAR),
+        (arguments, row, result) ->
+            result.setString(
+                row,
+                operator
+                    .apply(number(arguments, 0, row), number(arguments, 1, row))
+                    .toPlainString()));
   }
 
   private static void spread(Connection connection, String name, UnaryOperator<BigDecimal> finish)

@@ -13,6 +13,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import org.muster.core.plan.Type;
+import org.muster.core.schema.IntervalText;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 import org.muster.core.schema.Timestamps;
@@ -95,7 +96,7 @@ public final class JsonRows implements RowSink {
       }
       case TIMESTAMP -> json.writeString(timestamp(value));
       case DATE -> json.writeString(LocalDate.ofEpochDay(value).toString());
-      case INTERVAL -> json.writeString(interval(value));
+      case INTERVAL -> json.writeString(interval(value, value / IntervalText.DAY));
       case INET -> json.writeString(address(run, position, row).toString());
       case CIDR -> {
         int bits = (int) run.vector(position + 3).values()[row];
@@ -119,24 +120,24 @@ public final class JsonRows implements RowSink {
         : Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString();
   }
 
-  /** As PostgreSQL shows the difference of two timestamps, such as "1 day 02:03:04.5". */
-  public static String interval(long micros) {
-    Duration span = Duration.of(micros, ChronoUnit.MICROS).abs();
-    String sign = micros < 0 ? "-" : "";
-    String days = sign + span.toDays() + (span.toDays() == 1 && micros > 0 ? " day" : " days");
+  /**
+   * As PostgreSQL shows an interval of this length and so many days, such as "1 day 02:03:04.5".
+   */
+  public static String interval(long micros, long days) {
+    Duration rest = Duration.of(micros, ChronoUnit.MICROS).minusDays(days);
     String time =
         String.format(
                 Locale.ROOT,
                 "%s%02d:%02d:%02d.%09d",
-                sign,
-                span.toHoursPart(),
-                span.toMinutesPart(),
-                span.toSecondsPart(),
-                span.toNanosPart())
+                rest.isNegative() ? "-" : days < 0 ? "+" : "",
+                rest.abs().toHours(),
+                rest.abs().toMinutesPart(),
+                rest.abs().toSecondsPart(),
+                rest.abs().toNanosPart())
             .replaceFirst("\\.?0*$", "");
-    if (span.toDays() == 0) {
+    if (days == 0) {
       return time;
     }
-    return span.equals(Duration.ofDays(span.toDays())) ? days : days + " " + time;
+    return days + (days == 1 ? " day" : " days") + (rest.isZero() ? "" : " " + time);
   }
 }

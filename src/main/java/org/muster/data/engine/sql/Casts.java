@@ -20,6 +20,10 @@ final class Casts {
     if (type.getKind() == Type.Kind.TEXT) {
       return new Value(type, text(value));
     }
+    if (value.kind() == Type.Kind.DOUBLE && type.getKind() == Type.Kind.INTEGER) {
+      // DuckDB checks the range before it rounds, so 2147483647.6 would wrap around.
+      return Value.cast("CAST(" + value.sql() + " AS BIGINT)", type);
+    }
     return Value.cast(value.kind() == Type.Kind.TEXT ? read(value.sql(), type) : value.sql(), type);
   }
 
@@ -47,7 +51,8 @@ final class Casts {
       return "(" + AddressSql.host(value) + " || '/' || " + AddressSql.length(value) + ")";
     }
     if (value.kind() == Type.Kind.INTERVAL) {
-      return "interval_text(" + value.sql() + ")";
+      return "interval_text(%1$s, (%1$s // %2$d)::INTEGER)"
+          .formatted(value.sql(), IntervalText.DAY);
     }
     String text = "CAST(" + value.sql() + " AS VARCHAR)";
     return value.kind() == Type.Kind.DOUBLE ? "regexp_replace(" + text + ", '\\.0$', '')" : text;

@@ -19,6 +19,7 @@ import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
 import org.muster.data.sql.typing.Arithmetic;
 import org.muster.data.sql.typing.Conversions;
+import org.muster.data.sql.typing.IntervalParts;
 
 /**
  * Binds one call of an aggregate function, over a group or a window, as a term over simpler
@@ -70,14 +71,26 @@ final class AggregateBinder {
     distinct = call.flag("distinct");
     boolean countsRows =
         name.equals("count") && children.size() == 1 && ComparisonBinder.isRow(children.getFirst());
+    List<Term> tableRow =
+        name.equals("count") && children.size() == 1
+            ? binder.wholeRow(children.getFirst())
+            : List.of();
     List<Term> terms =
-        binder.bindAll(countsRows ? children.getFirst().children("children") : children);
-    int most = countsRows ? terms.size() : arity(name);
+        tableRow.isEmpty()
+            ? binder.bindAll(countsRows ? children.getFirst().children("children") : children)
+            : tableRow.subList(0, distinct ? tableRow.size() : 1);
+    int most = countsRows || !tableRow.isEmpty() ? terms.size() : arity(name);
     if (terms.size() > most || (terms.size() < most && !name.equals("count"))) {
       throw new Rejection(name + " takes " + most + " arguments, not " + terms.size());
     }
     String filterField = call.has("filter_expr") ? "filter_expr" : "filter";
-    filter = call.has(filterField) ? binder.condition(call.child(filterField)) : Constant.TRUE;
+    Term written =
+        call.has(filterField) ? binder.condition(call.child(filterField)) : Constant.TRUE;
+    // Several arguments count as a row even if all are NULL, but a padded row must not.
+    filter =
+        tableRow.isEmpty() || !distinct
+            ? written
+            : Terms.and(written, Terms.isNotNull(tableRow.getFirst()));
     List<Term> guarded = terms.stream().map(this::guard).toList();
     arguments = binder.arguments(name, countsRows && !distinct ? List.of() : guarded);
     order =
@@ -149,12 +162,18 @@ final class AggregateBinder {
   }
 
   private Term summand() {
-    return arguments.get(0).type().equals(SqlType.INTERVAL)
-        ? arguments.get(0)
-        : arguments.number(0);
+    return arguments.get(0).type().isInterval() ? arguments.get(0) : arguments.number(0);
   }
 
   Term sum(Term value) {
+    if (value.type().isInterval()) {
+      return distinct
+          ? measure(
+              Kind.SUM,
+              value.type().equals(SqlType.DAYLESS) ? value.type() : SqlType.INTERVAL,
+              List.of(value))
+          : IntervalParts.sum(value, part -> measure(Kind.SUM, part.type(), List.of(part)));
+    }
     SqlType type =
         switch (value.type().kind()) {
           case INTEGER -> SqlType.BIGINT;
@@ -162,7 +181,13 @@ final class AggregateBinder {
           default -> value.type();
         };
     Term sum = measure(Kind.SUM, type, List.of(value));
-    return type.equals(SqlType.QUOTIENT) ? Arithmetic.quotient(sum) : sum;
+    return switch (type.kind()) {
+      case QUOTIENT -> Arithmetic.quotient(sum);
+      // The engine's sum may overflow to infinity. Its multiplication then fails, as PostgreSQL's
+      // sum does.
+      case DOUBLE -> Arithmetic.multiply(sum, ONE);
+      default -> sum;
+    };
   }
 
   Term count(Term value) {
@@ -208,7 +233,7 @@ final class AggregateBinder {
     if (name.equals("percentile_disc")) {
       return ranked(Kind.PERCENTILE, List.of(value, fraction));
     }
-    SqlType type = value.type().equals(SqlType.INTERVAL) ? SqlType.INTERVAL : SqlType.DOUBLE;
+    SqlType type = value.type().isInterval() ? value.type() : SqlType.DOUBLE;
     Term below = Conversions.coerce(ranked(Kind.PERCENTILE_BELOW, List.of(value, fraction)), type);
     Term above = Conversions.coerce(ranked(Kind.PERCENTILE_ABOVE, List.of(value, fraction)), type);
     Term place = Arithmetic.multiply(fraction, Arithmetic.subtract(count(value), ONE));

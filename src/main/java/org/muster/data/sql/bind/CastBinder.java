@@ -4,6 +4,10 @@ import com.google.common.collect.ImmutableMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.muster.core.plan.Call.Operator;
 import org.muster.data.sql.functions.AddressFunctions;
 import org.muster.data.sql.syntax.Rejection;
@@ -11,49 +15,107 @@ import org.muster.data.sql.syntax.Syntax;
 import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
+import org.muster.data.sql.tree.Terms;
 import org.muster.data.sql.tree.ValueText;
-import org.muster.data.sql.typing.Arithmetic;
-import org.muster.data.sql.typing.Conversions;
 import org.muster.data.sql.typing.ExplicitCasts;
+import org.muster.data.sql.typing.IntervalParts;
 
-/** Binds CAST and {@code ::}, from the names that the parser gives to types. */
+/**
+ * Binds CAST, {@code ::} and typed literals. The type is taken from the query's text rather than
+ * from the parser, and any type or modifier that is not listed here is rejected.
+ */
 final class CastBinder {
-  private static final Map<String, SqlType> TYPES =
+  /** A name, and the numbers in brackets that may come in the middle of it. */
+  private static final Pattern WRITTEN =
+      Pattern.compile(
+          "(?<head>[^(]*)(?:\\((?<first>\\d{1,4})(?:,(?<second>-?\\d{1,4}))?\\)(?<tail>.*))?");
+
+  /** PostgreSQL's own name for each type that has others. It names a result column so. */
+  private static final Map<String, String> SYNONYMS =
+      ImmutableMap.<String, String>builder()
+          .put("boolean", "bool")
+          .put("smallint", "int2")
+          .put("int", "int4")
+          .put("integer", "int4")
+          .put("bigint", "int8")
+          .put("decimal", "numeric")
+          .put("dec", "numeric")
+          .put("real", "float4")
+          .put("float", "float8")
+          .put("double", "float8")
+          .put("double precision", "float8")
+          .put("char", "bpchar")
+          .put("character", "bpchar")
+          .put("character varying", "varchar")
+          .put("timestamp without time zone", "timestamp")
+          .put("timestamp with time zone", "timestamptz")
+          .buildOrThrow();
+
+  private static final Map<String, SqlType> PLAIN_TYPES =
       ImmutableMap.<String, SqlType>builder()
-          .put("BOOLEAN", SqlType.BOOLEAN)
-          .put("SMALLINT", SqlType.INTEGER)
-          .put("INTEGER", SqlType.INTEGER)
-          .put("BIGINT", SqlType.BIGINT)
-          .put("FLOAT", SqlType.DOUBLE)
-          .put("DOUBLE", SqlType.DOUBLE)
-          .put("VARCHAR", SqlType.TEXT)
-          .put("DATE", SqlType.DATE)
-          .put("TIMESTAMP", SqlType.TIMESTAMP)
-          .put("TIMESTAMP WITH TIME ZONE", SqlType.TIMESTAMP)
-          .put("INTERVAL", SqlType.INTERVAL)
+          .put("bool", SqlType.BOOLEAN)
+          .put("int4", SqlType.INTEGER)
+          .put("int8", SqlType.BIGINT)
+          .put("float8", SqlType.DOUBLE)
+          .put("text", SqlType.TEXT)
+          .put("varchar", SqlType.TEXT)
+          .put("date", SqlType.DATE)
+          .put("timestamp", SqlType.TIMESTAMP)
+          .put("timestamptz", SqlType.TIMESTAMP)
+          .put("interval", SqlType.INTERVAL)
           .put("inet", SqlType.INET)
           .put("cidr", SqlType.CIDR)
           .buildOrThrow();
 
+  private static final Map<String, String> ADVICE =
+      ImmutableMap.of(
+          "int2", "; cast to integer",
+          "float4", "; there is no single precision, so cast to double precision",
+          "float8", "; cast to double precision",
+          "bpchar", "; cast to text, or use left(text, n)",
+          "timestamp", "; use date_trunc",
+          "timestamptz", "; use date_trunc");
+
+  /** A type as it was written, and taken apart. */
+  record TypeName(String written, String name, List<Integer> modifiers) {
+    static TypeName of(Syntax cast) {
+      String written =
+          cast.has("written_type")
+              ? cast.text("written_type")
+              : cast.child("cast_type").text("id").toLowerCase(Locale.ROOT);
+      Matcher parts = WRITTEN.matcher(written);
+      if (!parts.matches()) {
+        return new TypeName(written, written, List.of());
+      }
+      String tail = Objects.requireNonNullElse(parts.group("tail"), "");
+      String name = (parts.group("head") + " " + tail).strip();
+      return new TypeName(
+          written,
+          SYNONYMS.getOrDefault(name, name),
+          Stream.of("first", "second")
+              .map(parts::group)
+              .filter(Objects::nonNull)
+              .map(Integer::valueOf)
+              .toList());
+    }
+  }
+
   private CastBinder() {}
 
   static Term bind(Syntax cast, TermBinder binder) {
-    if (cast.flag("try_cast")) {
-      throw new Rejection("TRY_CAST is not supported");
+    if (isToArray(cast)) {
+      throw new Rejection("an array is supported only in ANY, ALL and unnest");
     }
-    Syntax type = cast.child("cast_type");
-    Syntax operand = cast.child("child");
-    if (type.child("type_info").is("name", "cidr")) {
-      return network(operand, binder);
-    }
-    Term term = binder.bind(operand);
-    // Every other timestamp is in UTC, but this literal may name another zone.
-    if (type.is("id", "TIMESTAMP WITH TIME ZONE")
-        && term instanceof Constant literal
-        && literal.value() instanceof String text) {
-      return ValueText.zonedTimestamp(text);
-    }
-    return cast(term, type);
+    return cast.is("written_type", "cidr")
+        ? network(cast.child("child"), binder)
+        : cast(binder.bind(cast.child("child")), TypeName.of(cast));
+  }
+
+  /** The written type is then that of the elements. The rest of the parser's type is not needed. */
+  static boolean isToArray(Syntax cast) {
+    Syntax parsedType = cast.child("cast_type");
+    parsedType.markRead();
+    return parsedType.is("id", "LIST") || parsedType.is("id", "ARRAY");
   }
 
   /** network(x) or x::cidr. Directly within these, set_masklen may be given an address. */
@@ -64,20 +126,42 @@ final class CastBinder {
         : ExplicitCasts.cast(binder.bind(operand), SqlType.CIDR);
   }
 
-  static Term cast(Term term, Syntax type) {
-    Syntax details = type.child("type_info");
-    if (type.is("id", "DECIMAL")) {
-      Term number = ExplicitCasts.toNumeric(Conversions.read(term, SqlType.WHOLE));
-      // The parser gives these for a numeric with no precision.
-      boolean unconstrained = details.is("width", "18") && details.is("scale", "3");
-      return unconstrained
-          ? number
-          : Arithmetic.toDigits(Operator.ROUND, number, Integer.parseInt(details.text("scale")));
+  static Term cast(Term term, TypeName type) {
+    List<Integer> modifiers = type.modifiers();
+    return switch (type.name() + (modifiers.isEmpty() ? "" : "()")) {
+      case "numeric" -> ExplicitCasts.toNumeric(term);
+      case "numeric()" ->
+          ExplicitCasts.toNumeric(
+              term, modifiers.getFirst(), modifiers.size() > 1 ? modifiers.getLast() : 0);
+      case "varchar()" ->
+          Terms.compute(
+              Operator.LEFT,
+              ExplicitCasts.cast(term, SqlType.TEXT),
+              Constant.integer(modifiers.getFirst()));
+      case "interval()" ->
+          IntervalParts.round(
+              ExplicitCasts.cast(term, SqlType.INTERVAL),
+              Math.powExact(10L, Math.max(0, 6 - modifiers.getFirst())));
+      case "interval day", "interval hour", "interval minute", "interval second" ->
+          Intervals.inUnit(term, type.name().substring("interval ".length()));
+      default -> toPlainType(term, type);
+    };
+  }
+
+  private static Term toPlainType(Term term, TypeName type) {
+    SqlType target = PLAIN_TYPES.get(type.name());
+    if (target == null || !type.modifiers().isEmpty()) {
+      throw new Rejection(
+          "the type "
+              + type.written()
+              + " is not supported"
+              + ADVICE.getOrDefault(type.name(), ""));
     }
-    String name = type.is("id", "UNBOUND") ? details.text("name") : type.text("id");
-    SqlType target = TYPES.get(name);
-    if (target == null) {
-      throw new Rejection("the type " + name.toLowerCase(Locale.ROOT) + " is not supported");
+    // Every other timestamp is in UTC, but this literal may name another zone.
+    if (type.name().equals("timestamptz")
+        && term instanceof Constant literal
+        && literal.value() instanceof String text) {
+      return ValueText.zonedTimestamp(text);
     }
     return ExplicitCasts.cast(term, target);
   }

@@ -1,17 +1,11 @@
 package org.muster.data.sql.bind;
 
-import com.google.common.collect.ImmutableMap;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import org.muster.data.sql.syntax.Syntax;
 
 /** The names that PostgreSQL gives to result columns. */
 final class ColumnNames {
-  private static final Map<String, String> TYPES =
-      ImmutableMap.of(
-          "INTEGER", "int4", "BIGINT", "int8", "DECIMAL", "numeric", "DOUBLE", "float8", "VARCHAR",
-          "text", "BOOLEAN", "bool");
 
   private ColumnNames() {}
 
@@ -30,9 +24,10 @@ final class ColumnNames {
               Map.of("OPERATOR_COALESCE", "coalesce", "GROUPING_FUNCTION", "grouping")
                   .get(item.text("type")));
       case "FUNCTION", "WINDOW" ->
-          item.flag("is_operator") || item.is("function_name", "regexp_full_match")
+          item.flag("is_operator")
+                  || item.text("function_name").matches("regexp_full_match|\\w*like_escape")
               ? Optional.empty()
-              : Optional.of(FunctionCalls.nameOf(item));
+              : Optional.of(ofCall(item));
       case "SUBQUERY" ->
           switch (item.text("subquery_type")) {
             case "EXISTS" -> Optional.of("exists");
@@ -46,13 +41,14 @@ final class ColumnNames {
     };
   }
 
+  private static String ofCall(Syntax call) {
+    String name = FunctionCalls.nameOf(call);
+    return name.equals("trim") ? "btrim" : Intervals.hasUnit(call) ? "interval" : name;
+  }
+
   private static String fallback(Syntax item) {
-    Syntax type = item.child("cast_type");
-    if (type.is("id", "UNBOUND")) {
-      return type.child("type_info").text("name");
-    }
-    if (item.is("class", "CAST")) {
-      return TYPES.getOrDefault(type.text("id"), type.text("id").toLowerCase(Locale.ROOT));
+    if (item.has("written_type")) {
+      return CastBinder.TypeName.of(item).name().replaceFirst(" .*", "");
     }
     return item.is("class", "CASE") ? "case" : "?column?";
   }

@@ -5,10 +5,12 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.muster.core.plan.Call.Operator;
 import org.muster.data.sql.syntax.Rejection;
 import org.muster.data.sql.syntax.Syntax;
+import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
@@ -17,6 +19,7 @@ import org.muster.data.sql.typing.Conversions;
 
 /** Binds comparisons of values and of rows: plain ones, BETWEEN, IN, ANY and ALL. */
 record ComparisonBinder(TermBinder binder) {
+  private static final int MOST_NETWORKS_TESTED_IN_TURN = 32;
   private static final Map<String, Operator> COMPARISONS =
       ImmutableMap.of(
           "COMPARE_EQUAL", Operator.EQUAL,
@@ -40,7 +43,7 @@ record ComparisonBinder(TermBinder binder) {
   }
 
   static boolean isRow(Syntax syntax) {
-    return syntax.is("function_name", "row");
+    return syntax.is("function_name", "row") && FunctionCalls.nameOf(syntax).equals("row");
   }
 
   Term in(List<Syntax> children) {
@@ -73,6 +76,18 @@ record ComparisonBinder(TermBinder binder) {
         && results.getFirst().has("children")
         && query.child("from_table").is("type", "EMPTY")) {
       List<Term> candidates = binder.array(results.getFirst().children("children").getFirst());
+      if (isLongListOfNetworks(syntax, sought, candidates)) {
+        List<Term> networks =
+            candidates.stream()
+                .map(each -> Conversions.cast(Conversions.read(each, SqlType.INET), SqlType.CIDR))
+                .toList();
+        return binder
+            .subqueries()
+            .any(
+                sought,
+                test,
+                BoundQuery.unordered(ConstantTables.table(List.of(networks), List.of("network"))));
+      }
       return sought.size() == 1
               && syntax.is("comparison_type", "COMPARE_EQUAL")
               && !syntax.has("function_name")
@@ -80,6 +95,20 @@ record ComparisonBinder(TermBinder binder) {
           : Terms.or(candidates.stream().map(List::of).map(test).toList());
     }
     return binder.subqueries().any(sought, test, QueryBinder.bindNested(query, binder.scope()));
+  }
+
+  /** Such a list is joined with, which looks an address up once for each length of prefix. */
+  private boolean isLongListOfNetworks(Syntax any, List<Term> sought, List<Term> candidates) {
+    return candidates.size() > MOST_NETWORKS_TESTED_IN_TURN
+        && binder.allowsSubqueries()
+        && any.is("comparison_type", "COMPARE_EQUAL")
+        && Set.of("<<=", "<<", "&&", ">>", ">>=").contains(any.text("function_name"))
+        && sought.getFirst().type().isAddress()
+        && candidates.stream()
+            .allMatch(
+                each ->
+                    each instanceof Constant
+                        && (each.type().isAddress() || each.type().equals(SqlType.UNKNOWN)));
   }
 
   /** One test of an ANY. The parser writes ALL as NOT ANY, with the opposite comparison. */

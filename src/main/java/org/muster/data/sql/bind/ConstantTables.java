@@ -66,8 +66,13 @@ final class ConstantTables {
 
   private static List<Term> series(List<Term> arguments) {
     List<Term> ends = Conversions.unify(arguments.subList(0, 2));
-    SqlType type = ends.getFirst().type().isInteger() ? ends.getFirst().type() : SqlType.TIMESTAMP;
     Term stepTerm = arguments.size() > 2 ? arguments.getLast() : Constant.integer(1);
+    SqlType whole =
+        stepTerm.type().equals(SqlType.BIGINT) ? SqlType.BIGINT : ends.getFirst().type();
+    if (ends.getFirst().type().isNumber() && !ends.getFirst().type().isInteger()) {
+      throw new Rejection("generate_series takes integers or timestamps");
+    }
+    SqlType type = ends.getFirst().type().isInteger() ? whole : SqlType.TIMESTAMP;
     long first = whole(ends.getFirst(), type);
     long last = whole(ends.getLast(), type);
     long step = whole(stepTerm, type.isInteger() ? SqlType.BIGINT : SqlType.INTERVAL);
@@ -88,7 +93,7 @@ final class ConstantTables {
     throw new Rejection("generate_series takes constants");
   }
 
-  private static QueryTree table(List<List<Term>> untyped, List<String> names) {
+  static QueryTree table(List<List<Term>> untyped, List<String> names) {
     int count = untyped.getFirst().size();
     if (count > MAX_ROWS) {
       throw new Rejection("a list has at most " + MAX_ROWS + " rows");

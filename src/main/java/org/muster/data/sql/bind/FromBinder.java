@@ -6,45 +6,51 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
 import org.muster.data.sql.syntax.Rejection;
 import org.muster.data.sql.syntax.Syntax;
+import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.Node;
-import org.muster.data.sql.tree.QueryTree;
+import org.muster.data.sql.tree.Order;
 import org.muster.data.sql.tree.SqlType;
+import org.muster.data.sql.tree.Term;
+import org.muster.data.sql.tree.Terms;
+import org.muster.data.sql.tree.Ties;
 import org.muster.data.sql.tree.Variable;
 import org.muster.data.sql.tree.Variety;
 
 /** Binds a FROM clause. */
 final class FromBinder {
-  /** Rows, and the names of their columns. */
-  record Source(Node node, List<NameScope.Column> columns) {}
+  /** Rows, the names of their columns, and the order that they have from subqueries. */
+  record Source(Node node, List<NameScope.Column> columns, List<Order> order) {}
 
   private FromBinder() {}
 
-  static Source bind(Syntax from, NameScope scope) {
+  /**
+   * @param lateral the scope with the tables that come earlier in the FROM clause. Their columns
+   *     hide those of enclosing queries only from a function or a LATERAL subquery. Another
+   *     subquery is offered them too, but only if it makes no sense without them.
+   */
+  static Source bind(Syntax from, NameScope scope, NameScope lateral) {
     try {
       if (from.has("sample") || from.has("at_clause")) {
         throw new Rejection("sampling is not supported: answers are exact");
       }
       return switch (from.text("type")) {
-        case "EMPTY" -> new Source(Node.Values.ONE_ROW, List.of());
-        case "BASE_TABLE" -> name(table(from, scope), from, from.text("table_name"));
-        case "SUBQUERY" ->
-            name(
-                QueryBinder.bindNested(from.child("subquery").child("node"), scope).close(),
-                from,
-                "");
-        case "EXPRESSION_LIST" -> name(ConstantTables.values(from, scope), from, "");
+        case "EMPTY" -> new Source(Node.Values.ONE_ROW, List.of(), List.of());
+        case "BASE_TABLE" -> name(table(from, scope), from, from.text("table_name"), scope);
+        case "SUBQUERY" -> name(subquery(from, scope, lateral).asTable(), from, "", scope);
+        case "EXPRESSION_LIST" ->
+            name(BoundQuery.unordered(ConstantTables.values(from, scope)), from, "", scope);
         case "TABLE_FUNCTION" ->
             name(
-                ConstantTables.function(from, scope),
+                BoundQuery.unordered(ConstantTables.function(from, lateral)),
                 from,
-                from.child("function").text("function_name"));
-        case "JOIN" -> JoinBinder.bind(from, scope);
+                from.child("function").text("function_name"),
+                scope);
+        case "JOIN" -> JoinBinder.bind(from, scope, lateral);
         default -> throw new Rejection("this kind of table is not supported");
       };
     } catch (Rejection rejection) {
@@ -52,18 +58,33 @@ final class FromBinder {
     }
   }
 
-  private static QueryTree table(Syntax from, NameScope scope) {
+  private static BoundQuery subquery(Syntax from, NameScope scope, NameScope lateral) {
+    Syntax query = from.child("subquery").child("node");
+    if (from.flag("lateral") || lateral.equals(scope)) {
+      return QueryBinder.bindNested(query, lateral);
+    }
+    try {
+      return QueryBinder.bindNested(query, scope);
+    } catch (Rejection _) {
+      return QueryBinder.bindNested(query, lateral);
+    }
+  }
+
+  private static BoundQuery table(Syntax from, NameScope scope) {
     String name = from.text("table_name");
     NameScope.Definition definition = scope.definitions().get(name);
     if (definition != null && !from.has("schema_name")) {
-      QueryTree query =
+      BoundQuery query =
           QueryBinder.bindNested(
                   definition.syntax().child("query").child("node"), definition.scope())
-              .close();
-      return new QueryTree(
-          query.root(),
-          query.columns(),
-          rename(query.names(), definition.syntax().texts("aliases")));
+              .asTable();
+      List<String> names = rename(query.names(), definition.syntax().texts("aliases"));
+      definition.syntax().requireAllRead();
+      return new BoundQuery(
+          scope.statement().readsMoreThanOnce(name) ? Ties.breakAll(query.root()) : query.root(),
+          query.values(),
+          names,
+          query.order());
     }
     if (from.has("schema_name") && !from.is("schema_name", "public")) {
       throw new Rejection("there is no schema \"" + from.text("schema_name") + "\"");
@@ -82,17 +103,24 @@ final class FromBinder {
           names.size());
       names.add(column.getName());
     }
-    return new QueryTree(new Node.Scan(table, columns), List.copyOf(columns.keySet()), names);
+    return new BoundQuery(
+        new Node.Scan(table, columns), List.copyOf(columns.keySet()), names, List.of());
   }
 
-  private static Source name(QueryTree query, Syntax from, String defaultName) {
+  /** The query's values must be columns. */
+  private static Source name(BoundQuery query, Syntax from, String defaultName, NameScope scope) {
     String table = from.has("alias") ? from.text("alias") : defaultName;
     List<String> names = rename(query.names(), from.texts("column_name_alias"));
-    return new Source(
-        query.root(),
-        IntStream.range(0, names.size())
-            .mapToObj(i -> new NameScope.Column(table, names.get(i), query.columns().get(i), false))
-            .toList());
+    List<NameScope.Column> columns = new ArrayList<>();
+    Map<Variable, Term> presence = new LinkedHashMap<>();
+    if (scope.statement().mayCountRowsOf(table)) {
+      columns.add(NameScope.Column.presenceOf(table, Terms.assign(presence, Constant.TRUE)));
+    }
+    for (int i = 0; i < names.size(); i++) {
+      columns.add(
+          new NameScope.Column(table, names.get(i), (Variable) query.values().get(i), false));
+    }
+    return new Source(query.root().extend(presence), columns, query.order());
   }
 
   private static List<String> rename(List<String> names, List<String> aliases) {

@@ -3,6 +3,7 @@ package org.muster.data.sql.bind;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.muster.data.sql.functions.Arguments;
 import org.muster.data.sql.functions.Functions;
 import org.muster.data.sql.syntax.Rejection;
@@ -16,6 +17,10 @@ final class FunctionCalls {
   /** The name as it was written, where the parser has put DuckDB's in its place. */
   static String nameOf(Syntax call) {
     String name = call.text("function_name");
+    // The parser puts the functions that have a syntax of their own in the schema "main".
+    if (!Set.of("", "main", "pg_catalog").contains(call.text("schema"))) {
+      throw call.reject("there is no schema \"" + call.text("schema") + "\"");
+    }
     return switch (name) {
       case "count_star" -> "count";
       case "quantile_cont" -> "percentile_cont";

@@ -16,9 +16,11 @@ import org.muster.data.sql.tree.Aggregation;
 import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.Node;
 import org.muster.data.sql.tree.Nodes;
+import org.muster.data.sql.tree.Order;
 import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
+import org.muster.data.sql.tree.Ties;
 import org.muster.data.sql.tree.Variable;
 import org.muster.data.sql.tree.Variety;
 
@@ -27,6 +29,7 @@ final class Grouping {
   private static final int MAX_SETS = 32;
 
   private final NameScope scope;
+  private final List<Order> rowOrder;
   private final Subqueries ofRows = new Subqueries();
   private final Map<Variable, Term> keys = new LinkedHashMap<>();
   private final List<Variable> keysAsWritten = new ArrayList<>();
@@ -34,8 +37,9 @@ final class Grouping {
   private final Map<List<Variable>, Variable> setNumbers = new LinkedHashMap<>();
   private final Set<Variable> ungrouped = new HashSet<>();
 
-  Grouping(NameScope scope) {
+  Grouping(NameScope scope, List<Order> rowOrder) {
     this.scope = scope;
+    this.rowOrder = rowOrder;
   }
 
   /** Binds what is computed for each row, before grouping. */
@@ -47,13 +51,17 @@ final class Grouping {
     keysAsWritten.add(Terms.assign(keys, term));
   }
 
+  List<Term> keysAsWritten() {
+    return keysAsWritten.stream().map(key -> requireNonNull(keys.get(key))).toList();
+  }
+
   Term measure(Aggregation aggregation) {
-    Set<Variable> read = Terms.variables(aggregation.terms());
+    Set<Variable> read = ofRows.columnsBehind(Terms.variables(aggregation.terms()));
     if (!read.isEmpty() && read.stream().allMatch(this::belongsToOuterQuery)) {
       throw new Rejection(
           "an aggregate over only an outer query's columns is not supported; compute it in a WITH query");
     }
-    return measures.computeIfAbsent(aggregation, Aggregation::newColumn);
+    return measures.computeIfAbsent(Ties.breakBy(aggregation, rowOrder), Aggregation::newColumn);
   }
 
   /** The function grouping(): a bit for each argument that the row's grouping set leaves out. */
@@ -85,7 +93,8 @@ final class Grouping {
     List<Variable> outputs = new ArrayList<>(keys.keySet());
     outputs.addAll(measures.values());
     outputs.addAll(setNumbers.values());
-    return new Node.Union(outputs, sets.stream().map(set -> branch(input, set)).toList());
+    Node repeatable = Ties.breakAll(input);
+    return new Node.Union(outputs, sets.stream().map(set -> branch(repeatable, set)).toList());
   }
 
   /** A term over the input's rows, as a term over the groups. */

@@ -14,6 +14,7 @@ import org.muster.data.sql.tree.Terms;
 import org.muster.data.sql.tree.ValueText;
 import org.muster.data.sql.typing.Arithmetic;
 import org.muster.data.sql.typing.Conversions;
+import org.muster.data.sql.typing.IntervalParts;
 
 /** The ways to write an interval that are not a plain literal. */
 final class Intervals {
@@ -34,35 +35,55 @@ final class Intervals {
     if ((name.equals("+") || name.equals("-")) && children.size() == 2) {
       return addMonths(children, name.equals("-") ? -1 : 1, binder);
     }
-    return withUnit(call)
-        .map(
-            text -> {
-              long length = ValueText.parse(text, SqlType.INTERVAL).asLong();
-              String unit = name.substring("to_".length());
-              return new Constant(
-                  SqlType.INTERVAL,
-                  unit.endsWith("seconds") ? length : length - length % ValueText.unit(unit));
-            });
+    return withUnit(call).map(text -> literal(text, name.substring("to_".length())));
+  }
+
+  /** Whether the call is the parser's form of a literal such as INTERVAL '15' MINUTE. */
+  static boolean hasUnit(Syntax call) {
+    return WITH_UNIT.matcher(call.text("function_name")).matches();
+  }
+
+  /**
+   * A cast such as {@code ::interval minute}. It gives a number its unit, and drops finer parts.
+   */
+  static Term inUnit(Term term, String unit) {
+    if (term instanceof Constant constant && constant.value() instanceof String amount) {
+      if (!amount.matches("\\s*[-+]?[\\d.]+\\s*")) {
+        throw new Rejection(
+            "with a unit after it, an interval must be a number, as in INTERVAL '15' MINUTE");
+      }
+      return literal(amount + " " + unit, unit);
+    }
+    Term interval = term.type().isInterval() ? term : Conversions.coerce(term, SqlType.INTERVAL);
+    return unit.equals("second")
+        ? interval
+        : IntervalParts.truncate(interval, ValueText.unit(unit));
+  }
+
+  private static Constant literal(String text, String unit) {
+    Constant whole = ValueText.parse(text, SqlType.INTERVAL);
+    long dropped = unit.contains("second") ? 0 : whole.asLong() % ValueText.unit(unit);
+    return new Constant(whole.type(), whole.asLong() - dropped);
   }
 
   /** A month has no fixed length, so it has a meaning only beside a timestamp. */
   private static Optional<Term> addMonths(List<Syntax> operands, int sign, TermBinder binder) {
     Syntax interval = operands.getLast();
     Optional<String> text =
-        interval.child("cast_type").is("id", "INTERVAL")
+        interval.is("written_type", "interval") && !CastBinder.isToArray(interval)
             ? Optional.of(interval.child("child").child("value").text("value"))
             : withUnit(interval);
-    return text.map(MONTHS::matcher)
-        .filter(Matcher::matches)
-        .map(
-            months ->
-                Terms.compute(
-                    Operator.ADD_MONTHS,
-                    Conversions.coerce(binder.bind(operands.getFirst()), SqlType.TIMESTAMP),
-                    Constant.integer(
-                        sign
-                            * Long.parseLong(months.group(1))
-                            * (months.group(2) == null ? 1 : 12))));
+    Matcher months = MONTHS.matcher(text.orElse(""));
+    if (!months.matches()) {
+      return Optional.empty();
+    }
+    interval.markRead();
+    return Optional.of(
+        Terms.compute(
+            Operator.ADD_MONTHS,
+            Conversions.coerce(binder.bind(operands.getFirst()), SqlType.TIMESTAMP),
+            Constant.integer(
+                sign * Long.parseLong(months.group(1)) * (months.group(2) == null ? 1 : 12))));
   }
 
   /** The parser writes INTERVAL '15' MINUTE as to_minutes(), around casts and a truncation. */
@@ -79,11 +100,12 @@ final class Intervals {
     if (!amount.is("class", "CONSTANT")) {
       throw new Rejection("write a computed interval as n * INTERVAL '1 minute'");
     }
+    call.markRead();
     return Optional.of(LiteralBinder.read(amount).value() + " " + unit.group(1));
   }
 
   private static Term make(List<Syntax> parts, TermBinder binder) {
-    Term total = new Constant(SqlType.INTERVAL, 0L);
+    Term total = new Constant(SqlType.DAYLESS, 0L);
     for (Syntax part : parts) {
       if (!part.has("alias")) {
         throw new Rejection("name the units, as in make_interval(mins => 5)");
@@ -92,8 +114,7 @@ final class Intervals {
           Arithmetic.add(
               total,
               Arithmetic.multiply(
-                  new Constant(SqlType.INTERVAL, ValueText.unit(part.text("alias"))),
-                  binder.bind(part)));
+                  ValueText.parse("1 " + part.text("alias"), SqlType.INTERVAL), binder.bind(part)));
     }
     return total;
   }

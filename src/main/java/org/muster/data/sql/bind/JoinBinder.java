@@ -1,5 +1,7 @@
 package org.muster.data.sql.bind;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +13,7 @@ import org.muster.data.sql.decorrelate.Decorrelation;
 import org.muster.data.sql.syntax.Rejection;
 import org.muster.data.sql.syntax.Syntax;
 import org.muster.data.sql.tree.Node;
+import org.muster.data.sql.tree.Order;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
 import org.muster.data.sql.tree.Variable;
@@ -38,12 +41,13 @@ final class JoinBinder {
     columns.addAll(right.columns());
   }
 
-  static Source bind(Syntax join, NameScope scope) {
-    Source left = FromBinder.bind(join.child("left"), scope);
+  static Source bind(Syntax join, NameScope scope, NameScope lateral) {
+    Source left = FromBinder.bind(join.child("left"), scope, lateral);
     if (!Set.of("REGULAR", "NATURAL", "CROSS").contains(join.text("ref_type"))) {
       throw new Rejection("this kind of join is not PostgreSQL, and is not supported");
     }
-    return new JoinBinder(join, scope, left, bindRight(join.child("right"), left, scope)).bind();
+    Source right = FromBinder.bind(join.child("right"), scope, lateral.nest(left.columns()));
+    return new JoinBinder(join, scope, left, right).bind();
   }
 
   private Source bind() {
@@ -53,7 +57,8 @@ final class JoinBinder {
     }
     List<NameScope.Column> mergedColumns = namesInUsing().stream().map(this::merge).toList();
     columns.addAll(0, mergedColumns);
-    return new Source(rows(Terms.and(conditions)).extend(merged), columns);
+    List<Order> order = ImmutableList.copyOf(Iterables.concat(left.order(), right.order()));
+    return new Source(rows(Terms.and(conditions)).extend(merged), columns, order);
   }
 
   private List<String> namesInUsing() {
@@ -104,20 +109,5 @@ final class JoinBinder {
       default ->
           throw new Rejection("this kind of join is not supported; use EXISTS or NOT EXISTS");
     };
-  }
-
-  /**
-   * The tree does not say whether LATERAL was written. So the left side's columns are offered only
-   * to a subquery that makes no sense without them.
-   */
-  private static Source bindRight(Syntax right, Source left, NameScope scope) {
-    try {
-      return FromBinder.bind(right, scope);
-    } catch (Rejection rejection) {
-      if (right.is("type", "BASE_TABLE")) {
-        throw rejection;
-      }
-      return FromBinder.bind(right, scope.nest(left.columns()));
-    }
   }
 }

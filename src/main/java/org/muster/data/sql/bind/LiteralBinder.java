@@ -9,6 +9,7 @@ import org.muster.data.sql.syntax.Syntax;
 import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
+import org.muster.data.sql.tree.ValueText;
 
 /** Reads the parser's constants. */
 final class LiteralBinder {
@@ -16,6 +17,7 @@ final class LiteralBinder {
 
   static Constant read(Syntax constant) {
     Syntax value = constant.child("value");
+    value.markRead();
     if (value.flag("is_null")) {
       return Constant.nullOf(SqlType.UNKNOWN);
     }
@@ -23,14 +25,17 @@ final class LiteralBinder {
     return switch (type.text("id")) {
       case "VARCHAR" -> new Constant(SqlType.UNKNOWN, value.text("value"));
       case "BOOLEAN" -> Constant.of(value.flag("value"));
-      case "INTEGER", "BIGINT", "HUGEINT" -> whole(digits(value.child("value")));
+      case "INTEGER", "BIGINT", "HUGEINT", "UHUGEINT" -> whole(digits(value.child("value")));
       case "DECIMAL" ->
           Constant.numeric(
               new BigDecimal(
                   digits(value.child("value")),
                   Integer.parseInt(type.child("type_info").text("scale"))));
       // To PostgreSQL, 1e6 is a numeric.
-      case "DOUBLE" -> Constant.numeric(new BigDecimal(value.text("value")).stripTrailingZeros());
+      case "DOUBLE" ->
+          ValueText.parse(
+              (value.text("value").startsWith("-") ? "-" : "") + constant.text("written_number"),
+              SqlType.WHOLE);
       default -> throw constant.reject("this kind of constant is not supported");
     };
   }

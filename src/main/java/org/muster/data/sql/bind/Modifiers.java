@@ -25,6 +25,11 @@ import org.muster.data.sql.typing.Digits;
 
 /** DISTINCT, ORDER BY, LIMIT and OFFSET. */
 final class Modifiers {
+  /**
+   * A number of rows that no input has, and to which another such can be added without overflow.
+   */
+  static final long MORE_THAN_ANY_INPUT = 1L << 60;
+
   private final Syntax query;
   private final NameScope scope;
   private final boolean nested;
@@ -96,8 +101,11 @@ final class Modifiers {
     return !nested && !distinct;
   }
 
-  /** Applies them to the input. Keys are regrouped as the values were, and use their columns. */
-  Node apply(Node input, List<Term> values, UnaryOperator<Term> regroup, Map<Term, Term> columns) {
+  /**
+   * Applies them to the input, whose order stands in for a missing ORDER BY. Keys are regrouped as
+   * the values were, and use their columns.
+   */
+  BoundQuery apply(BoundQuery input, UnaryOperator<Term> regroup, Map<Term, Term> columns) {
     UnaryOperator<Term> resolve =
         key -> columns.getOrDefault(regroup.apply(key), regroup.apply(key));
     List<Order> keys = new ArrayList<>();
@@ -108,27 +116,37 @@ final class Modifiers {
       }
       keys.add(new Order(resolve.apply(key.term()), key.descending(), key.nullsFirst()));
     }
-    Node node = input;
+    Set<Variable> selected = Terms.variables(input.values());
+    if (order.isEmpty() || !distinctOn.isEmpty()) {
+      input.order().stream()
+          .takeWhile(key -> !distinct || key.term().readsOnly(selected))
+          .forEach(keys::add);
+    }
+    Node node = input.root();
     if (distinct) {
-      Set<Variable> selected = Terms.variables(values);
       if (!keys.stream().allMatch(key -> key.term().readsOnly(selected))) {
         throw query.reject(
             "with SELECT DISTINCT, ORDER BY expressions must appear in the select list");
       }
       node = Node.Aggregate.distinct(node, selected, Node.Aggregate.Step.GROUPED);
     }
+    Map<Variable, Term> keyColumns = new LinkedHashMap<>();
+    List<Order> handedOn =
+        nested ? Order.map(keys, term -> Terms.assign(keyColumns, term)) : List.of();
+    boolean cuts = limit != null || offset > 0;
     // A subquery may be computed twice, so which of several tied rows it keeps must not be chance.
-    if (nested && (limit != null || offset > 0 || !distinctOn.isEmpty())) {
-      Terms.variables(values).forEach(column -> keys.add(Order.ascending(column)));
+    if (nested && (cuts || !distinctOn.isEmpty())) {
+      selected.forEach(column -> keys.add(Order.ascending(column)));
     }
     if (!distinctOn.isEmpty()) {
       Map<Variable, Term> partition = new LinkedHashMap<>();
       distinctOn.forEach(term -> Terms.assign(partition, resolve.apply(term)));
       node = Ranking.keep(node.extend(partition), List.copyOf(partition.keySet()), keys, 0, 1L);
     }
-    return order.isEmpty() && limit == null && offset == 0
-        ? node
-        : new Node.Sort(node, keys, offset, limit);
+    if (cuts || (!nested && !keys.isEmpty())) {
+      node = new Node.Sort(node, keys, offset, limit);
+    }
+    return new BoundQuery(node.extend(keyColumns), input.values(), input.names(), handedOn);
   }
 
   private static Optional<Term> result(Syntax key, List<Term> values, List<String> names) {
@@ -160,7 +178,7 @@ final class Modifiers {
     if (count.asLong() < 0) {
       throw syntax.reject("LIMIT and OFFSET must not be negative");
     }
-    // No input is this large, and now a limit and an offset can be added safely.
-    return Math.min(count.asLong(), 1L << 60);
+
+    return Math.min(count.asLong(), MORE_THAN_ANY_INPUT);
   }
 }

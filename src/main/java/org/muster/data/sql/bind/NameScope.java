@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.data.sql.syntax.Rejection;
 import org.muster.data.sql.syntax.Syntax;
@@ -17,7 +19,12 @@ record NameScope(
     Map<String, Definition> definitions,
     StatementContext statement) {
   /** A column that USING has merged is {@code hidden}: only its qualified name reaches it. */
-  record Column(String table, String name, Variable variable, boolean hidden) {}
+  record Column(String table, String name, Variable variable, boolean hidden) {
+    /** A column without a name, which is NULL just where an outer join pads the table's row. */
+    static Column presenceOf(String table, Variable variable) {
+      return new Column(table, "", variable, true);
+    }
+  }
 
   /** A WITH query. It is bound anew at each use, in the scope where it was written. */
   record Definition(Syntax syntax, NameScope scope) {}
@@ -40,6 +47,7 @@ record NameScope(
   List<Column> visible(String table) {
     return columns.stream()
         .filter(column -> table.isEmpty() ? !column.hidden : column.table.equals(table))
+        .filter(column -> !column.name.isEmpty())
         .toList();
   }
 
@@ -49,6 +57,29 @@ record NameScope(
 
   boolean hasOwn(String name) {
     return visible("").stream().anyMatch(column -> column.name.equals(name));
+  }
+
+  /** Whether the name is that of a table and of no column, here or in an enclosing query. */
+  boolean isTableOnly(String name) {
+    List<NameScope> scopes = Stream.iterate(this, Objects::nonNull, NameScope::outer).toList();
+    return scopes.stream().noneMatch(scope -> scope.hasOwn(name))
+        && scopes.stream().anyMatch(scope -> !scope.visible(name).isEmpty());
+  }
+
+  /** The table's presence column, and then its named ones. */
+  List<Variable> row(String table) {
+    List<Variable> row =
+        columns.stream()
+            .filter(column -> column.table.equals(table))
+            .map(Column::variable)
+            .toList();
+    if (!row.isEmpty()) {
+      return row;
+    }
+    if (outer == null) {
+      throw new Rejection("there is no table \"" + table + "\" here");
+    }
+    return outer.row(table);
   }
 
   Variable resolve(String table, String name) {

@@ -6,22 +6,31 @@ import java.util.Map;
 import org.muster.data.sql.syntax.Syntax;
 import org.muster.data.sql.tree.Nodes;
 import org.muster.data.sql.tree.QueryTree;
+import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
+import org.muster.data.sql.typing.IntervalParts;
 
 /** Binds a query node of any kind, with its WITH clause. */
 public final class QueryBinder {
   private QueryBinder() {}
 
   public static QueryTree bind(Syntax statement, Instant asOf) {
-    NameScope scope = NameScope.of(new StatementContext(asOf));
+    NameScope scope = NameScope.of(new StatementContext(statement, asOf));
     if (statement.child("from_table").is("type", "SHOW_REF")) {
       return Listings.show(statement.child("from_table"), scope);
     }
-    QueryTree query = bind(statement, scope, false).close();
+    BoundQuery bound = bind(statement, scope, false);
+    // What DISTINCT or a set operation has compared is still held as an interval.
+    List<Term> shown =
+        bound.values().stream()
+            .map(value -> IntervalParts.text(value, SqlType.INTERVAL_TEXT).orElse(value))
+            .toList();
+    QueryTree query = new BoundQuery(bound.root(), shown, bound.names(), List.of()).close();
     if (!Nodes.freeVariables(query.root()).isEmpty()) {
       throw statement.reject(
           "a window function or an aggregate is used where it cannot be computed; give it a name in a WITH query first");
     }
+    statement.requireAllRead();
     return query;
   }
 
@@ -33,28 +42,25 @@ public final class QueryBinder {
     outer.statement().countQueryBlock();
     NameScope scope = outer;
     for (Syntax definition : query.child("cte_map").children("map")) {
+      // A WITH query that is not used is not bound. Each use checks it.
+      definition.markRead();
       scope = scope.define(definition.text("key"), definition.child("value"));
     }
     Modifiers modifiers = new Modifiers(query, scope, nested);
     return switch (query.text("type")) {
       case "SELECT_NODE" -> new SelectBinder(query, scope).bind(modifiers);
       case "SET_OPERATION_NODE" -> {
-        QueryTree combined = SetOperations.bind(query, scope);
-        List<Term> values = List.copyOf(combined.columns());
+        BoundQuery combined = SetOperations.bind(query, scope);
         modifiers.bindKeys(
-            values,
+            combined.values(),
             combined.names(),
             key -> {
               throw key.reject(
                   "after a set operation, ORDER BY takes a result column's name or number");
             });
-        yield new BoundQuery(
-            modifiers.apply(combined.root(), values, term -> term, Map.of()),
-            values,
-            combined.names());
+        yield modifiers.apply(combined, term -> term, Map.of());
       }
-      case "RECURSIVE_CTE_NODE" ->
-          throw query.reject("WITH RECURSIVE is not supported; write out each step as a join");
+
       default -> throw query.reject("this kind of query is not supported");
     };
   }

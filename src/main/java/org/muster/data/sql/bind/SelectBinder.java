@@ -1,10 +1,12 @@
 package org.muster.data.sql.bind;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +14,14 @@ import org.muster.data.sql.syntax.Rejection;
 import org.muster.data.sql.syntax.Syntax;
 import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.Node;
+import org.muster.data.sql.tree.Order;
+import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
 import org.muster.data.sql.tree.Variable;
 import org.muster.data.sql.typing.Conversions;
 import org.muster.data.sql.typing.Digits;
+import org.muster.data.sql.typing.IntervalParts;
 
 /** Binds one SELECT, clause by clause in the order in which they take effect. */
 final class SelectBinder {
@@ -33,11 +38,14 @@ final class SelectBinder {
   private final List<Item> items = new ArrayList<>();
   private final Map<Syntax, Term> groupKeys = new LinkedHashMap<>();
 
+  /** For each key of GROUP BY, the result column that it names, or -1. */
+  private final List<Integer> keyPositions = new ArrayList<>();
+
   SelectBinder(Syntax select, NameScope outer) {
     this.select = select;
-    source = FromBinder.bind(select.child("from_table"), outer);
+    source = FromBinder.bind(select.child("from_table"), outer, outer);
     scope = outer.nest(source.columns());
-    grouping = new Grouping(scope);
+    grouping = new Grouping(scope, source.order());
   }
 
   BoundQuery bind(Modifiers modifiers) {
@@ -69,18 +77,27 @@ final class SelectBinder {
 
     boolean grouped = select.has("group_sets") || select.has("having") || grouping.hasMeasures();
     UnaryOperator<Term> regroup = grouped ? grouping::regroup : term -> term;
+    if (select.children("group_sets").size() > 1) {
+      rejectTwinKeys(terms);
+    }
     if (grouped) {
       node = grouping.aggregate(node, select.children("group_sets"));
       ofGroups.regroup(regroup);
       ofResults.regroup(regroup);
       node = ofGroups.filter(node, placed(select.child("having"), regroup, having));
     }
-    return project(windows.attach(ofResults.attach(node), regroup), terms, regroup, modifiers);
+    List<Order> order = grouped ? List.of() : source.order();
+    return project(
+        windows.attach(ofResults.attach(node), regroup, order), order, terms, regroup, modifiers);
   }
 
   /** Computes the select list, and then applies DISTINCT, ORDER BY and LIMIT. */
   private BoundQuery project(
-      Node node, List<Term> terms, UnaryOperator<Term> regroup, Modifiers modifiers) {
+      Node node,
+      List<Order> order,
+      List<Term> terms,
+      UnaryOperator<Term> regroup,
+      Modifiers modifiers) {
 
     Map<Variable, Term> results = Terms.identity(node.outputs());
     Map<Term, Term> columns = new HashMap<>();
@@ -88,14 +105,22 @@ final class SelectBinder {
     List<Term> shown = new ArrayList<>();
     for (int i = 0; i < terms.size(); i++) {
       Term term = placed(items.get(i).syntax, regroup, terms.get(i));
-      values.add(
-          term instanceof Constant ? term : Terms.assign(results, Digits.roundedExactly(term)));
+      values.add(term instanceof Constant ? term : Terms.assign(results, term));
       columns.put(term, values.getLast());
       shown.add(
-          modifiers.onlyShows() ? Digits.inFull(term).orElse(values.getLast()) : values.getLast());
+          modifiers.onlyShows() ? spelledOut(term).orElse(values.getLast()) : values.getLast());
     }
-    return new BoundQuery(
-        modifiers.apply(new Node.Project(node, results), values, regroup, columns), shown, names());
+    BoundQuery result =
+        modifiers.apply(
+            new BoundQuery(new Node.Project(node, results), values, names(), order),
+            regroup,
+            columns);
+    return new BoundQuery(result.root(), shown, names(), result.order());
+  }
+
+  /** The term as PostgreSQL would show it, where the value that is computed with is not enough. */
+  private static Optional<Term> spelledOut(Term term) {
+    return Digits.inFull(term).or(() -> IntervalParts.text(term, SqlType.INTERVAL_TEXT));
   }
 
   private List<String> names() {
@@ -114,6 +139,7 @@ final class SelectBinder {
     // A subquery that is bound twice gives two columns, which grouping could not see to be equal.
     for (Map.Entry<Syntax, Term> key : groupKeys.entrySet()) {
       if (key.getKey().sameAs(syntax)) {
+        syntax.markRead();
         return key.getValue();
       }
     }
@@ -143,14 +169,40 @@ final class SelectBinder {
     String name = Modifiers.bareName(key);
     if (!name.isEmpty() && !scope.hasOwn(name)) {
       position = names().indexOf(name);
+      if (position >= 0
+          && !items.get(position).syntax.sameAs(items.get(names().lastIndexOf(name)).syntax)) {
+        throw key.reject("\"" + name + "\" names more than one result column");
+      }
     }
     Item item = position >= 0 ? items.get(position) : new Item(key, null, name);
-    if (item.column != null) {
-      grouping.addKey(item.column);
-    } else {
-      Term term = Conversions.settle(grouping.rowBinder().bind(item.syntax));
-      grouping.addKey(term);
+    Term term =
+        item.column != null
+            ? item.column
+            : Conversions.settle(grouping.rowBinder().bind(item.syntax));
+    if (item.column == null) {
       groupKeys.put(item.syntax, term);
+    }
+    grouping.addKey(term);
+    keyPositions.add(position);
+  }
+
+  /**
+   * PostgreSQL takes equal result columns for different keys, if GROUP BY names them by position or
+   * alias. A grouping set can then leave out one and keep the other, which one key cannot express.
+   */
+  private void rejectTwinKeys(List<Term> terms) {
+    List<Term> keys = grouping.keysAsWritten();
+    for (int i = 0; i < keys.size(); i++) {
+      int first = terms.indexOf(keys.get(i));
+      if (keyPositions.get(i) > first
+          && first >= 0
+          && Collections.frequency(keys, keys.get(i)) > 1) {
+        throw items
+            .get(keyPositions.get(i))
+            .syntax
+            .reject(
+                "grouping sets cannot use two result columns with the same value; select them in a subquery");
+      }
     }
   }
 }

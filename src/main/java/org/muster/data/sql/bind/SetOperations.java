@@ -1,6 +1,7 @@
 package org.muster.data.sql.bind;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -8,7 +9,7 @@ import org.muster.data.sql.syntax.Syntax;
 import org.muster.data.sql.tree.Aggregation;
 import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.Node;
-import org.muster.data.sql.tree.QueryTree;
+import org.muster.data.sql.tree.Order;
 import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
@@ -24,7 +25,7 @@ import org.muster.data.sql.typing.Conversions;
 final class SetOperations {
   private SetOperations() {}
 
-  static QueryTree bind(Syntax operation, NameScope scope) {
+  static BoundQuery bind(Syntax operation, NameScope scope) {
     BoundQuery left = QueryBinder.bindNested(operation.child("left"), scope);
     BoundQuery right = QueryBinder.bindNested(operation.child("right"), scope);
     String kind = operation.text("setop_type");
@@ -46,13 +47,25 @@ final class SetOperations {
     outputs.add(fromLeft);
     leftValues.add(Constant.TRUE);
     rightValues.add(Constant.FALSE);
+    boolean all = operation.flag("setop_all");
+    List<Order> order = new ArrayList<>();
+    if (kind.equals("UNION") && all && !(left.order().isEmpty() && right.order().isEmpty())) {
+      // The left side's rows come first. Each side's keys are NULL in the other's rows.
+      order.add(new Order(fromLeft, true, false));
+      for (Order key : Iterables.concat(left.order(), right.order())) {
+        Term absent = Constant.nullOf(key.term().type());
+        leftValues.add(left.order().contains(key) ? key.term() : absent);
+        rightValues.add(left.order().contains(key) ? absent : key.term());
+        outputs.add(Variable.holding(key.term()));
+        order.add(new Order(outputs.getLast(), key.descending(), key.nullsFirst()));
+      }
+    }
     Node union =
         new Node.Union(
             outputs,
             List.of(
                 new Node.Union.Branch(left.root(), leftValues),
                 new Node.Union.Branch(right.root(), rightValues)));
-    boolean all = operation.flag("setop_all");
     Node root =
         switch (kind) {
           case "UNION" ->
@@ -61,7 +74,7 @@ final class SetOperations {
               compare(union, columns, fromLeft, kind.equals("INTERSECT"), all);
           default -> throw operation.reject("this set operation is not supported");
         };
-    return new QueryTree(root, columns, left.names());
+    return new BoundQuery(root, List.copyOf(columns), left.names(), order);
   }
 
   private static Node compare(

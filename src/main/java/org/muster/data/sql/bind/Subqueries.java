@@ -40,6 +40,9 @@ final class Subqueries {
 
   Term exists(BoundQuery query) {
     Node rows = query.root();
+    while (rows instanceof Node.Project project) {
+      rows = project.input();
+    }
     if (rows instanceof Node.Sort sort && sort.offset() == 0 && Uniqueness.mostRows(sort) > 0) {
       rows = sort.input();
     }
@@ -115,6 +118,17 @@ final class Subqueries {
                   : Terms.coalesce(hasNull, Constant.FALSE));
     }
     return Terms.or(found, Terms.and(unknown, Constant.nullOf(SqlType.BOOLEAN)));
+  }
+
+  /** The columns, with each that holds a subquery's result replaced by those that it refers to. */
+  Set<Variable> columnsBehind(Set<Variable> columns) {
+    Set<Variable> behind = new HashSet<>(columns);
+    for (Node.Join join : joins.reversed()) {
+      if (behind.removeAll(join.outputs())) {
+        behind.addAll(Nodes.freeVariables(join));
+      }
+    }
+    return behind;
   }
 
   /** Makes the subqueries refer to groups rather than to the rows that were grouped. */

@@ -58,6 +58,10 @@ final class TermBinder {
     return scope;
   }
 
+  boolean allowsSubqueries() {
+    return subqueries != null;
+  }
+
   Subqueries subqueries() {
     return allowed(subqueries, "a subquery");
   }
@@ -66,7 +70,15 @@ final class TermBinder {
     try {
       return switch (syntax.text("class")) {
         case "CONSTANT" -> LiteralBinder.read(syntax);
-        case "COLUMN_REF" -> column(syntax.texts("column_names"));
+        case "COLUMN_REF" -> {
+          if (syntax.flag("whole_row")) {
+            throw new Rejection("a table's whole row can only be counted; name its columns");
+          }
+          List<String> names = syntax.texts("column_names");
+          yield syntax.flag("keyword") && names.size() == 1
+              ? keyword(names.getFirst())
+              : column(names);
+        }
         case "CAST" -> CastBinder.bind(syntax, this);
         case "COMPARISON" -> comparisons().comparison(syntax);
         case "CONJUNCTION" -> {
@@ -116,8 +128,8 @@ final class TermBinder {
     if (syntax.is("type", "ARRAY_CONSTRUCTOR")) {
       return bindAll(syntax.children("children"));
     }
-    if (syntax.is("class", "CAST") && syntax.child("cast_type").is("id", "LIST")) {
-      Syntax type = syntax.child("cast_type").child("type_info").child("child_type");
+    if (syntax.is("class", "CAST") && CastBinder.isToArray(syntax)) {
+      CastBinder.TypeName type = CastBinder.TypeName.of(syntax);
       return array(syntax.child("child")).stream()
           .map(element -> CastBinder.cast(element, type))
           .toList();
@@ -125,17 +137,33 @@ final class TermBinder {
     return LiteralBinder.array(constant(syntax, scope, SqlType.TEXT));
   }
 
+  /**
+   * If the syntax is a table's whole row, written {@code t.*} or {@code t}: a term that is NULL
+   * just where an outer join has padded that row, followed by the row's columns. Otherwise nothing.
+   */
+  List<Term> wholeRow(Syntax syntax) {
+    List<String> names = syntax.texts("column_names");
+    boolean isRow =
+        syntax.flag("whole_row")
+            ? names.size() == 2
+            : names.size() == 1 && scope.isTableOnly(names.getFirst());
+    return isRow ? scope.row(names.getFirst()).stream().map(this::reference).toList() : List.of();
+  }
+
   private Term column(List<String> names) {
     if (names.size() > 2) {
       throw new Rejection("write a column as table.column");
     }
-    if (names.size() == 2) {
-      return reference(scope.resolve(names.getFirst(), names.getLast()));
-    }
-    return switch (names.getFirst()) {
+    return reference(scope.resolve(names.size() == 2 ? names.getFirst() : "", names.getLast()));
+  }
+
+  private Term keyword(String word) {
+    return switch (word) {
       case "current_timestamp", "localtimestamp" -> scope.statement().now();
       case "current_date" -> Conversions.cast(scope.statement().now(), SqlType.DATE);
-      default -> reference(scope.resolve("", names.getFirst()));
+      default ->
+          throw new Rejection(
+              word + " is not supported; put a column of this name in double quotes");
     };
   }
 

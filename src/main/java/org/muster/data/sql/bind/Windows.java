@@ -18,6 +18,7 @@ import org.muster.data.sql.tree.Order;
 import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
+import org.muster.data.sql.tree.Ties;
 import org.muster.data.sql.tree.Variable;
 import org.muster.data.sql.tree.WindowFunction;
 import org.muster.data.sql.typing.Conversions;
@@ -74,7 +75,7 @@ final class Windows {
         });
   }
 
-  Node attach(Node rows, UnaryOperator<Term> regroup) {
+  Node attach(Node rows, UnaryOperator<Term> regroup, List<Order> rowOrder) {
     Node node = rows;
     for (Map.Entry<List<Term>, Map<WindowFunction, Variable>> window : byPartition.entrySet()) {
       Map<Variable, Term> partition = new LinkedHashMap<>();
@@ -82,7 +83,9 @@ final class Windows {
       Map<Variable, WindowFunction> functions = new LinkedHashMap<>();
       window
           .getValue()
-          .forEach((function, column) -> functions.put(column, function.mapTerms(regroup)));
+          .forEach(
+              (function, column) ->
+                  functions.put(column, Ties.breakBy(function.mapTerms(regroup), rowOrder)));
       node = new Node.Window(node.extend(partition), List.copyOf(partition.keySet()), functions);
     }
     return node;
@@ -90,7 +93,7 @@ final class Windows {
 
   private static WindowFunction builtIn(
       Syntax call, TermBinder binder, List<Order> order, WindowFunction.Frame frame) {
-    String name = call.text("function_name");
+    String name = FunctionCalls.nameOf(call);
     List<Syntax> written = new ArrayList<>(call.children("children"));
     Stream.of("offset_expr", "default_expr")
         .filter(call::has)
@@ -157,13 +160,19 @@ final class Windows {
         kind.contains("PRECEDING")
             ? WindowCall.Bound.Kind.PRECEDING
             : WindowCall.Bound.Kind.FOLLOWING,
-        distance);
+        kind.endsWith("ROWS")
+            ? Constant.bigint(Math.min(distance.asLong(), Modifiers.MORE_THAN_ANY_INPUT))
+            : distance);
   }
 
   private static SqlType distanceType(List<Order> order) {
     SqlType key = order.size() == 1 ? order.getFirst().term().type() : SqlType.UNKNOWN;
-    if (key.equals(SqlType.TIMESTAMP) || key.equals(SqlType.INTERVAL)) {
+    if (key.equals(SqlType.TIMESTAMP) || key.isInterval()) {
       return SqlType.INTERVAL;
+    }
+    if (key.equals(SqlType.QUOTIENT)) {
+      throw new Rejection(
+          "RANGE with an offset needs an exact key; ORDER BY round(x, 6), for example");
     }
     if (!key.isNumber()) {
       throw new Rejection("RANGE with an offset needs ORDER BY one number or timestamp");

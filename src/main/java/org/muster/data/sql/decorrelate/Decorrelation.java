@@ -22,6 +22,7 @@ import org.muster.data.sql.tree.Nodes;
 import org.muster.data.sql.tree.Ranking;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
+import org.muster.data.sql.tree.Ties;
 import org.muster.data.sql.tree.Variable;
 
 /**
@@ -45,6 +46,7 @@ public final class Decorrelation {
 
   private final Node left;
   private final Set<Variable> outer;
+  private boolean copiedLeft;
 
   private Decorrelation(Node left, Set<Variable> outer) {
     this.left = left;
@@ -77,9 +79,12 @@ public final class Decorrelation {
       conditions.addAll(hoisted.conditions());
       return join.with(join.left(), hoisted.rest(), conditions);
     }
-    Unnested right = new Decorrelation(join.left(), outer).unnest(join.right());
+    // The domain is a copy of the left side.
+    Node left = Ties.breakAll(join.left());
+    Decorrelation decorrelation = new Decorrelation(left, outer);
+    Unnested right = decorrelation.unnest(join.right());
     right.columns.forEach((column, inner) -> conditions.add(same(column, inner)));
-    return join.with(join.left(), right.node, conditions);
+    return join.with(decorrelation.copiedLeft ? left : join.left(), right.node, conditions);
   }
 
   /** How to read each count when an outer join found no group for it. */
@@ -226,6 +231,7 @@ public final class Decorrelation {
 
   /** The distinct outer values, or more. Earlier subqueries' joins are not copied. */
   private Unnested domain() {
+    copiedLeft = true;
     Node source = left;
     while (source instanceof Node.Join join
         && join.kind() != Node.Join.Kind.FULL

@@ -98,7 +98,7 @@ final class Placer {
     PlacedTree input = place(sort.input());
     PlacedTree whole;
     if (sort.keepsAllRows()) {
-      // Pruning has removed every such sort but that of the result.
+      // Only the result is sorted without a limit.
       whole = gatherResult(input);
     } else if (sort.limit() == null) {
       whole = Shipping.send(input, Shipping.GATHER);

@@ -10,6 +10,7 @@ import java.util.function.Function;
 import org.muster.core.plan.Call.Operator;
 import org.muster.data.sql.syntax.Rejection;
 import org.muster.data.sql.tree.Constant;
+import org.muster.data.sql.tree.SqlType;
 import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
 import org.muster.data.sql.typing.Comparisons;
@@ -32,9 +33,17 @@ public final class Functions {
         call -> {
           Term equal = Comparisons.compare(Operator.EQUAL, call.get(0), call.get(1));
           Term value = Conversions.unify(call.terms()).getFirst();
-          Term kept =
-              call.get(0).type().isInteger() && value.type().isInteger() ? call.get(0) : value;
-          return Terms.choose(equal, Constant.nullOf(kept.type()), kept);
+          boolean comparedAsItIs =
+              call.get(0).type().equals(SqlType.DATE)
+                  || call.get(0).type().isInterval()
+                  || (call.get(0).type().isInteger() && value.type().isInteger())
+                  || (call.get(0).type().kind() == SqlType.Kind.NUMERIC
+                      && !value.type().equals(SqlType.DOUBLE));
+          Term kept = comparedAsItIs ? call.get(0) : value;
+          // PostgreSQL compares networks as inets, and gives the value that it compared.
+          Term result =
+              kept.type().equals(SqlType.CIDR) ? Conversions.cast(kept, SqlType.PREFIXED) : kept;
+          return Terms.choose(equal, Constant.nullOf(result.type()), result);
         });
     NumberFunctions.addTo(this);
     TextFunctions.addTo(this);

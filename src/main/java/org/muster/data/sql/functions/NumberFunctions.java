@@ -15,6 +15,8 @@ import org.muster.data.sql.typing.Conversions;
 
 /** Arithmetic, bits and rounding. */
 final class NumberFunctions {
+  private static final double MAX_EXPONENT = 100_000;
+
   private NumberFunctions() {}
 
   static void addTo(Functions functions) {
@@ -47,25 +49,19 @@ final class NumberFunctions {
     functions.add("trunc", 1, 2, call -> rounding(Operator.TRUNC, call));
     functions.add("sqrt", 1, call -> inexact(call, real(Operator.SQRT, call, 0)));
     functions.add("cbrt", 1, call -> real(Operator.CBRT, call, 0));
-    functions.add("exp", 1, call -> inexact(call, real(Operator.EXP, call, 0)));
-    functions.add("ln", 1, call -> inexact(call, real(Operator.LN, call, 0)));
+    functions.add("exp", 1, NumberFunctions::exponential);
+    functions.add("ln", 1, call -> inexact(call, logarithm(Operator.LN, call, 0)));
     functions.add(
         "log log10",
         1,
         2,
         call ->
             call.size() == 1
-                ? inexact(call, real(Operator.LOG10, call, 0))
+                ? inexact(call, logarithm(Operator.LOG10, call, 0))
                 : Arithmetic.quotient(
-                    Arithmetic.divide(real(Operator.LN, call, 1), real(Operator.LN, call, 0))));
-    functions.add(
-        "power pow ^",
-        2,
-        call ->
-            inexact(
-                call,
-                Terms.compute(
-                    Operator.POWER, call.as(0, SqlType.DOUBLE), call.as(1, SqlType.DOUBLE))));
+                    Arithmetic.divide(
+                        logarithm(Operator.LN, call, 1), logarithm(Operator.LN, call, 0))));
+    functions.add("power pow ^", 2, NumberFunctions::power);
     functions.add("pi", 0, _ -> Constant.floating(Math.PI));
     functions.add("width_bucket", 4, NumberFunctions::widthBucket);
   }
@@ -80,8 +76,7 @@ final class NumberFunctions {
 
   private static Term negate(Arguments call) {
     return Terms.compute(
-        Operator.NEGATE,
-        call.get(0).type().equals(SqlType.INTERVAL) ? call.get(0) : call.number(0));
+        Operator.NEGATE, call.get(0).type().isInterval() ? call.get(0) : call.number(0));
   }
 
   private static Term bitwise(Operator operator, Arguments call) {
@@ -139,6 +134,57 @@ final class NumberFunctions {
     return types.contains(SqlType.DOUBLE) || types.stream().allMatch(SqlType::isInteger)
         ? result
         : Arithmetic.quotient(result);
+  }
+
+  private static Term exponential(Arguments call) {
+    Term result = inexact(call, real(Operator.EXP, call, 0));
+    return result.type().equals(SqlType.DOUBLE)
+        ? Terms.failIf(
+            Terms.test(Operator.EQUAL, result, Constant.floating(0)),
+            "value out of range: underflow",
+            result)
+        : result;
+  }
+
+  /** A double keeps too few digits of a numeric's distance from 1. So near, a series will do. */
+  private static Term logarithm(Operator operator, Arguments call, int index) {
+    Term result = real(operator, call, index);
+    if (call.number(index).type().scale() < 6) {
+      return result;
+    }
+    Term distance =
+        Terms.cast(Arithmetic.subtract(call.number(index), Constant.integer(1)), SqlType.DOUBLE);
+    Term series =
+        Arithmetic.multiply(
+            distance,
+            Arithmetic.subtract(
+                Constant.integer(1), Arithmetic.divide(distance, Constant.integer(2))));
+    return Terms.choose(
+        Terms.test(Operator.LESS, Terms.compute(Operator.ABS, distance), Constant.floating(1e-5)),
+        operator == Operator.LN
+            ? series
+            : Arithmetic.divide(series, Constant.floating(Math.log(10))),
+        result);
+  }
+
+  /** The exponent multiplies the relative error of a numeric base, which is held as a double. */
+  private static Term power(Arguments call) {
+    Term exponent = call.as(1, SqlType.DOUBLE);
+    Term result =
+        inexact(call, Terms.compute(Operator.POWER, call.as(0, SqlType.DOUBLE), exponent));
+    if (!result.type().equals(SqlType.QUOTIENT)
+        || (exponent instanceof Constant constant
+            && (constant.isNull()
+                || Math.abs(constant.asDecimal().doubleValue()) <= MAX_EXPONENT))) {
+      return result;
+    }
+    return Terms.failIf(
+        Terms.test(
+            Operator.GREATER,
+            Terms.compute(Operator.ABS, exponent),
+            Constant.floating(MAX_EXPONENT)),
+        "a numeric can be raised to a power of at most 100,000; cast it to double precision",
+        result);
   }
 
   private static Term widthBucket(Arguments call) {

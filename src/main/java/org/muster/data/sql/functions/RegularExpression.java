@@ -1,9 +1,11 @@
 package org.muster.data.sql.functions;
 
+import com.google.common.base.Ascii;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.muster.data.sql.syntax.Rejection;
 
 /**
@@ -16,6 +18,9 @@ record RegularExpression(List<String> tokens) {
   private static final Pattern TOKEN =
       Pattern.compile(
           "(?s)\\[\\^?+\\]?+(?:\\[:\\w+:\\]|\\\\.|[^\\]])*+\\]|\\\\.|\\(\\?.|\\{\\d+,?\\d*\\}|.");
+  private static final Pattern CLASS_MEMBER =
+      Pattern.compile(
+          "(?s)^\\^|\\[:\\^?\\w+:]|\\\\[dDwW]|(?<low>\\\\.|.)(?:-(?<high>\\\\.|[^\\]]))?");
   private static final Pattern ESCAPE = Pattern.compile("(?s)\\\\.");
   private static final Pattern SPECIAL = Pattern.compile("\\\\.|\\(\\?.|\\[\\[[.=]|[*+?}]\\+");
   private static final Pattern COMMON = Pattern.compile("\\\\[dDsSwWnrt\\p{Punct} ]|\\(\\?:");
@@ -67,7 +72,57 @@ record RegularExpression(List<String> tokens) {
   String inRe2(boolean anyCase) {
     return tokens.stream()
         .map(RegularExpression::withVerticalTab)
-        .collect(Collectors.joining("", anyCase ? "(?si)" : "(?s)", ""));
+        .map(token -> anyCase ? inEitherCase(token) : token)
+        .collect(Collectors.joining("", "(?s)", ""));
+  }
+
+  /**
+   * RE2's own flag would fold all of Unicode. Under the collation C, only ASCII letters have a
+   * case.
+   */
+  private static String inEitherCase(String token) {
+    if (token.matches("[a-zA-Z]")) {
+      return "[" + token + otherCase(token.charAt(0)) + "]";
+    }
+    if (!token.startsWith("[")) {
+      return token;
+    }
+    return CLASS_MEMBER
+        .matcher(token.substring(1))
+        .replaceAll(RegularExpression::withOtherCase)
+        .transform("["::concat);
+  }
+
+  /** The other case goes before the member, where it cannot become the start of a range. */
+  private static String withOtherCase(MatchResult member) {
+    if (member.group().matches("\\[:(upper|lower):]")) {
+      return "[:alpha:]";
+    }
+    if (member.group("low") == null) {
+      return "$0";
+    }
+    int low = characterOf(member.group("low"));
+    int high = member.group("high") == null ? low : characterOf(member.group("high"));
+    String others =
+        IntStream.rangeClosed(low, Math.min(high, 'z'))
+            .filter(Character::isLetter)
+            .mapToObj(letter -> otherCase((char) letter))
+            .collect(Collectors.joining());
+    return others + "$0";
+  }
+
+  private static int characterOf(String written) {
+    return switch (written) {
+      case "\\n" -> '\n';
+      case "\\r" -> '\r';
+      case "\\t" -> '\t';
+      default -> written.codePointBefore(written.length());
+    };
+  }
+
+  private static String otherCase(char letter) {
+    return String.valueOf(
+        Ascii.isLowerCase(letter) ? Ascii.toUpperCase(letter) : Ascii.toLowerCase(letter));
   }
 
   /** RE2's short name for white space leaves out the vertical tab, and its long name does not. */

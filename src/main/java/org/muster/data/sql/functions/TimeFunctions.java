@@ -16,11 +16,14 @@ import org.muster.data.sql.tree.Term;
 import org.muster.data.sql.tree.Terms;
 import org.muster.data.sql.tree.ValueText;
 import org.muster.data.sql.typing.Arithmetic;
+import org.muster.data.sql.typing.Conversions;
 import org.muster.data.sql.typing.ExplicitCasts;
+import org.muster.data.sql.typing.IntervalParts;
 
 /** Functions on timestamps and intervals. */
 final class TimeFunctions {
   private static final Constant EPOCH = new Constant(SqlType.TIMESTAMP, 0L);
+  private static final long YEAR_2000 = 946_684_800;
   private static final Constant FIRST_MONDAY =
       new Constant(SqlType.TIMESTAMP, 4 * IntervalText.DAY);
   private static final Pattern FORMAT_PART =
@@ -61,12 +64,11 @@ final class TimeFunctions {
     functions.add("date", 1, call -> ExplicitCasts.cast(call.get(0), SqlType.DATE));
     functions.add("extract", 2, TimeFunctions::extract);
     functions.add("date_part", 2, call -> Terms.cast(extract(call), SqlType.DOUBLE));
+    functions.add("to_timestamp", 1, TimeFunctions::fromEpoch);
     functions.add(
-        "to_timestamp",
+        "justify_hours",
         1,
-        call ->
-            Arithmetic.add(
-                EPOCH, Arithmetic.multiply(interval(IntervalText.SECOND), call.number(0))));
+        call -> Conversions.cast(call.as(0, SqlType.INTERVAL), SqlType.JUSTIFIED));
     functions.add("to_char", 2, TimeFunctions::format);
     functions.add(
         "timezone",
@@ -79,47 +81,60 @@ final class TimeFunctions {
         });
   }
 
+  /** PostgreSQL counts from the year 2000, which decides how a fraction is rounded. */
+  private static Term fromEpoch(Arguments call) {
+    Term number = call.number(0);
+    Term seconds =
+        Arithmetic.subtract(
+            number.type().isInteger() ? number : call.as(0, SqlType.DOUBLE),
+            Constant.bigint(YEAR_2000));
+    return Arithmetic.add(
+        new Constant(SqlType.TIMESTAMP, YEAR_2000 * IntervalText.SECOND),
+        Arithmetic.multiply(interval(IntervalText.SECOND), seconds));
+  }
+
   private static Term truncate(Arguments call) {
     String unit = call.constantText(0).toLowerCase(Locale.ROOT);
-    if (call.get(1).type().equals(SqlType.INTERVAL)) {
-      Term length = Arithmetic.microseconds(call.get(1));
-      return Terms.cast(
-          Arithmetic.subtract(
-              length, Arithmetic.modulo(length, Constant.bigint(ValueText.unit(unit)))),
-          SqlType.INTERVAL);
+    if (call.get(1).type().isInterval()) {
+      if (ValueText.unit(unit) > IntervalText.DAY) {
+        throw new Rejection("an interval has no " + unit);
+      }
+      return IntervalParts.truncate(call.get(1), ValueText.unit(unit));
     }
     Term time = call.as(1, SqlType.TIMESTAMP);
     return switch (unit) {
       case "month", "quarter", "year" ->
           Apply.of(Operator.DATE_TRUNC, SqlType.TIMESTAMP, Constant.text(unit), time);
-      case "week" -> bucket(interval(ValueText.unit(unit)), time, FIRST_MONDAY);
+      case "w", "week", "weeks" -> bucket(interval(ValueText.unit(unit)), time, FIRST_MONDAY);
       default -> bucket(interval(ValueText.unit(unit)), time);
     };
   }
 
   private static Term extract(Arguments call) {
     String field = call.constantText(0).toLowerCase(Locale.ROOT).replaceFirst("s$", "");
-    boolean ofInterval = call.get(1).type().equals(SqlType.INTERVAL);
+    boolean ofInterval = call.get(1).type().isInterval();
     Term time = ofInterval ? call.get(1) : call.as(1, SqlType.TIMESTAMP);
     Term total = Arithmetic.microseconds(ofInterval ? time : Arithmetic.subtract(time, EPOCH));
+    if (field.equals("epoch")) {
+      return scaled(total, 6);
+    }
     Term ofDay =
         ofInterval
-            ? total
+            ? IntervalParts.time(time)
             : Arithmetic.microseconds(
                 Arithmetic.subtract(time, bucket(interval(IntervalText.DAY), time)));
     return switch (field) {
-      case "epoch" -> scaled(total, 6);
       case "microsecond" -> scaled(within(ofDay, IntervalText.MINUTE, 1), 0);
       case "millisecond" -> scaled(within(ofDay, IntervalText.MINUTE, 1), 3);
       case "second" -> scaled(within(ofDay, IntervalText.MINUTE, 1), 6);
       case "minute" -> scaled(within(ofDay, IntervalText.HOUR, IntervalText.MINUTE), 0);
-      case "hour" -> scaled(within(ofDay, IntervalText.DAY, IntervalText.HOUR), 0);
+      case "hour" -> scaled(Arithmetic.divide(ofDay, Constant.bigint(IntervalText.HOUR)), 0);
       case "day", "dow", "isodow", "doy", "week", "month", "quarter", "year", "isoyear" -> {
         if (ofInterval && !field.equals("day")) {
           throw new Rejection("an interval has no " + field);
         }
         yield ofInterval
-            ? scaled(Arithmetic.divide(total, Constant.bigint(IntervalText.DAY)), 0)
+            ? scaled(days(time), 0)
             : Apply.of(Operator.DATE_PART, SqlType.WHOLE, Constant.text(field), time);
       }
       default -> throw new Rejection("the field \"" + field + "\" is not supported");
@@ -144,6 +159,11 @@ final class TimeFunctions {
         SqlType.TEXT,
         call.as(0, SqlType.TIMESTAMP),
         Constant.text(format.toString()));
+  }
+
+  /** NULL where the interval is, although its days may be known without reading it. */
+  private static Term days(Term interval) {
+    return Terms.onlyIf(Terms.isNotNull(interval), IntervalParts.days(interval));
   }
 
   private static Term within(Term microseconds, long period, long unit) {

@@ -20,20 +20,20 @@ public final class Optimizer {
               new PushFilter(),
               new PushFilterIntoJoin(),
               new PushJoinConditions(),
-              new JoinAtHomeFirst(),
-              new MergeLimitIntoSort())
+              new JoinAtHomeFirst())
           .build();
 
   private Optimizer() {}
 
   public static QueryTree optimize(QueryTree query) {
-    Node node = query.root();
+    Node node = RefineInexactNumerics.refine(query.root());
     for (int pass = 0; pass < 2; pass++) {
       node = PruneColumns.prune(repeat(node, FILTERING), query.columns());
     }
     node = once(node, new CompareWithExtremes());
     node = once(node, new RestrictToListedRows());
     node = repeat(node, List.of(new PushListTestThroughAggregate(), new MergeProjects()));
+    node = CentreCovariances.centre(node);
     node = once(node, new ExpandOrderStatistics());
     node = once(node, new SplitDistinctAggregates());
     node = once(node, new TestGroupsRatherThanRows());

@@ -18,38 +18,33 @@ import org.muster.data.sql.tree.Uniqueness;
 import org.muster.data.sql.tree.Variable;
 
 /**
- * Removes the columns that nothing reads, and the joins, windows and sorts that then have no
- * effect. Afterwards every input of a join, window or sort has just the columns that it needs.
+ * Removes the columns that nothing reads, and the joins and windows that then have no effect.
+ * Afterwards every input of a join, window or sort has just the columns that it needs.
  */
 final class PruneColumns {
   private PruneColumns() {}
 
   static Node prune(Node root, Collection<Variable> needed) {
-    return narrow(prune(root, new HashSet<>(needed), true), new HashSet<>(needed));
+    return narrow(prune(root, new HashSet<>(needed)), new HashSet<>(needed));
   }
 
-  private static Node prune(Node node, Set<Variable> needed, boolean orderMatters) {
+  private static Node prune(Node node, Set<Variable> needed) {
     Node trimmed = trim(node, needed);
-    if (trimmed instanceof Node.Sort sort && sort.keepsAllRows() && !orderMatters) {
-      return prune(sort.input(), needed, false);
-    }
     if (trimmed instanceof Node.Window window && window.functions().isEmpty()) {
-      return prune(window.input(), needed, false);
+      return prune(window.input(), needed);
     }
     if (trimmed instanceof Node.Join join && hasNoEffect(join, needed)) {
-      return prune(join.left(), needed, false);
+      return prune(join.left(), needed);
     }
     Set<Variable> read = new HashSet<>(Terms.variables(trimmed.terms()));
     return switch (trimmed) {
       case Node.Project project ->
-          withoutIdentity(
-              (Node.Project) project.mapInputs(input -> prune(input, read, orderMatters)));
-      case Node.Aggregate _, Node.Union _ -> trimmed.mapInputs(input -> prune(input, read, false));
-      case Node.Filter _ ->
-          trimmed.mapInputs(input -> prune(input, Sets.union(read, needed), false));
+          withoutIdentity((Node.Project) project.mapInputs(input -> prune(input, read)));
+      case Node.Aggregate _, Node.Union _ -> trimmed.mapInputs(input -> prune(input, read));
+      case Node.Filter _ -> trimmed.mapInputs(input -> prune(input, Sets.union(read, needed)));
       default -> {
         read.addAll(needed);
-        yield trimmed.mapInputs(input -> narrow(prune(input, read, false), read));
+        yield trimmed.mapInputs(input -> narrow(prune(input, read), read));
       }
     };
   }

@@ -22,8 +22,7 @@ final class PushFilter implements Rule {
       case Node.Project project ->
           project.mapInputs(
               input -> new Node.Filter(input, condition.substitute(project.assignments())));
-      case Node.Sort sort when sort.keepsAllRows() ->
-          sort.mapInputs(input -> new Node.Filter(input, condition));
+
       case Node.Union union ->
           union.mapBranches(
               branch ->

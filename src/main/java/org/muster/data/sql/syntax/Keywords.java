@@ -58,7 +58,7 @@ final class Keywords {
         0, Math.clamp(reply.path("position").asInt(), 0, sql.codePointCount(0, sql.length())));
   }
 
-  private static JsonNode restore(JsonNode tree, Map<String, String> words) {
+  static JsonNode restore(JsonNode tree, Map<String, String> words) {
     if (tree instanceof ObjectNode object) {
       object.properties().forEach(field -> field.setValue(restore(field.getValue(), words)));
     } else if (tree instanceof ArrayNode array) {

@@ -35,10 +35,9 @@ public final class Parser {
       throw new Rejection("the statement holds a NUL character");
     }
     SourceText source = SourceText.of(sql);
-    JsonNode reply = Keywords.parseAllowingNames(source.text(), Parser::serialize);
-    source.restoreOperators(reply);
+    JsonNode reply = source.restore(Keywords.parseAllowingNames(source.text(), Parser::serialize));
     if (reply.path("error").asBoolean()) {
-      throw rejection(sql, reply);
+      throw rejection(sql, reply, source.restore(reply.path("error_message").asText()));
     }
     List<Syntax> statements = new Syntax(reply, 0).children("statements");
     if (statements.size() != 1) {
@@ -47,8 +46,7 @@ public final class Parser {
     return statements.getFirst().child("node");
   }
 
-  private static Rejection rejection(String sql, JsonNode reply) {
-    String message = reply.path("error_message").asText();
+  private static Rejection rejection(String sql, JsonNode reply, String message) {
     if (message.startsWith("Only SELECT")) {
       return new Rejection("only a read-only SELECT can be run");
     }

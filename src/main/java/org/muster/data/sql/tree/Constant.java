@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
+import org.muster.data.sql.syntax.Rejection;
 
 /**
  * A value: a Boolean, Long (integers, microseconds, days), BigDecimal, Double, String, IpAddress or
@@ -37,13 +38,18 @@ public record Constant(SqlType type, @Nullable Object value) implements Term {
     return new Constant(SqlType.TEXT, value);
   }
 
-  /** An exact numeric if it fits in one. */
+  /** An exact numeric if it fits in one, and otherwise an inexact one that loses no digit. */
   public static Constant numeric(BigDecimal value) {
     int scale = Math.max(0, value.scale());
-    return scale > SqlType.MAX_SCALE
-            || value.precision() - value.scale() + scale > SqlType.MAX_DIGITS
-        ? new Constant(SqlType.QUOTIENT, value.doubleValue())
-        : new Constant(SqlType.numeric(scale), value.setScale(scale));
+    if (scale <= SqlType.MAX_SCALE
+        && value.precision() - value.scale() + scale <= SqlType.MAX_DIGITS) {
+      return new Constant(SqlType.numeric(scale), value.setScale(scale));
+    }
+    if (value.stripTrailingZeros().precision() > SqlType.INEXACT_DIGITS) {
+      throw new Rejection(
+          "a numeric has at most 38 digits, 18 of them after the point; round this one, or write it as float8 '...'");
+    }
+    return new Constant(SqlType.QUOTIENT, value.doubleValue());
   }
 
   public boolean isNull() {

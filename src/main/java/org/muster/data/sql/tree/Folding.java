@@ -53,7 +53,9 @@ public final class Folding {
     SqlType from = constant.type();
     if (from.equals(SqlType.TEXT)) {
       Constant parsed = ValueText.parse(constant.asText(), type);
-      return parsed.type().equals(type) ? parsed : null;
+      return parsed.type().equals(type) || type.isInterval()
+          ? new Constant(type, parsed.value())
+          : null;
     }
     if (from.isAddress() && type.isAddress() && !type.equals(SqlType.INET)) {
       return new Constant(
@@ -90,7 +92,7 @@ public final class Folding {
   }
 
   private static boolean isCounted(SqlType type) {
-    return type.isExact() || type.equals(SqlType.TIMESTAMP) || type.equals(SqlType.INTERVAL);
+    return type.isExact() || type.equals(SqlType.TIMESTAMP) || type.isInterval();
   }
 
   private static @Nullable Term exact(BigDecimal value, SqlType type) {

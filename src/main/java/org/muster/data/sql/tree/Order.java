@@ -9,7 +9,7 @@ public record Order(Term term, boolean descending, boolean nullsFirst) {
     return new Order(term, false, false);
   }
 
-  static List<Order> map(List<Order> order, UnaryOperator<Term> change) {
+  public static List<Order> map(List<Order> order, UnaryOperator<Term> change) {
     return order.stream()
         .map(key -> new Order(change.apply(key.term), key.descending, key.nullsFirst))
         .toList();

@@ -20,7 +20,16 @@ public record SqlType(Kind kind, int scale) {
     TEXT("text", Type.Kind.TEXT),
     DATE("date", Type.Kind.DATE),
     TIMESTAMP("timestamp", Type.Kind.TIMESTAMP),
+    /** An interval with no days, however many hours it has. */
+    DAYLESS("interval", Type.Kind.INTERVAL),
+    /** An interval in which every whole 24 hours are a day, as in a difference of timestamps. */
+    JUSTIFIED("interval", Type.Kind.INTERVAL),
+    /**
+     * Any interval. Only its length is held, and not how much of that PostgreSQL counts as days.
+     */
     INTERVAL("interval", Type.Kind.INTERVAL),
+    /** An interval written out. It is only shown. */
+    INTERVAL_TEXT("interval", Type.Kind.TEXT),
     INET("inet", Type.Kind.INET),
     CIDR("cidr", Type.Kind.CIDR),
     /** An inet that may have a prefix length, as in a list of both addresses and networks. */
@@ -47,11 +56,17 @@ public record SqlType(Kind kind, int scale) {
   public static final SqlType DATE = new SqlType(Kind.DATE, 0);
   public static final SqlType TIMESTAMP = new SqlType(Kind.TIMESTAMP, 0);
   public static final SqlType INTERVAL = new SqlType(Kind.INTERVAL, 0);
+  public static final SqlType DAYLESS = new SqlType(Kind.DAYLESS, 0);
+  public static final SqlType JUSTIFIED = new SqlType(Kind.JUSTIFIED, 0);
+  public static final SqlType INTERVAL_TEXT = new SqlType(Kind.INTERVAL_TEXT, 0);
   public static final SqlType INET = new SqlType(Kind.INET, 0);
   public static final SqlType CIDR = new SqlType(Kind.CIDR, 0);
   public static final SqlType PREFIXED = new SqlType(Kind.PREFIXED, 0);
 
-  static final int MAX_DIGITS = 38;
+  public static final int MAX_DIGITS = 38;
+
+  /** The significant digits of a QUOTIENT. */
+  static final int INEXACT_DIGITS = 15;
 
   /** This leaves 20 digits before the point, which is room for any bigint. */
   public static final int MAX_SCALE = 18;
@@ -84,6 +99,10 @@ public record SqlType(Kind kind, int scale) {
 
   public boolean isNumber() {
     return isExact() || kind == Kind.QUOTIENT || kind == Kind.DOUBLE;
+  }
+
+  public boolean isInterval() {
+    return kind.heldAs == Type.Kind.INTERVAL;
   }
 
   public boolean isAddress() {

@@ -19,20 +19,23 @@ public final class ValueText {
 
   private ValueText() {}
 
-  /** A numeric gets the scale that it was written with, and an inet may turn out to be PREFIXED. */
+  /**
+   * The text refines the type: a numeric gets the scale that it was written with, an inet may turn
+   * out to be PREFIXED, and an interval DAYLESS or JUSTIFIED.
+   */
   public static Constant parse(String text, SqlType type) {
     String trimmed = SPACE.trimFrom(text);
     try {
       return switch (type.kind()) {
-        case TEXT, UNKNOWN, DIGITS -> Constant.text(text);
+        case TEXT, UNKNOWN, DIGITS, INTERVAL_TEXT -> Constant.text(text);
         case BOOLEAN -> Constant.of(truth(trimmed));
         case INTEGER -> Constant.integer(Integer.parseInt(ascii(trimmed)));
         case BIGINT -> Constant.bigint(Long.parseLong(ascii(trimmed)));
-        case NUMERIC -> Constant.numeric(finite(trimmed));
-        case QUOTIENT, DOUBLE -> new Constant(type, finite(trimmed).doubleValue());
+        case NUMERIC, QUOTIENT -> Constant.numeric(finite(trimmed));
+        case DOUBLE -> new Constant(type, finite(trimmed).doubleValue());
         case DATE -> new Constant(type, time(TimeText::date, text));
         case TIMESTAMP -> new Constant(type, time(TimeText::timestamp, text));
-        case INTERVAL -> new Constant(type, time(IntervalText::parse, text));
+        case INTERVAL, DAYLESS, JUSTIFIED -> interval(text);
         case INET -> address(text);
         case CIDR, PREFIXED -> new Constant(type, IpNetwork.parse(text));
       };
@@ -48,6 +51,16 @@ public final class ValueText {
   /** The microseconds in a unit such as "minutes". */
   public static long unit(String name) {
     return time(IntervalText::unit, name);
+  }
+
+  private static Constant interval(String text) {
+    long length = time(IntervalText::parse, text);
+    long days = time(IntervalText::days, text);
+    if (days == 0) {
+      return new Constant(SqlType.DAYLESS, length);
+    }
+    return new Constant(
+        days == length / IntervalText.DAY ? SqlType.JUSTIFIED : SqlType.INTERVAL, length);
   }
 
   private static long time(ToLongFunction<String> reader, String text) {

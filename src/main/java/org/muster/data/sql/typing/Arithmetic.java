@@ -46,7 +46,7 @@ public final class Arithmetic {
   }
 
   public static Term microseconds(Term interval) {
-    return Conversions.cast(interval, SqlType.BIGINT);
+    return Terms.cast(interval, SqlType.BIGINT);
   }
 
   /** Rounds a numeric to so many digits after the point, in the operator's direction. */
@@ -92,9 +92,7 @@ public final class Arithmetic {
     if (other.equals(SqlType.TIMESTAMP) && operator == Operator.ADD) {
       return SqlType.INTERVAL;
     }
-    if (other.equals(SqlType.INTERVAL)
-        && operator != Operator.ADD
-        && operator != Operator.SUBTRACT) {
+    if (other.isInterval() && operator != Operator.ADD && operator != Operator.SUBTRACT) {
       return SqlType.DOUBLE;
     }
     return other.equals(SqlType.UNKNOWN) ? SqlType.INTEGER : other;
@@ -119,9 +117,7 @@ public final class Arithmetic {
     if (type.equals(SqlType.QUOTIENT)) {
       return quotient(
           Terms.compute(
-              operator,
-              Conversions.cast(left, SqlType.DOUBLE),
-              Conversions.cast(right, SqlType.DOUBLE)));
+              operator, Terms.cast(left, SqlType.DOUBLE), Terms.cast(right, SqlType.DOUBLE)));
     }
     return Apply.of(operator, type, pair);
   }
@@ -138,14 +134,14 @@ public final class Arithmetic {
       Term days = multiply(new Constant(SqlType.INTERVAL, IntervalText.DAY), right);
       return Conversions.cast(apply(operator, left, days), SqlType.DATE);
     }
-    if (isInstant(first) && second.equals(SqlType.INTERVAL) && additive) {
+    if (isInstant(first) && second.isInterval() && additive) {
       return Terms.compute(operator, Conversions.cast(left, SqlType.TIMESTAMP), right);
     }
     if (isInstant(first) && isInstant(second) && operator == Operator.SUBTRACT) {
       Term span =
           Apply.of(
               operator,
-              SqlType.INTERVAL,
+              SqlType.JUSTIFIED,
               Conversions.cast(left, SqlType.TIMESTAMP),
               Conversions.cast(right, SqlType.TIMESTAMP));
       boolean inDays = first.equals(SqlType.DATE) && second.equals(SqlType.DATE);
@@ -154,10 +150,11 @@ public final class Arithmetic {
               divide(microseconds(span), Constant.bigint(IntervalText.DAY)), SqlType.INTEGER)
           : span;
     }
-    if (first.equals(SqlType.INTERVAL) && second.equals(SqlType.INTERVAL) && additive) {
-      return Terms.compute(operator, left, right);
+    SqlType interval = first.equals(SqlType.DAYLESS) ? first : SqlType.INTERVAL;
+    if (first.isInterval() && second.isInterval() && additive) {
+      return Apply.of(operator, first.equals(second) ? interval : SqlType.INTERVAL, left, right);
     }
-    if (first.equals(SqlType.INTERVAL)
+    if (first.isInterval()
         && second.isNumber()
         && (operator == Operator.MULTIPLY || operator == Operator.DIVIDE)) {
       Term factor =
@@ -165,8 +162,7 @@ public final class Arithmetic {
               ? right
               : Conversions.cast(right, SqlType.DOUBLE);
       return Terms.cast(
-          Terms.cast(apply(operator, microseconds(left), factor), SqlType.BIGINT),
-          SqlType.INTERVAL);
+          Terms.cast(apply(operator, microseconds(left), factor), SqlType.BIGINT), interval);
     }
     return null;
   }

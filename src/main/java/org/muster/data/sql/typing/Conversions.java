@@ -76,7 +76,9 @@ public final class Conversions {
     SqlType known = commonOf(terms);
     // A literal may turn out to need more digits, or to be a network.
     List<Term> typed = terms.stream().map(term -> read(term, known)).toList();
-    SqlType type = commonOf(typed);
+    List<Term> deciding =
+        typed.stream().filter(term -> !IntervalParts.isShortConstant(term)).toList();
+    SqlType type = commonOf(known.isInterval() && !deciding.isEmpty() ? deciding : typed);
     return typed.stream().map(term -> cast(term, type)).toList();
   }
 
@@ -104,6 +106,9 @@ public final class Conversions {
     }
     if (one.kind() == other.kind()) {
       return Optional.of(one.scale() > other.scale() ? one : other);
+    }
+    if (one.isInterval() && other.isInterval()) {
+      return Optional.of(SqlType.INTERVAL);
     }
     boolean widens =
         (one.isNumber() && other.isNumber())

@@ -16,7 +16,7 @@ import org.muster.data.sql.tree.Terms;
  */
 public final class Digits {
   /** Below this a double has digits to spare, and writing them all out is not worth its cost. */
-  private static final double LARGE = 1e9;
+  public static final double LARGE = 1e9;
 
   private static final SqlType KEY = SqlType.numeric(8);
   private static final BigDecimal KEY_LIMIT = BigDecimal.TEN.pow(29).setScale(KEY.scale());
@@ -34,6 +34,11 @@ public final class Digits {
 
   public static Term asQuotient(Term digits) {
     return Arithmetic.quotient(Terms.cast(digits, SqlType.DOUBLE));
+  }
+
+  /** A double as a numeric. The COALESCE hides any division in it, which was not an exact one. */
+  static Term ofDouble(Term value) {
+    return Arithmetic.quotient(Terms.compute(Operator.COALESCE, value));
   }
 
   /** The term with all its digits, if it came from one of the above. */
@@ -72,17 +77,6 @@ public final class Digits {
                   Terms.choose(
                       below(term, KEY_LIMIT.doubleValue()), Terms.cast(digits, KEY), beyond));
             });
-  }
-
-  /** The term, or if it rounds a quotient to a whole number, one that gets every digit right. */
-  public static Term roundedExactly(Term term) {
-    if (!term.is(Operator.ROUND)) {
-      return term;
-    }
-    Term quotient = term.argumentsOf(Operator.ROUND).getFirst();
-    return inFull(quotient)
-        .map(digits -> Terms.choose(below(quotient, LARGE), term, Terms.cast(digits, term.type())))
-        .orElse(term);
   }
 
   private static Term below(Term quotient, double limit) {
