@@ -48,7 +48,7 @@ public final class ProtocolStack {
       Storage storage)
       throws IOException {
     this.transport = transport;
-    this.overlay = new Overlay(directory.site(), loop, transport, directory);
+    this.overlay = new Overlay(directory.site(), loop, transport, directory, notary);
     this.membership = Membership.open(overlay, directory, storage.roster());
     this.recovery =
         new Recovery(overlay, storage.recovery(), storage.history(), membership::isReady);
@@ -76,6 +76,7 @@ public final class ProtocolStack {
     membership.start(() -> contacts.forEach(transport::greet));
     recovery.start();
     answers.start();
+    membership.whenReady(answers::catchUp);
   }
 
   /** A recovering site is ready too: it serves others, and its operator must be able to ask it. */

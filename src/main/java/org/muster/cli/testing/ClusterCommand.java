@@ -1,10 +1,14 @@
 package org.muster.cli.testing;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.muster.data.synthetic.LogDesign;
 import org.muster.testing.testpact.PactDesign;
 import org.muster.testing.testpact.PactSite;
 import org.muster.testing.testpact.TestPact;
@@ -27,8 +31,14 @@ public final class ClusterCommand {
   }
 
   static final class Design {
-    @Option(names = "--sites", required = true, description = "How many sites found the pact.")
+    @Option(names = "--sites", required = true, description = "How many sites the pact has.")
     private int sites;
+
+    @Option(
+        names = "--founders",
+        paramLabel = "<sites>",
+        description = "How many of them the charter names. The rest are admitted. Default: all.")
+    private @Nullable Integer founders;
 
     @Option(names = "--empty", description = "No synthetic logs.")
     private boolean empty;
@@ -37,6 +47,23 @@ public final class ClusterCommand {
         names = "--scale",
         description = "Of the synthetic logs; 1 is full size. Default: ${DEFAULT-VALUE}.")
     private double scale = PactDesign.DEFAULT_SCALE;
+
+    @Option(
+        names = "--two-way",
+        description = "Synthetic logs in both directions, with attacks for the cookbook to find.")
+    private boolean twoWay;
+
+    @Option(
+        names = "--flooded-sites",
+        paramLabel = "<sites>",
+        description = "Put this many sites, from site-0001 on, under a flood. Implies --two-way.")
+    private int floodedSites;
+
+    @Option(
+        names = "--flood-sources",
+        paramLabel = "<sources>",
+        description = "Spoofed sources in 15 minutes, at any scale. Default: ${DEFAULT-VALUE}.")
+    private int floodSources = 1_000_000;
 
     @Option(
         names = "--default-policy",
@@ -62,12 +89,14 @@ public final class ClusterCommand {
     PactDesign build() {
       PactDesign design =
           PactDesign.of(sites)
+              .withFounders(requireNonNullElse(founders, sites))
               .withSitesPerProcess(perProcess)
               .withAddressPerSite(addressPerSite)
               .withDefaultPolicy(defaultPolicy)
               .withJavaOptions(javaOptions);
       design = wideArea ? design.withNetwork(PactDesign.Network.WIDE_AREA) : design;
-      return empty ? design : design.withLogs(scale);
+      LogDesign.TwoWay traffic = new LogDesign.TwoWay(floodedSites, floodSources);
+      return empty ? design : design.withLogs(scale, twoWay || floodedSites > 0 ? traffic : null);
     }
   }
 
@@ -83,8 +112,7 @@ public final class ClusterCommand {
     }
     PactSite first = TestPact.found(folder.path, design).detached().start().site(0);
     PrintWriter out = spec.commandLine().getOut();
-    out.printf(
-        "%,d sites are ready. %s/cluster.json lists them.%n", design.founders(), folder.path);
+    out.printf("%,d sites are ready. %s/cluster.json lists them.%n", design.sites(), folder.path);
     out.printf(
         "Try: ./muster query --url %s --token %s 'SELECT count(*) FROM flows'%n",
         first.url(), first.token());

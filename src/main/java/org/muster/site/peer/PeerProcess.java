@@ -47,10 +47,15 @@ public final class PeerProcess implements Closeable {
     // A store locks its folder. Until then this may be a second start, which must touch nothing.
     List<SiteStore> stores = new ArrayList<>();
     for (SiteConfiguration site : sites) {
+      StateFormat.check(site.stateDir());
       stores.add(
           closer.register(
               SiteStore.open(
-                  site.stateDir().resolve("logs"), site.site(), SiteRules.storeLimits(site))));
+                  site.stateDir().resolve("logs"),
+                  site.site(),
+                  SiteRules.storeLimits(site),
+                  site.ownNetworks())));
+      StateFormat.record(site.stateDir());
     }
     for (Path pidFile :
         sites.stream()
@@ -80,8 +85,11 @@ public final class PeerProcess implements Closeable {
   private void feedSyntheticLogs(SiteConfiguration site, SiteStore store) throws IOException {
     SiteConfiguration.Synthetic logs = site.synthetic();
     if (logs != null) {
+      LogDesign.TwoWay twoWay =
+          logs.twoWay() ? new LogDesign.TwoWay(logs.floodedSites(), logs.floodSources()) : null;
       LogDesign scenario =
-          new LogDesign(logs.seed(), logs.scale(), logs.originMillis(), logs.historyMinutes());
+          new LogDesign(
+              logs.seed(), logs.scale(), logs.originMillis(), logs.historyMinutes(), twoWay);
       closer.register(Feeder.start(store, scenario, site.site())::close);
     }
   }

@@ -15,6 +15,7 @@ import org.muster.core.roster.Roster;
 import org.muster.core.roster.SeededPact;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.transport.Frame;
+import org.muster.testing.simulation.model.ModelNotary;
 import org.muster.testing.simulation.world.Flakiness;
 import org.muster.testing.simulation.world.Host;
 import org.muster.testing.simulation.world.World;
@@ -96,6 +97,32 @@ class CallsTest {
     start(callee);
     world.runFor(5_000);
     assertThat(events).containsExactly("silent", "back", "replied");
+  }
+
+  @Test
+  void aCallOfAnUnknownProcedureHarmsNoLinkAndIsAnsweredAfterAnUpgrade() {
+    host(callee).crash();
+    host(callee).restart();
+    newOverlay(callee).start();
+    world.runFor(10_000);
+    call(10);
+    world.runFor(30_000);
+    assertThat(events).isEmpty();
+    assertThat(overlay(caller).liveness().suspects(callee)).isFalse();
+    host(callee).crash();
+    host(callee).restart();
+    start(callee);
+    world.runFor(20_000);
+    assertThat(events).endsWith("replied");
+  }
+
+  @Test
+  void aFrameOfALaterReleaseIsIgnored() throws Exception {
+    Frame unknown = Frame.parseFrom(ByteString.fromHex("c03e01"));
+    host(caller).transport().send(callee, unknown, 0, () -> {});
+    call(10);
+    world.runFor(1_000);
+    assertThat(events).containsExactly("replied");
   }
 
   @Test
@@ -248,9 +275,14 @@ class CallsTest {
     return world.network().cutPair(caller, callee);
   }
 
-  private void start(String site) {
+  private Overlay newOverlay(String site) {
     Host host = host(site);
-    Overlay overlay = new Overlay(site, host.loop(), host.transport(), () -> roster);
+    return new Overlay(
+        site, host.loop(), host.transport(), () -> roster, ModelNotary.of(roster, site));
+  }
+
+  private void start(String site) {
+    Overlay overlay = newOverlay(site);
     overlay
         .calls()
         .serve(

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.muster.core.runtime.Interruption;
 
 /**
  * One node of the parser's tree. A node with no position of its own has that of its parent.
@@ -42,6 +43,8 @@ public final class Syntax {
   }
 
   private Syntax(JsonNode json, int parentOffset, Reads reads) {
+    Interruption.check();
+
     JsonNode location = json.path("query_location");
     this.json = json;
     this.offset = location.isInt() ? location.intValue() : parentOffset;

@@ -3,9 +3,11 @@ package org.muster.protocol.dataflow.contributor;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
+import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Cargo;
+import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
@@ -18,6 +20,11 @@ public abstract class ContributionFilter implements Engine {
 
   protected ContributionFilter(Engine engine) {
     this.engine = engine;
+  }
+
+  @Override
+  public boolean release(Query query, Contribution.Rows rows, String recipient) {
+    return engine.release(query, rows, recipient);
   }
 
   @Override
@@ -54,6 +61,11 @@ public abstract class ContributionFilter implements Engine {
   @Override
   public Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
     return engine.restore(cargoes, done);
+  }
+
+  @Override
+  public PlanVersion planVersion() {
+    return engine.planVersion();
   }
 
   @Override

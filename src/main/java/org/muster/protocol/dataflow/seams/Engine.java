@@ -3,6 +3,7 @@ package org.muster.protocol.dataflow.seams;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
+import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Cargo;
@@ -22,8 +23,20 @@ public interface Engine {
   /** No bundle is larger: a query that would need one fails. */
   int MAX_BUNDLE_BYTES = 48 << 20;
 
+  /** The version of the plan language that this engine computes. It is given no other plans. */
+  PlanVersion planVersion();
+
   /** Runs stage 0 on one snapshot, which holds every batch acknowledged before this call. */
   Cancellable contribute(Query query, Consumer<Contribution> done);
+
+  /**
+   * Asked each time that a copy of this site's rows is about to go to a peer, whether they have
+   * just been computed or were kept. The recipient is an aggregator, which may be this site, or a
+   * peer that will pass the rows on to one. They are sent only if the answer is true.
+   */
+  default boolean release(Query query, Contribution.Rows rows, String recipient) {
+    return true;
+  }
 
   /** Makes one bundle of any number of contributions and earlier merges; possibly of none. */
   Cancellable merge(Query query, List<Bundle> bundles, Consumer<Computed<Bundle>> done);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.muster.core.identity.Notary;
+import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Query;
@@ -71,7 +72,13 @@ class RoundsTest {
     int smaller = cells.members(0).size() < cells.members(1).size() ? 0 : 1;
     for (Member member : roster.members()) {
       Host host = world.addHost(member.site());
-      Overlay overlay = new Overlay(member.site(), host.loop(), host.transport(), () -> roster);
+      Overlay overlay =
+          new Overlay(
+              member.site(),
+              host.loop(),
+              host.transport(),
+              () -> roster,
+              ModelNotary.of(roster, member.site()));
       Notary notary = new ModelNotary(member.publicKey());
       if (cells.cellOf(member.id()) == smaller) {
         var model = new ModelSite(member.site(), 1, 0.01, 1, world::now);
@@ -120,8 +127,12 @@ class RoundsTest {
       if (calls.isEmpty()) {
         appointed.add(this);
         query =
-            new QuerySignatures(overlay, notary)
-                .open(request.getQuery(), responder, CollectReply.getDefaultInstance())
+            new QuerySignatures(overlay, notary, PlanVersion.CURRENT)
+                .open(
+                    request.getQuery(),
+                    responder,
+                    CollectReply.getDefaultInstance(),
+                    CollectReply.getDefaultInstance())
                 .orElseThrow();
       }
       calls.add(responder);
