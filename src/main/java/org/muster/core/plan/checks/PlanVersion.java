@@ -24,6 +24,9 @@ public record PlanVersion(int number) {
           new Change(1, "muster.plan.Call.Operator.CAPITALISE"),
           new Change(1, "muster.plan.Call.Operator.REVERSE"),
           new Change(1, "muster.plan.Call.Operator.RIGHT"),
+          new Change(1, "muster.plan.Call.Operator.SUM_DIGITS"),
+          new Change(1, "muster.plan.Call.Operator.PRODUCT_DIGITS"),
+          new Change(1, "muster.plan.Call.Operator.INTERVAL_TEXT"),
           new Change(1, "cast TEXT to TIMESTAMP"),
           new Change(1, "cast TEXT to INTERVAL"));
 
