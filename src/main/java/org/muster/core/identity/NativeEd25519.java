@@ -19,6 +19,10 @@ final class NativeEd25519 implements Ed25519Library {
   private static final String ALGORITHM = "Ed25519";
   private static final int MAX_PARSED_KEYS = 20_000;
 
+  /** The provider throws on a longer message. The portable library gives the same signatures. */
+  private static final int MAX_MESSAGE_BYTES = 1 << 20;
+
+  private final Ed25519Library forLongMessages = new PortableEd25519();
   private final Provider provider;
   private final LoadingCache<ByteString, PublicKey> parsedKeys =
       CacheBuilder.newBuilder()
@@ -48,6 +52,9 @@ final class NativeEd25519 implements Ed25519Library {
       throw new IllegalStateException("Cannot sign with Ed25519", e);
     }
     return message -> {
+      if (message.length > MAX_MESSAGE_BYTES) {
+        return forLongMessages.signer(key).apply(message);
+      }
       synchronized (signature) {
         try {
           signature.update(message);
@@ -61,6 +68,9 @@ final class NativeEd25519 implements Ed25519Library {
 
   @Override
   public boolean verify(ByteString publicKey, byte[] message, byte[] signature) {
+    if (message.length > MAX_MESSAGE_BYTES) {
+      return forLongMessages.verify(publicKey, message, signature);
+    }
     try {
       Signature verifier = Signature.getInstance(ALGORITHM, provider);
       verifier.initVerify(parsedKeys.get(publicKey));

@@ -30,6 +30,16 @@ class SignaturesTest {
   }
 
   @Test
+  void contentOfAnyLengthCanBeSignedAndChecked() {
+    ByteString content = ByteString.copyFrom(new byte[3 << 20]);
+    ByteString signature = key.notary().sign("query", content);
+
+    assertThat(Signatures.verify(key.publicKey(), "query", content, signature)).isTrue();
+    assertThat(Signatures.verify(key.publicKey(), "query", content.substring(1), signature))
+        .isFalse();
+  }
+
+  @Test
   void malformedKeysAndSignaturesAreFalse() {
     Random random = new Random(1);
     for (int round = 0; round < 200; round++) {

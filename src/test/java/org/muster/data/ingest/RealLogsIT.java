@@ -34,7 +34,8 @@ class RealLogsIT {
       Result firewall = load(peer, "netfilter", "iptables/iptables-logs.log");
       assertThat(firewall.exit()).isZero();
       assertThat(firewall.err()).contains("iptables-logs.log:3: no IN=");
-      assertThat(firewall.out()).contains("1 rows stored", "3 malformed (1 missing_field, 2 no_verdict)");
+      assertThat(firewall.out())
+          .contains("1 rows stored", "3 malformed (1 missing_field, 2 no_verdict)");
 
       Result again = load(peer, "netfilter", "iptables/iptables-logs.log");
       assertThat(again.exit()).isZero();
@@ -53,15 +54,21 @@ class RealLogsIT {
 
   @Test
   void statusNamesASourceThatStoresNothingThoughOtherLogsArrive() throws Exception {
-    Path log = Files.copy(SAMPLES.resolve("unsupported/mikrotik-logs.log"), folder.resolve("router.log"));
-    try (LoneSite peer = new LoneSite(folder, "[[sources]]\nformat = 'netfilter'\npath = '" + log + "'")) {
+    Path log =
+        Files.copy(SAMPLES.resolve("unsupported/mikrotik-logs.log"), folder.resolve("router.log"));
+    try (LoneSite peer =
+        new LoneSite(folder, "[[sources]]\nformat = 'netfilter'\npath = '" + log + "'")) {
       assertThat(load(peer, "zeek", "zeek-json/conn.log").exit()).isZero();
       await().atMost(PATIENCE).until(() -> peer.firstSource().get("skipped").asLong() == 7);
-      assertThat(Launcher.muster("status", "--url", peer.site().url(), "--token", peer.site().token()).out())
+      assertThat(
+              Launcher.muster("status", "--url", peer.site().url(), "--token", peer.site().token())
+                  .out())
           .contains("router.log", "none of its records gives a row");
 
       Files.write(log, Files.readAllBytes(SAMPLES.resolve("iptables/unifi-logs.log")), APPEND);
-      await().atMost(PATIENCE).until(() -> !peer.site().client().get("/v1/health").toString().contains("router.log"));
+      await()
+          .atMost(PATIENCE)
+          .until(() -> !peer.site().client().get("/v1/health").toString().contains("router.log"));
     }
   }
 

@@ -54,19 +54,26 @@ class SamplesTest {
   void unifisVerdictComesFromItsMarkAndNotFromTheDescription() throws IOException {
     Findings found = Findings.of(LogFormat.NETFILTER, "iptables/unifi-logs.log");
     assertThat(events(found).map(event -> event.action() + " " + event.rule()))
-        .containsExactly("drop WAN_LOCAL-D-2147483647", "drop WAN_LOCAL-D-2147483647", "allow WAN_LOCAL-A-2147483647");
+        .containsExactly(
+            "drop WAN_LOCAL-D-2147483647",
+            "drop WAN_LOCAL-D-2147483647",
+            "allow WAN_LOCAL-A-2147483647");
   }
 
   @Test
   void anAsaConnectionCountsOnceThoughItIsReportedThreeTimes() throws IOException {
     String start = "netflow-v9/netflow9_test_cisco_asa_2_";
-    Findings found = Findings.of(LogFormat.NETFLOW, start + "tpl_26x.dat", start + "tpl_27x.dat", start + "data.dat");
+    Findings found =
+        Findings.of(
+            LogFormat.NETFLOW, start + "tpl_26x.dat", start + "tpl_27x.dat", start + "data.dat");
     assertThat(found.problems).isEmpty();
     assertThat(found.rows).hasSize(2 * 8);
     assertThat(found.sum(Flow::bytes)).isEqualTo(65_603);
-    assertThat(found.lines()).filteredOn(line -> line.contains(",56651,")).satisfiesExactly(
-        request -> assertThat(request).endsWith(",56651,80,6,0,69,,,false,"),
-        reply -> assertThat(reply).endsWith(",80,56651,6,0,14178,,,true,"));
+    assertThat(found.lines())
+        .filteredOn(line -> line.contains(",56651,"))
+        .satisfiesExactly(
+            request -> assertThat(request).endsWith(",56651,80,6,0,69,,,false,"),
+            reply -> assertThat(reply).endsWith(",80,56651,6,0,14178,,,true,"));
   }
 
   @Test

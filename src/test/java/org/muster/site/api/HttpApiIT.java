@@ -1,9 +1,6 @@
 package org.muster.site.api;
 
 import static java.util.Objects.requireNonNull;
-import org.muster.data.sql.Cookbook;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -14,9 +11,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.muster.data.sql.Cookbook;
 import org.muster.site.api.DescribedApi.Reply;
 import org.muster.testing.testpact.PactDesign;
 import org.muster.testing.testpact.PactSite;

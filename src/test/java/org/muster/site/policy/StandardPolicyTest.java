@@ -24,7 +24,7 @@ import org.muster.data.synthetic.LogDesign;
 /** The default limits, against the rows that one site of full size really sends. */
 class StandardPolicyTest {
   @Test
-  void theCookbookGetsThroughButForItsOneJoinOfSingleFlows(@TempDir Path folder) throws Exception {
+  void theCookbookGetsThrough(@TempDir Path folder) throws Exception {
     Instant now = Instant.now();
     List<String> declined = new ArrayList<>();
     try (LocalPact site = new LocalPact(folder, 1)) {
@@ -49,7 +49,6 @@ class StandardPolicyTest {
         }
       }
     }
-    // It pairs single flows across sites, so half of the log would leave, with exact times.
-    assertThat(declined).singleElement().asString().contains("stepping_stone");
+    assertThat(declined).isEmpty();
   }
 }

@@ -1,15 +1,15 @@
 package org.muster.data.ingest.lines;
 
-import org.jspecify.annotations.Nullable;
-import org.muster.data.ingest.ZeekLog;
-import org.muster.core.schema.FirewallEvent;
-import java.util.stream.Stream;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.muster.core.schema.FirewallEvent;
 import org.muster.data.ingest.Findings;
+import org.muster.data.ingest.ZeekLog;
 import org.muster.data.ingest.files.LogFormat;
 
 /** Variants and damage that the sample files do not have. */
@@ -27,7 +27,10 @@ class LineParsersTest {
   }
 
   @ParameterizedTest(name = "{0}")
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
       [UFW LIMIT BLOCK]                           | deny
       DropInvalid:                                | drop
       [WAN_IN-2001-R]                             | reject
@@ -43,8 +46,10 @@ class LineParsersTest {
       """)
   void aVerdictIsNeverGuessed(String prefix, String expected) {
     Findings found = new Findings();
-    String line = "Jan  1 01:00:00 gate kernel: " + prefix + " IN=a OUT= SRC=10.0.0.1 DST=10.0.0.2 PROTO=47";
-    new NetfilterParser(new LineOptions(Findings.OPTIONS.clock(), null)).accept(line, () -> "here", found);
+    String line =
+        "Jan  1 01:00:00 gate kernel: " + prefix + " IN=a OUT= SRC=10.0.0.1 DST=10.0.0.2 PROTO=47";
+    new NetfilterParser(new LineOptions(Findings.OPTIONS.clock(), null))
+        .accept(line, () -> "here", found);
     Stream<String> actions = found.rows.stream().map(row -> ((FirewallEvent) row).action());
     Stream<String> reasons = found.problems.stream().map(text -> text.replaceAll(".*\\(|\\)", ""));
     assertThat(Stream.concat(actions, reasons)).containsExactly(expected);

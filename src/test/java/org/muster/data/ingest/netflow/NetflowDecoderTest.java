@@ -80,7 +80,8 @@ class NetflowDecoderTest {
     flow(Map.of(BYTES, 1, FLAGS, 27, BIFLOW_DIRECTION, 2));
     flow(Map.of(BYTES, 1, FLAGS, 27, BIFLOW_DIRECTION, 3));
     assertThat(flows().map(Flow::reply)).containsExactly(false, null, false, true, null);
-    assertThat(flows().map(Flow::direction)).containsExactly(null, null, null, null, Direction.INBOUND);
+    assertThat(flows().map(Flow::direction))
+        .containsExactly(null, null, null, null, Direction.INBOUND);
   }
 
   private Stream<Flow> flows() {
@@ -89,7 +90,8 @@ class NetflowDecoderTest {
   }
 
   private void flow(Map<Integer, Integer> fields) {
-    Map<Integer, Integer> all = new HashMap<>(Map.of(SOURCE, 1, DESTINATION, 2, PROTOCOL, 6, START_SECONDS, START));
+    Map<Integer, Integer> all =
+        new HashMap<>(Map.of(SOURCE, 1, DESTINATION, 2, PROTOCOL, 6, START_SECONDS, START));
     all.putAll(fields);
     send(false, all);
   }
