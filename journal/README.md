@@ -56,6 +56,7 @@ packages without their layer. The present figures are in [bench/README.md](../be
 
 **A real site**
 - [real-logs.md](real-logs.md): formats, following and collecting
+- [two-way-logs.md](two-way-logs.md): bytes counted twice, guessed verdicts, and a cookbook that blamed victims
 - [wrong-clocks.md](wrong-clocks.md): a bug that lost acknowledged logs
 - [ruinous-questions.md](ruinous-questions.md): questions that swelled or occupied every peer
 - [site-rules.md](site-rules.md): policy, audit and signatures

@@ -25,8 +25,8 @@ credit a download to the client. So a record gives a row for each direction, and
 sensors can be added up. A connection with no reply gives one row, or the victims of a scan would
 appear as sources.
 
-Sampled counters are stored as sent. The schema has no column for the rate, and a scaled figure would
-be an estimate inside an answer that claims to be exact.
+Sampled counters are stored as sent. A scaled figure would be an estimate inside an answer that claims
+to be exact. The rate got a column of its own later: see [two-way-logs.md](two-way-logs.md).
 
 ## The NetFlow decoder
 

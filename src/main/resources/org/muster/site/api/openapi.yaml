@@ -341,6 +341,10 @@ components:
               members: {type: integer}
     Receipt:
       description: The batch is on disk.
+      headers:
+        Idempotent-Replayed:
+          description: True if the key had been seen before, so that this call stored nothing.
+          schema: {type: boolean}
       content:
         application/json:
           schema:
