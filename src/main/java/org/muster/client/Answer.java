@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.query.MissingSite;
+import org.muster.core.query.MissingSites;
 
 /**
  * An answer, as docs/api.md describes it.
@@ -34,8 +36,32 @@ public record Answer(
       @Nullable String newestRecord,
       @Nullable String retainedFrom) {}
 
-  /** A site that is not counted, and why. */
-  public record Missing(String site, String reason) {}
+  /**
+   * A site that is not counted, and why. The fields after the reason are for a site that has
+   * declined, and amounts are in the unit of its rule.
+   *
+   * @param needed what the question would have taken
+   * @param left what is left of the asking site's budget for the hour
+   * @param perQuery the most that one question may take, if this one needs more
+   */
+  public record Missing(
+      String site,
+      String reason,
+      @Nullable String rule,
+      @Nullable Long needed,
+      @Nullable Long left,
+      @Nullable Long perQuery,
+      @Nullable Long retryAfterSeconds) {
+    public Missing(String site, String reason) {
+      this(site, reason, null, null, null, null, null);
+    }
+
+    public static List<Missing> of(List<MissingSite> sites) {
+      return sites.stream()
+          .map(site -> Json.MAPPER.convertValue(MissingSites.fields(site), Missing.class))
+          .toList();
+    }
+  }
 
   public static Answer parse(String json) throws IOException {
     return Json.MAPPER

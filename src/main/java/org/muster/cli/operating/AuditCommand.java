@@ -53,10 +53,10 @@ public final class AuditCommand implements Callable<Integer> {
     AuditEntry.Asked asked = entry.asked();
     StringBuilder text = new StringBuilder();
     text.append(
-        "%s  %s at %s  %s"
+        "%s  %s%s  %s"
             .formatted(
                 entry.at(),
-                oneLine(asked.analyst()),
+                asked.analyst().isEmpty() ? "" : oneLine(asked.analyst()) + " at ",
                 asked.site(),
                 Ascii.toLowerCase(entry.outcome().name())));
     if (entry.reason() != null) {
@@ -67,13 +67,21 @@ public final class AuditCommand implements Callable<Integer> {
     }
     AuditEntry.Release release = entry.release();
     if (release != null) {
-      text.append(" %,d bytes of snapshot %s".formatted(release.bytes(), release.snapshot()));
-      for (AuditEntry.Output output : release.outputs()) {
-        text.append(
-            "\n    %,d %s from %s".formatted(output.rows(), output.detail(), output.columns()));
-      }
+      text.append(
+          " %,d rows (%,d bytes) of snapshot %s"
+              .formatted(release.rows(), release.bytes(), release.snapshot()));
     }
-    return text.append("\n    ").append(oneLine(asked.sql())).toString();
+    if (entry.recipients() != null && !entry.recipients().isEmpty()) {
+      text.append(" to ").append(String.join(", ", entry.recipients()));
+    }
+    text.append("\n    query ").append(asked.query());
+    if (release != null && release.columns() != null) {
+      text.append(", from ").append(release.columns());
+    }
+    if (entry.charged() != null) {
+      text.append(", charged ").append(entry.charged());
+    }
+    return asked.sql().isEmpty() ? text.toString() : text + "\n    " + oneLine(asked.sql());
   }
 
   private static String oneLine(String foreignText) {

@@ -30,7 +30,10 @@ public final class CoverageText {
             share(manifest.covered().size(), manifest.members()),
             manifest.missing().size(),
             answer.id())
-        + missing(manifest.missing());
+        + missing(manifest.missing())
+        + DeclineText.summary(manifest.missing()).stream()
+            .map(line -> "  " + TextTable.harmless(line) + "\n")
+            .collect(joining());
   }
 
   /** Rounded down, so that only the whole reads as 100%. */
@@ -59,7 +62,8 @@ public final class CoverageText {
   public static String manifest(Manifest manifest) {
     List<List<String>> rows = new ArrayList<>();
     for (Missing site : manifest.missing()) {
-      rows.add(List.of(site.site(), "MISSING: " + site.reason(), "", "", ""));
+      rows.add(
+          List.of(site.site(), "MISSING: " + site.reason() + DeclineText.brief(site), "", "", ""));
     }
     for (Answer.Covered site : manifest.covered()) {
       rows.add(

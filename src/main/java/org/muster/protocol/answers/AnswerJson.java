@@ -7,12 +7,13 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
-import java.util.Locale;
+import java.util.Map;
 import org.muster.core.plan.Column;
 import org.muster.core.query.Attestation;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.MissingSite;
+import org.muster.core.query.MissingSites;
 import org.muster.core.query.Query;
 import org.muster.core.schema.Timestamps;
 
@@ -71,8 +72,9 @@ final class AnswerJson {
     json.writeArrayFieldStart("missing");
     for (MissingSite site : manifest.getMissingList()) {
       json.writeStartObject();
-      json.writeStringField("site", site.getSite());
-      json.writeStringField("reason", site.getReason().name().toLowerCase(Locale.ROOT));
+      for (Map.Entry<String, Object> field : MissingSites.fields(site).entrySet()) {
+        json.writeObjectField(field.getKey(), field.getValue());
+      }
       json.writeEndObject();
     }
     json.writeEndArray();

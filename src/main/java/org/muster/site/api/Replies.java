@@ -5,13 +5,13 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.io.IOException;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import org.muster.core.query.MissingSite;
+import org.muster.core.query.MissingSites;
 import org.muster.data.store.BadRowException;
 import org.muster.site.http.Exchange;
 import org.muster.site.http.HttpException;
@@ -54,13 +54,6 @@ public final class Replies {
   }
 
   static ArrayNode missing(List<MissingSite> sites) {
-    ArrayNode array = JSON.createArrayNode();
-    for (MissingSite site : sites) {
-      array
-          .addObject()
-          .put("site", site.getSite())
-          .put("reason", site.getReason().name().toLowerCase(Locale.ROOT));
-    }
-    return array;
+    return JSON.valueToTree(sites.stream().map(MissingSites::fields).toList());
   }
 }

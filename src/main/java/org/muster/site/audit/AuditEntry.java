@@ -2,14 +2,16 @@ package org.muster.site.audit;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One question, and what this site did about it.
  *
  * @param at this site's clock, in ISO 8601
- * @param reason for any outcome but {@link Outcome#RELEASED}. It is never sent to the asker
- * @param workMillis how long the question ran on this site's logs
+ * @param reason why no rows left. It is never sent to the asker
+ * @param charged what was taken from the asking site's budgets, by their names in the policy
+ * @param recipients the peers to which the rows were sent
  * @param receipts for {@link Outcome#SEALED}: each site's signature, as an encoded {@code Receipt}
  */
 public record AuditEntry(
@@ -17,15 +19,20 @@ public record AuditEntry(
     Asked asked,
     Outcome outcome,
     @Nullable String reason,
-    long workMillis,
+    @Nullable Map<String, Long> charged,
     @Nullable Release release,
+    @Nullable List<String> recipients,
     @Nullable List<byte[]> receipts) {
 
   /** How the site's part ended. */
   public enum Outcome {
     RELEASED,
+    /** Rows that had been released were sent to a further peer. */
+    COPIED,
     /** By the site's policy. */
     DECLINED,
+    /** As a replay, or as one of a flood. At most one a minute is logged for each asking site. */
+    TURNED_AWAY,
     /** The site was stale, overloaded or broken. */
     ABSENT,
     /** The question itself was at fault. */
@@ -33,15 +40,21 @@ public record AuditEntry(
     /** Given up before anything left. */
     CANCELLED,
     /** As a custodian, this site merged other sites' rows. */
-    SEALED
+    SEALED;
+
+    /** Whether this is how a question ended that the site had let in. */
+    public boolean wasAdmitted() {
+      return this != COPIED && this != TURNED_AWAY && this != SEALED;
+    }
   }
 
   /**
-   * What the asking site signed.
+   * What the asking site signed. The analyst and the SQL are empty unless the entry's outcome
+   * {@link Outcome#wasAdmitted}.
    *
    * @param analyst as that site names them
    * @param query the question's key, in hexadecimal, as in the answer
-   * @param sql what that site says that the plan does. {@link Output} says what it really took
+   * @param sql what that site says that the plan does. {@link Release} says what it really took
    */
   public record Asked(
       String site,
@@ -51,16 +64,13 @@ public record AuditEntry(
       long asOfMillis,
       String sql) {}
 
-  /** What left, and of which snapshot. */
-  public record Release(String snapshot, long sequence, long bytes, List<Output> outputs) {}
-
   /**
-   * One set of rows that left.
+   * What left, and of which snapshot.
    *
-   * @param detail the policy's class for them: summary_rows, pair_rows or record_rows
-   * @param columns the stored columns that their values were made from
+   * @param columns the stored columns that the rows' values were made from
    */
-  public record Output(String detail, long rows, List<String> columns) {}
+  public record Release(
+      String snapshot, long sequence, long rows, long bytes, @Nullable List<String> columns) {}
 
   public Instant time() {
     return Instant.parse(at);

@@ -3,6 +3,7 @@ package org.muster.site.audit;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.muster.core.runtime.Loop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,7 @@ public final class AuditLog implements AutoCloseable {
   private final List<AuditEntry> unwritten = new ArrayList<>();
   private boolean writeIsDue;
   private boolean failing;
+  private volatile Set<String> crowdedOut = Set.of();
 
   public AuditLog(Loop loop, AuditFiles files, long keptBytes) {
     this.loop = loop;
@@ -33,6 +35,11 @@ public final class AuditLog implements AutoCloseable {
   /** False once too much waits for the disk. A site must not release what it cannot record. */
   public synchronized boolean hasRoom() {
     return unwritten.size() < MAX_UNWRITTEN;
+  }
+
+  /** Whether the log is full of recent entries, of which this site has more than an equal share. */
+  public boolean isFullFor(String asker) {
+    return crowdedOut.contains(asker);
   }
 
   public synchronized void add(AuditEntry entry) {
@@ -63,7 +70,7 @@ public final class AuditLog implements AutoCloseable {
       List<AuditEntry> entries = waiting();
       try {
         if (!entries.isEmpty()) {
-          files.append(entries, keptBytes);
+          crowdedOut = files.append(entries, keptBytes);
         }
         forget(entries.size());
         failing = false;

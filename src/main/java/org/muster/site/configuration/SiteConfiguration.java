@@ -75,9 +75,10 @@ public record SiteConfiguration(
       @Comment("Addresses in these networks leave only as subnets.")
           @Nullable List<String> ownNetworks,
       @Comment("How fine those subnets may be. Default: \"/24 /48\".") @Nullable String ownSubnets,
-      @Comment("Any of summary_rows, pair_rows, record_rows, bytes and work_millis.")
+      @Comment(
+              "Any of disclosed_rows, disclosed_bytes, statistics_bytes, transit_bytes and work_millis.")
           @Nullable Map<String, Long> perQuery,
-      @Comment("The same for each asking site in an hour, as in { record_rows = 500 }.")
+      @Comment("Those, or audit_bytes, for each asking site in an hour: { disclosed_rows = 500 }.")
           @Nullable Map<String, Long> perHour,
       @Comment("The most memory for work on this site's logs. Default: 512.")
           @Nullable Integer memoryMegabytes,

@@ -41,6 +41,7 @@ import org.muster.site.health.HealthCalls;
 import org.muster.site.http.HttpServer;
 import org.muster.site.policy.Bookkeeper;
 import org.muster.site.policy.GuardedEngine;
+import org.muster.site.policy.Resource;
 import org.muster.site.postgres.PostgresServer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,7 +78,8 @@ final class Peer implements Closeable {
       NettyTransport transport = listenToPeers(identity);
       ProtocolStack stack = protocol(identity, transport, books);
       stack.keepReceiptsWith(books::sealed);
-      questions = new PeerQuestions(loop, stack, commons);
+      questions =
+          new PeerQuestions(loop, stack, commons, books.policy().limits(Resource.DISCLOSED_ROWS));
       List<String> contacts =
           Objects.requireNonNullElse(configuration.links().contacts(), List.of());
       Checkup checkup =
@@ -126,8 +128,7 @@ final class Peer implements Closeable {
 
   private ProtocolStack protocol(SiteIdentity identity, NettyTransport transport, Bookkeeper books)
       throws IOException {
-    Engine guarded =
-        new GuardedEngine(loop, engine, engine::contribute, SiteRules.policy(configuration), books);
+    Engine guarded = new GuardedEngine(loop, engine, engine::contribute, books);
     ProtocolStack.Storage storage =
         new ProtocolStack.Storage(
             disk("roster"),

@@ -2,7 +2,10 @@ package org.muster.site.peer;
 
 import com.google.protobuf.ByteString;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,10 +15,14 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.muster.client.Answer;
+import org.muster.client.display.DeclineText;
 import org.muster.core.plan.Plan;
+import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Progress;
+import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.data.sql.InvalidQueryException;
@@ -25,6 +32,7 @@ import org.muster.protocol.dataflow.asking.Asking;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
 import org.muster.site.api.Questions;
 import org.muster.site.api.Verdict;
+import org.muster.site.policy.AnnouncedRows;
 
 /** Takes a client's question through the planner, onto the loop, and back. */
 @SuppressWarnings("UndefinedEquals") // A future is equal only to itself, which is what is meant.
@@ -37,13 +45,24 @@ final class PeerQuestions implements Questions {
   /** The most that a question is taken to have waited before it was read. */
   private static final long MOST_WAITED_MILLIS = 1_000;
 
+  /** How often a question is asked again with more rows announced. The last time announces none. */
+  private static final int MOST_CORRECTIONS = 2;
+
   private final Loop loop;
   private final ProtocolStack stack;
   private final Commons commons;
+  private final boolean announcesRows;
   private final Set<CompletableFuture<Verdict>> open = ConcurrentHashMap.newKeySet();
   private volatile boolean leaving;
 
-  PeerQuestions(Loop loop, ProtocolStack stack, Commons commons) {
+  /**
+   * Takes the questions of one peer.
+   *
+   * @param announcesRows whether to tell the sites how long an answer should be, which is needless
+   *     in a pact without limits. See {@link AnnouncedRows}
+   */
+  PeerQuestions(Loop loop, ProtocolStack stack, Commons commons, boolean announcesRows) {
+    this.announcesRows = announcesRows;
     this.loop = loop;
     this.stack = stack;
     this.commons = commons;
@@ -81,6 +100,15 @@ final class PeerQuestions implements Questions {
     return leaving;
   }
 
+  /** Adds to a refusal's message why sites have declined, so that every client shows it. */
+  private static Outcome.Refusal explained(Outcome.Refusal refusal) {
+    List<String> sentences = new ArrayList<>(List.of(refusal.getMessage()));
+    List<MissingSite> declined =
+        refusal.getMissingList().stream().filter(MissingSite::hasDecline).toList();
+    sentences.addAll(DeclineText.summary(Answer.Missing.of(declined)));
+    return refusal.toBuilder().setMessage(String.join(" ", sentences)).build();
+  }
+
   private final class Inquiry {
     private final Question question;
     private final @Nullable Consumer<Progress> watcher;
@@ -91,6 +119,7 @@ final class PeerQuestions implements Questions {
     // Touched only on the loop.
     private Cancellable timer = Cancellable.NOTHING;
     private Cancellable query = Cancellable.NOTHING;
+    private int corrections;
 
     Inquiry(Question question, @Nullable Consumer<Progress> watcher) {
       this.question = question;
@@ -142,22 +171,25 @@ final class PeerQuestions implements Questions {
       try {
         Plan plan =
             commons.planner.plan(question.sql(), Instant.ofEpochMilli(question.asOfMillis()));
-        loop.execute(() -> put(plan));
+        int announced = announcesRows ? AnnouncedRows.guess(plan) : 0;
+        loop.execute(() -> put(plan, announced));
       } catch (InvalidQueryException problem) {
         verdict.complete(new Verdict.Invalid(problem));
       }
     }
 
-    private void put(Plan plan) {
+    private void put(Plan plan, int announced) {
       if (verdict.isDone()) {
         return;
       }
       isPut = true;
+      Terms terms = question.terms().toBuilder().setAnnouncedRows(announced).build();
       var planned =
           new PlannedQuestion(
-              question.sql(), plan, question.asOfMillis(), question.terms(), question.analyst());
+              question.sql(), plan, question.asOfMillis(), terms, question.analyst());
       // Negative if planning ran over, so that its grace and the dataflow's do not add up.
-      Asking asking = stack.ask(planned, deadline - loop.now(), this::conclude);
+      Asking asking =
+          stack.ask(planned, deadline - loop.now(), outcome -> concludeOrCorrect(plan, outcome));
       query = asking;
       if (watcher != null) {
         watch(asking, watcher);
@@ -175,6 +207,17 @@ final class PeerQuestions implements Questions {
           });
     }
 
+    /** Asks again if the answer was longer than announced, and otherwise ends the question. */
+    private void concludeOrCorrect(Plan plan, Outcome outcome) {
+      OptionalInt rows = AnnouncedRows.correction(outcome.getFailure());
+      if (rows.isPresent() && ++corrections <= MOST_CORRECTIONS) {
+        timer.cancel();
+        put(plan, corrections < MOST_CORRECTIONS ? rows.getAsInt() : 0);
+      } else {
+        conclude(outcome);
+      }
+    }
+
     private void conclude(Outcome outcome) {
       switch (outcome.getKindCase()) {
         case ANSWER ->
@@ -182,7 +225,7 @@ final class PeerQuestions implements Questions {
                 commons.answerThreads,
                 () ->
                     verdict.complete(new Verdict.Answered(AnswerCodec.open(outcome.getAnswer()))));
-        case REFUSAL -> verdict.complete(new Verdict.Refused(outcome.getRefusal()));
+        case REFUSAL -> verdict.complete(new Verdict.Refused(explained(outcome.getRefusal())));
         case OVERLOADED -> overloaded(outcome.getOverloaded());
         case FAILURE, KIND_NOT_SET -> verdict.complete(new Verdict.Failed(outcome.getFailure()));
       }

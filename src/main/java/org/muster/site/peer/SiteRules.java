@@ -23,12 +23,15 @@ import org.muster.site.policy.Resource;
 final class SiteRules {
   private static final int AUDIT_MEGABYTES = 2048;
 
+  /** One asking site needs at least this long to fill the audit log by itself. */
+  private static final int HOURS_TO_FILL_AUDIT_LOG = 72;
+
   private SiteRules() {}
 
-  static Policy policy(SiteConfiguration site) throws IOException {
+  private static Policy policy(SiteConfiguration site) throws IOException {
     Rules rules = rules(site);
     try {
-      Policy policy = Boolean.TRUE.equals(rules.unlimited()) ? Policy.UNLIMITED : Policy.STANDARD;
+      Policy policy = Boolean.TRUE.equals(rules.unlimited()) ? Policy.UNLIMITED : standard(site);
       for (var column : requireNonNullElse(rules.columns(), Map.<String, String>of()).entrySet()) {
         policy = policy.with(column.getKey(), column.getValue());
       }
@@ -56,9 +59,20 @@ final class SiteRules {
   }
 
   static Bookkeeper openBooks(SiteConfiguration site, Loop loop) throws IOException {
-    long megabytes = requireNonNullElse(rules(site).auditMegabytes(), AUDIT_MEGABYTES);
     AuditFiles files = AuditFiles.under(site.stateDir());
-    return new Bookkeeper(loop, new FileDisk(files.folder()), files, megabytes << 20);
+    return new Bookkeeper(
+        loop, new FileDisk(files.folder()), files, auditBytes(site), policy(site));
+  }
+
+  /** The default policy, with an hourly share of the audit log that suits the log's size. */
+  private static Policy standard(SiteConfiguration site) {
+    Allowance usual = Policy.STANDARD.allowance(Resource.AUDIT_BYTES);
+    long perHour = Math.min(usual.perHour(), auditBytes(site) / HOURS_TO_FILL_AUDIT_LOG);
+    return Policy.STANDARD.with(Resource.AUDIT_BYTES, new Allowance(usual.perQuery(), perHour));
+  }
+
+  private static long auditBytes(SiteConfiguration site) {
+    return (long) requireNonNullElse(rules(site).auditMegabytes(), AUDIT_MEGABYTES) << 20;
   }
 
   private static OwnHosts ownHosts(Rules rules) {

@@ -4,11 +4,15 @@ import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Decline.Rule;
 import org.muster.core.query.Query;
 import org.muster.core.query.Receipt;
 import org.muster.core.runtime.Disk;
@@ -16,11 +20,9 @@ import org.muster.core.runtime.Loop;
 import org.muster.site.audit.AuditEntry;
 import org.muster.site.audit.AuditEntry.Asked;
 import org.muster.site.audit.AuditEntry.Outcome;
-import org.muster.site.audit.AuditEntry.Output;
 import org.muster.site.audit.AuditEntry.Release;
 import org.muster.site.audit.AuditFiles;
 import org.muster.site.audit.AuditLog;
-import org.muster.site.policy.RecentQuestions.Question;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -31,33 +33,51 @@ public final class Bookkeeper implements AutoCloseable {
   private static final String FLOORS_FILE = "floors";
   private static final long SAVE_EVERY_MILLIS = TimeUnit.MINUTES.toMillis(10);
 
-  /** Another site chooses these texts, and must not be able to flush the log out with them. */
-  private static final int MAX_SQL_CHARACTERS = 8_000;
+  /** Questions that are turned away cost their asker nothing, so only a sample is logged. */
+  private static final long TURNED_AWAY_GAP_MILLIS = TimeUnit.MINUTES.toMillis(1);
 
+  private static final int MAX_SQL_CHARACTERS = 2_000;
   private static final int MAX_TEXT_CHARACTERS = 200;
+
+  /** What an entry is charged for all but its texts. */
+  private static final int ENTRY_BYTES = 500;
+
+  /** What an entry is charged for each receipt. */
+  private static final int RECEIPT_BYTES = 220;
 
   private final Loop loop;
   private final Disk disk;
+  private final Policy policy;
   private final AuditLog log;
   private final RecentQuestions recent;
+  private final Budgets budgets;
+  private final Map<String, Long> lastTurnedAway = new HashMap<>();
 
   /** Blocks. Call it before the peer starts. */
-  public Bookkeeper(Loop loop, Disk disk, AuditFiles files, long keptBytes) throws IOException {
+  public Bookkeeper(Loop loop, Disk disk, AuditFiles files, long keptBytes, Policy policy)
+      throws IOException {
     this.loop = loop;
     this.disk = disk;
+    this.policy = policy;
     this.log = new AuditLog(loop, files, keptBytes);
+    this.budgets = new Budgets(loop, policy);
     Optional<ByteString> saved = disk.read(FLOORS_FILE);
     Floors floors = saved.isPresent() ? Floors.parseFrom(saved.get()) : Floors.getDefaultInstance();
     recent = new RecentQuestions(loop, floors);
     files.read(Instant.ofEpochMilli(floors.getUntilMillis()), this::recall);
-    loop.schedule(SAVE_EVERY_MILLIS, this::saveFloors);
+    loop.schedule(SAVE_EVERY_MILLIS, this::tidy);
   }
 
   /** Notes whose rows passed through this site as a custodian, with their signatures. */
   public void sealed(Query query, List<Receipt> receipts) {
-    if (log.hasRoom()) {
+    long bytes = ENTRY_BYTES + (long) RECEIPT_BYTES * receipts.size();
+    if (log.hasRoom() && hasAuditBudget(query.getAskingSite(), bytes)) {
       List<byte[]> encoded = receipts.stream().map(Receipt::toByteArray).toList();
-      log.add(new AuditEntry(now(), asked(query), Outcome.SEALED, null, 0, null, encoded));
+      Map<Resource, Long> cost = Map.of(Resource.AUDIT_BYTES, bytes);
+      charge(query, cost);
+      log.add(
+          new AuditEntry(
+              now(), briefly(query), Outcome.SEALED, null, keys(cost), null, null, encoded));
     }
   }
 
@@ -66,59 +86,126 @@ public final class Bookkeeper implements AutoCloseable {
     log.close();
   }
 
+  public Policy policy() {
+    return policy;
+  }
+
+  Budgets budgets() {
+    return budgets;
+  }
+
   boolean canRecord() {
     return log.hasRoom();
   }
 
-  Question admit(Query query) throws Declined {
-    return recent.admit(
-        query.getAskingSite(),
-        query.getKey(),
-        query.getIssuedAtMillis(),
-        query.getTerms().getDeadlineMillis());
+  /**
+   * Lets a question in, and charges its asker for the entry that it will get.
+   *
+   * @return what was charged
+   */
+  Map<Resource, Long> admit(Query query) throws Declined {
+    String asker = query.getAskingSite();
+    Asked asked = asked(query);
+    Map<Resource, Long> entry =
+        Map.of(
+            Resource.AUDIT_BYTES,
+            ENTRY_BYTES + AuditFiles.bytesOf(asked.analyst()) + AuditFiles.bytesOf(asked.sql()));
+    try {
+      Declined.unless(
+          !exceedsShare(asker),
+          Rule.AUDIT_BYTES,
+          "the audit log is full, and its site has more than an equal share of it");
+      budgets.require(asker, entry);
+      recent.admit(
+          asker, query.getKey(), query.getIssuedAtMillis(), query.getTerms().getDeadlineMillis());
+    } catch (Declined no) {
+      turnAway(query, no);
+      throw no;
+    }
+    charge(query, entry);
+    return entry;
   }
 
-  long takenThisHour(Question question, Resource resource) {
-    return recent.takenThisHour(question, resource);
+  void charge(Query query, Map<Resource, Long> amounts) {
+    amounts.forEach(
+        (resource, amount) -> budgets.charge(query.getAskingSite(), resource, amount, 0));
   }
 
-  /** The question is null if it was not admitted. */
+  /** Logs how an admitted question ended, and all that it has been charged. */
   void record(
       Query query,
-      @Nullable Question question,
       Outcome outcome,
       @Nullable String reason,
-      long workMillis,
-      @Nullable Release release) {
+      Map<Resource, Long> charged,
+      @Nullable Release release,
+      @Nullable List<String> recipients) {
     String why = reason == null ? null : shorten(reason, MAX_TEXT_CHARACTERS);
-    var entry = new AuditEntry(now(), asked(query), outcome, why, workMillis, release, null);
-    log.add(entry);
-    if (question != null) {
-      charge(question, entry);
+    log.add(
+        new AuditEntry(
+            now(), asked(query), outcome, why, keys(charged), release, recipients, null));
+  }
+
+  /** Charges and logs a further copy of released rows, unless the asker's budgets forbid it. */
+  boolean recordCopy(Query query, long bytes, String recipient) {
+    String asker = query.getAskingSite();
+    if (!log.hasRoom()
+        || !hasAuditBudget(asker, ENTRY_BYTES)
+        || bytes > budgets.allowed(asker, Resource.TRANSIT_BYTES)) {
+      return false;
+    }
+    Map<Resource, Long> cost = new LinkedHashMap<>();
+    cost.put(Resource.TRANSIT_BYTES, bytes);
+    cost.put(Resource.AUDIT_BYTES, (long) ENTRY_BYTES);
+    charge(query, cost);
+    log.add(
+        new AuditEntry(
+            now(),
+            briefly(query),
+            Outcome.COPIED,
+            null,
+            keys(cost),
+            null,
+            List.of(recipient),
+            null));
+    return true;
+  }
+
+  private boolean hasAuditBudget(String asker, long bytes) {
+    return !exceedsShare(asker) && bytes <= budgets.allowed(asker, Resource.AUDIT_BYTES);
+  }
+
+  private boolean exceedsShare(String asker) {
+    return policy.limits(Resource.AUDIT_BYTES) && log.isFullFor(asker);
+  }
+
+  private void turnAway(Query query, Declined no) {
+    Long last = lastTurnedAway.get(query.getAskingSite());
+    if (last == null || loop.now() - last >= TURNED_AWAY_GAP_MILLIS) {
+      lastTurnedAway.put(query.getAskingSite(), loop.now());
+      log.add(
+          new AuditEntry(
+              now(), briefly(query), Outcome.TURNED_AWAY, no.getMessage(), null, null, null, null));
     }
   }
 
   private void recall(AuditEntry entry) {
-    if (entry.outcome() != Outcome.SEALED && !RecentQuestions.isReplay(entry.reason())) {
-      Asked asked = entry.asked();
-      long age = Math.max(0, loop.wallClock() - entry.time().toEpochMilli());
+    Asked asked = entry.asked();
+    long age = Math.max(0, loop.wallClock() - entry.time().toEpochMilli());
+    if (entry.outcome().wasAdmitted()) {
       long key = HexFormat.fromHexDigitsToLong(asked.query());
-      charge(recent.remember(asked.site(), key, asked.issuedAtMillis(), age), entry);
+      recent.remember(asked.site(), key, asked.issuedAtMillis(), age);
     }
-  }
-
-  private void charge(Question question, AuditEntry entry) {
-    recent.charge(question, Resource.WORK_MILLIS, entry.workMillis());
-    Release release = entry.release();
-    if (release != null) {
-      recent.charge(question, Resource.BYTES, release.bytes());
-      for (Output output : release.outputs()) {
-        recent.charge(question, Resource.parse(output.detail()), output.rows());
+    Map<String, Long> charged = entry.charged();
+    if (charged != null) {
+      for (Resource resource : Resource.values()) {
+        budgets.charge(asked.site(), resource, charged.getOrDefault(resource.key(), 0L), age);
       }
     }
   }
 
-  private void saveFloors() {
+  private void tidy() {
+    budgets.forgetIdle();
+    lastTurnedAway.values().removeIf(last -> loop.now() - last >= TURNED_AWAY_GAP_MILLIS);
     ByteString floors = recent.floors().toByteString();
     loop.offload(
         () -> {
@@ -130,21 +217,39 @@ public final class Bookkeeper implements AutoCloseable {
           }
           return SAVE_EVERY_MILLIS;
         },
-        delay -> loop.schedule(delay, this::saveFloors));
+        delay -> loop.schedule(delay, this::tidy));
   }
 
   private String now() {
     return Instant.ofEpochMilli(loop.wallClock()).toString();
   }
 
+  private static Map<String, Long> keys(Map<Resource, Long> amounts) {
+    Map<String, Long> byKey = new LinkedHashMap<>();
+    amounts.forEach((resource, amount) -> byKey.put(resource.key(), amount));
+    return byKey;
+  }
+
   private static Asked asked(Query query) {
+    return asked(
+        query,
+        shorten(query.getAnalyst(), MAX_TEXT_CHARACTERS),
+        shorten(query.getSql(), MAX_SQL_CHARACTERS));
+  }
+
+  private static Asked asked(Query query, String analyst, String sql) {
     return new Asked(
         query.getAskingSite(),
-        shorten(query.getAnalyst(), MAX_TEXT_CHARACTERS),
+        analyst,
         HexFormat.of().toHexDigits(query.getKey()),
         query.getIssuedAtMillis(),
         query.getAsOfMillis(),
-        shorten(query.getSql(), MAX_SQL_CHARACTERS));
+        sql);
+  }
+
+  /** Without the texts, which the asker chooses. */
+  private static Asked briefly(Query query) {
+    return asked(query, "", "");
   }
 
   private static String shorten(String text, int characters) {

@@ -17,49 +17,53 @@ import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.site.audit.AuditEntry.Outcome;
-import org.muster.site.audit.AuditEntry.Output;
 import org.muster.site.audit.AuditEntry.Release;
 
 /** Takes one question past the policy: its plan first, then its running time, then its rows. */
 final class Examination implements Cancellable {
   private static final long NOT_STARTED = Long.MIN_VALUE;
 
-  /** Messages that are worth passing on, and quote nothing. */
-  private static final List<String> HARMLESS_FAILURES =
-      List.of("division by zero", "out of range", "the plan is not valid");
-
   private final Loop loop;
   private final Policy policy;
   private final Bookkeeper books;
+  private final Budgets budgets;
   private final Query query;
   private final Consumer<Contribution> done;
-  private Map<Integer, Lineage> outputs = Map.of();
-  private RecentQuestions.@Nullable Question question;
+  private final Map<Resource, Long> charged = new EnumMap<>(Resource.class);
+  private final List<String> recipients = new ArrayList<>();
+  private List<String> columns = List.of();
+  private @Nullable Disclosure disclosure;
   private Cancellable work = Cancellable.NOTHING;
   private Cancellable watch = Cancellable.NOTHING;
   private volatile long startedAt = NOT_STARTED;
   private boolean over;
 
-  Examination(
-      Loop loop, Policy policy, Bookkeeper books, Query query, Consumer<Contribution> done) {
+  Examination(Loop loop, Bookkeeper books, Query query, Consumer<Contribution> done) {
     this.loop = loop;
-    this.policy = policy;
+    this.policy = books.policy();
     this.books = books;
+    this.budgets = books.budgets();
     this.query = query;
     this.done = done;
   }
 
   void begin(GuardedEngine.Scanner scanner) {
     if (!books.canRecord()) {
-      over = true;
-      work = loop.schedule(0, () -> done.accept(absent(Reason.FAILED)));
+      turnAway(Contribution.newBuilder().setAbsent(Reason.FAILED).build());
       return;
     }
     try {
-      question = books.admit(query);
-      outputs = PlanTracer.outputs(query.getPlan(), policy);
-      long limit = allowed(Resource.WORK_MILLIS);
-      Declined.unless(limit > 0, "its site has used up this hour's work_millis");
+      charged.putAll(books.admit(query));
+    } catch (Declined no) {
+      turnAway(explained(no));
+      return;
+    }
+    try {
+      columns = PlanTracer.releasedColumns(query.getPlan(), policy);
+      disclosure = new Disclosure(query);
+      budgets.require(asker(), Map.of(Resource.WORK_MILLIS, 1L));
+      take(disclosure.ofRunning());
+      long limit = budgets.allowed(asker(), Resource.WORK_MILLIS);
       work = scanner.contribute(query, () -> startedAt = loop.now(), this::computed);
       if (limit < RecentQuestions.HOUR_MILLIS) {
         watchRunningTime(limit);
@@ -77,13 +81,19 @@ final class Examination implements Cancellable {
     }
   }
 
+  private void turnAway(Contribution absence) {
+    over = true;
+    work = loop.schedule(0, () -> done.accept(absence));
+  }
+
   private void watchRunningTime(long limit) {
     long left = limit - workMillis();
     if (left > 0) {
       watch = loop.schedule(left, () -> watchRunningTime(limit));
     } else {
       work.cancel();
-      watch = loop.schedule(0, () -> decline(new Declined("it ran for over " + limit + " ms")));
+      Declined tooLong = budgets.shortOf(asker(), Resource.WORK_MILLIS, limit + 1);
+      watch = loop.schedule(0, () -> decline(tooLong));
     }
   }
 
@@ -101,7 +111,8 @@ final class Examination implements Cancellable {
       }
       case FAILURE -> {
         end(Outcome.FAILED, contribution.getFailure(), null);
-        done.accept(policy.quotesData() ? contribution : censored(contribution.getFailure()));
+        done.accept(
+            Contribution.newBuilder().setFailure(policy.shown(contribution.getFailure())).build());
       }
       case ABSENT, KIND_NOT_SET -> {
         end(Outcome.ABSENT, contribution.getAbsent().name(), null);
@@ -125,49 +136,50 @@ final class Examination implements Cancellable {
     }
     Contribution.Rows rows = contribution.getRows();
     long bytes = rows.getBundle().getSerializedSize();
-    Map<Resource, Long> taken = new EnumMap<>(Map.of(Resource.BYTES, bytes));
-    List<Output> sent = new ArrayList<>();
-    for (Batch batch : rows.getBundle().getBatchesList()) {
-      Lineage row = requireNonNull(outputs.get(batch.getExchange()));
-      taken.merge(row.detail(), batch.getRows(), Long::sum);
-      sent.add(new Output(row.detail().key(), batch.getRows(), StoredColumn.names(row.sources())));
-    }
-    for (Map.Entry<Resource, Long> amount : taken.entrySet()) {
-      long limit = allowed(amount.getKey());
-      if (amount.getValue() > limit) {
-        decline(
-            new Declined(
-                "it would take %d %s, and may have %d"
-                    .formatted(amount.getValue(), amount.getKey().key(), limit)));
-        return;
-      }
+    try {
+      Map<Resource, Long> cost = requireNonNull(disclosure).ofReleasing(rows.getBundle());
+      cost.put(Resource.TRANSIT_BYTES, bytes);
+      take(cost);
+    } catch (Declined no) {
+      decline(no);
+      return;
     }
     String snapshot = HexFormat.of().formatHex(rows.getSnapshot().getSnapshot().toByteArray());
+    long count = rows.getBundle().getBatchesList().stream().mapToLong(Batch::getRows).sum();
     end(
         Outcome.RELEASED,
         null,
-        new Release(snapshot, rows.getSnapshot().getSequence(), bytes, sent));
+        new Release(snapshot, rows.getSnapshot().getSequence(), count, bytes, columns));
     done.accept(contribution);
   }
 
-  private long allowed(Resource resource) {
-    Policy.Allowance allowance = policy.allowance(resource);
-    long leftThisHour =
-        allowance.perHour() - books.takenThisHour(requireNonNull(question), resource);
-    return Math.clamp(leftThisHour, 0, allowance.perQuery());
+  /** Charges the asker for all of these amounts, or declines and charges for none. */
+  private void take(Map<Resource, Long> amounts) throws Declined {
+    budgets.require(asker(), amounts);
+    charge(amounts);
+  }
+
+  private void charge(Map<Resource, Long> amounts) {
+    books.charge(query, amounts);
+    amounts.forEach((resource, amount) -> charged.merge(resource, amount, Long::sum));
   }
 
   private void decline(Declined no) {
     if (!over) {
       end(Outcome.DECLINED, no.getMessage(), null);
-      done.accept(absent(Reason.DECLINED));
+      done.accept(explained(no));
     }
   }
 
   private void end(Outcome outcome, @Nullable String reason, @Nullable Release release) {
     over = true;
     watch.cancel();
-    books.record(query, question, outcome, reason, workMillis(), release);
+    charge(Map.of(Resource.WORK_MILLIS, workMillis()));
+    books.record(query, outcome, reason, charged, release, release == null ? null : recipients);
+  }
+
+  private String asker() {
+    return query.getAskingSite();
   }
 
   private long workMillis() {
@@ -175,17 +187,10 @@ final class Examination implements Cancellable {
     return start == NOT_STARTED ? 0 : loop.now() - start;
   }
 
-  /** A failed cast quotes its input, so a plan could have any value sent out as an error. */
-  private static Contribution censored(String message) {
-    String safe =
-        HARMLESS_FAILURES.stream()
-            .filter(message::contains)
-            .findFirst()
-            .orElse("the question failed on a site's data; that site's audit log says how");
-    return Contribution.newBuilder().setFailure(safe).build();
-  }
-
-  private static Contribution absent(Reason reason) {
-    return Contribution.newBuilder().setAbsent(reason).build();
+  private static Contribution explained(Declined no) {
+    return Contribution.newBuilder()
+        .setAbsent(Reason.DECLINED)
+        .setDecline(no.explanation())
+        .build();
   }
 }

@@ -9,13 +9,13 @@ import org.muster.core.plan.Call;
 import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Network;
+import org.muster.core.query.Decline.Rule;
 
 /**
  * Works out an expression's {@link Lineage}, and declines one that uses a column more finely than
  * the policy allows. An operator that it does not know is taken to give its arguments away.
  */
 final class ExpressionTracer {
-  private static final long MINUTE_MICROS = TimeUnit.MINUTES.toMicros(1);
   private static final Set<Operator> RANGES =
       EnumSet.of(
           Operator.LESS, Operator.LESS_OR_EQUAL, Operator.GREATER, Operator.GREATER_OR_EQUAL);
@@ -27,7 +27,7 @@ final class ExpressionTracer {
   }
 
   static Lineage column(List<Lineage> input, int position) throws Declined {
-    Declined.unless(position >= 0 && position < input.size(), "the plan is malformed");
+    Declined.unlessWellFormed(position >= 0 && position < input.size());
     return input.get(position);
   }
 
@@ -40,7 +40,7 @@ final class ExpressionTracer {
         yield Lineage.CONSTANT;
       }
       case CALL -> call(expression, input);
-      case KIND_NOT_SET -> throw new Declined("the plan is malformed");
+      case KIND_NOT_SET -> throw Declined.malformed();
     };
   }
 
@@ -49,7 +49,7 @@ final class ExpressionTracer {
     StoredColumn column = value.plain();
     Grain finest = column == null ? null : policy.columns().get(column);
     if (column != null && finest != null) {
-      throw new Declined(column.name() + " may be used " + finest);
+      throw new Declined(Rule.COLUMNS, column.name() + " may be used " + finest);
     }
     return value;
   }
@@ -64,8 +64,7 @@ final class ExpressionTracer {
       if (finest != null && !isCoarseEnough(call, place, finest)) {
         use(argument);
       }
-      boolean blurred = column != null && bucketMicros(call, place) >= MINUTE_MICROS;
-      result = result.and(blurred ? argument.without(Lineage.MOMENT) : argument);
+      result = result.and(argument);
     }
     policy.ownHosts().checkCall(expression, result.has(Lineage.ADDRESS));
     return OwnHosts.keepsAddress(call.getOperator()) ? result : result.without(Lineage.ADDRESS);

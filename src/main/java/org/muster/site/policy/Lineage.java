@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Type;
 
 /**
- * What one column of a plan can give away.
+ * The stored columns that one column of a plan was made from.
  *
  * @param plain the stored column that this one is, unchanged, if it is one
  * @param sources the {@link StoredColumn#bit}s of all that its value was made from
@@ -13,37 +13,12 @@ import org.muster.core.plan.Type;
 record Lineage(@Nullable StoredColumn plain, long sources, int traits) {
   static final Lineage CONSTANT = new Lineage(null, 0, 0);
 
-  static final int SOURCE = 1;
-  static final int DESTINATION = 2;
-
-  /** One record's time, to better than a minute. */
-  static final int MOMENT = 4;
-
-  /** A group's first, last or mean time, which is one record's when the group is small. */
-  static final int SPAN = 8;
-
-  /** A value that tells one record from its like, so that two answers could be joined on it. */
-  static final int FINGERPRINT = 16;
-
   /** The value is itself an address or a network, whatever type the plan claims for it. */
-  static final int ADDRESS = 32;
+  static final int ADDRESS = 1;
 
   static Lineage of(StoredColumn column) {
-    int traits =
-        switch (column.name()) {
-          case "flows.src_ip", "firewall.src_ip" -> SOURCE;
-          case "flows.dst_ip", "firewall.dst_ip" -> DESTINATION;
-          case "flows.ts", "firewall.ts" -> MOMENT;
-          case "flows.src_port",
-              "firewall.src_port",
-              "flows.bytes",
-              "flows.packets",
-              "flows.duration_ms" ->
-              FINGERPRINT;
-          default -> 0;
-        };
     boolean address = column.kind() == Type.Kind.INET || column.kind() == Type.Kind.CIDR;
-    return new Lineage(column, column.bit(), address ? traits | ADDRESS : traits);
+    return new Lineage(column, column.bit(), address ? ADDRESS : 0);
   }
 
   /** Of a value that is computed from this one and the other. */
@@ -51,35 +26,8 @@ record Lineage(@Nullable StoredColumn plain, long sources, int traits) {
     return new Lineage(null, sources | other.sources, traits | other.traits);
   }
 
-  /** Of this same value, once it is known to go with the other. */
-  Lineage tiedTo(Lineage other) {
-    return new Lineage(plain, sources | other.sources, traits | (other.traits & ~ADDRESS));
-  }
-
   Lineage without(int lostTraits) {
     return new Lineage(null, sources, traits & ~lostTraits);
-  }
-
-  /** Of a sum, a least or a greatest value. */
-  Lineage aggregated() {
-    int span = has(MOMENT) ? SPAN : 0;
-    return new Lineage(null, sources, (traits & ~(MOMENT | FINGERPRINT)) | span);
-  }
-
-  /** The class of a row with these traits. */
-  Resource detail() {
-    boolean oneEnd = has(SOURCE | DESTINATION);
-    boolean bothEnds = has(SOURCE) && has(DESTINATION);
-    if ((oneEnd && has(MOMENT)) || (bothEnds && has(SPAN | FINGERPRINT))) {
-      return Resource.RECORD_ROWS;
-    }
-    boolean telling = bothEnds || (has(FINGERPRINT) && (oneEnd || has(MOMENT)));
-    return telling ? Resource.PAIR_ROWS : Resource.SUMMARY_ROWS;
-  }
-
-  /** Whether it tells nothing of a log record's ends, time or size. */
-  boolean isAnonymous() {
-    return (traits & ~ADDRESS) == 0;
   }
 
   boolean has(int anyOf) {

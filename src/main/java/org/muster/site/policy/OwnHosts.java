@@ -12,6 +12,7 @@ import org.muster.core.plan.Plan;
 import org.muster.core.plan.Type;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
+import org.muster.core.query.Decline.Rule;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 import org.muster.data.engine.rows.Field;
@@ -55,12 +56,13 @@ public record OwnHosts(List<IpNetwork> networks, Grain.Subnets finest) {
       return;
     }
     byte[] bytes = literal.getNetwork().getAddress().toByteArray();
-    Declined.unless(bytes.length == 4 || bytes.length == 16, "the plan is malformed");
+    Declined.unlessWellFormed(bytes.length == 4 || bytes.length == 16);
     IpAddress address = IpAddress.of(bytes);
     // Whatever length it claims, an address with bits beyond the subnet names something finer.
     boolean bare = address.equals(address.mask(finest.bitsFor(address.family())));
     int bits = bare ? literal.getNetwork().getBits() : address.width();
-    Declined.unless(!singlesOut(address, bits), "it names one of this site's own hosts");
+    Declined.unless(
+        !singlesOut(address, bits), Rule.COLUMNS, "it names one of this site's own hosts");
   }
 
   static boolean keepsAddress(Operator operator) {
@@ -73,12 +75,14 @@ public record OwnHosts(List<IpNetwork> networks, Grain.Subnets finest) {
     boolean allowed =
         TESTING.contains(operator)
             || (takesAddress == givesAddress && (!takesAddress || keepsAddress(operator)));
-    Declined.unless(allowed || networks.isEmpty(), CONVERTS);
+    Declined.unless(allowed || networks.isEmpty(), Rule.COLUMNS, CONVERTS);
   }
 
   void checkType(Lineage value, Type declared) throws Declined {
     Declined.unless(
-        !value.has(Lineage.ADDRESS) || isAddress(declared) || networks.isEmpty(), CONVERTS);
+        !value.has(Lineage.ADDRESS) || isAddress(declared) || networks.isEmpty(),
+        Rule.COLUMNS,
+        CONVERTS);
   }
 
   /** Reads every row, so it belongs off the loop. */
@@ -112,7 +116,7 @@ public record OwnHosts(List<IpNetwork> networks, Grain.Subnets finest) {
                 page.vector(fields[2]).values()[row]);
         long bits = fields.length == 3 ? address.width() : page.vector(fields[3]).values()[row];
         if (singlesOut(address, bits)) {
-          throw new Declined("it would release this site's own host " + address);
+          throw new Declined(Rule.COLUMNS, "it would release this site's own host " + address);
         }
       }
     }

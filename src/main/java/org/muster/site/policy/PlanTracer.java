@@ -3,13 +3,9 @@ package org.muster.site.policy;
 import static org.muster.site.policy.ExpressionTracer.column;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.muster.core.plan.Aggregate;
-import org.muster.core.plan.Call;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Join;
@@ -32,8 +28,6 @@ final class PlanTracer {
   /** Joins of shared relations could otherwise double the width again and again. */
   private static final int MAX_COLUMNS = 4096;
 
-  private static final String MALFORMED = "the plan is malformed";
-
   private final Policy policy;
   private final ExpressionTracer expressions;
   private final List<List<Lineage>> shared = new ArrayList<>();
@@ -43,25 +37,25 @@ final class PlanTracer {
     this.expressions = new ExpressionTracer(policy);
   }
 
-  /** What a whole row gives away, for each exchange that leaves the site. */
-  static SortedMap<Integer, Lineage> outputs(Plan plan, Policy policy) throws Declined {
-    Declined.unless(plan.getStagesCount() > 0, MALFORMED);
+  /** The names of the stored columns that the rows which leave the site are made from. */
+  static List<String> releasedColumns(Plan plan, Policy policy) throws Declined {
+    Declined.unlessWellFormed(plan.getStagesCount() > 0);
     PlanTracer tracer = new PlanTracer(policy);
     for (Relation relation : plan.getStages(0).getSharedList()) {
       tracer.shared.add(tracer.trace(relation));
     }
-    SortedMap<Integer, Lineage> outputs = new TreeMap<>();
+    Lineage released = Lineage.CONSTANT;
     for (int number = 0; number < plan.getExchangesCount(); number++) {
       if (plan.getExchanges(number).getStage() == 0) {
-        outputs.put(number, tracer.output(plan.getExchanges(number)));
+        released = released.and(tracer.output(plan.getExchanges(number)));
       }
     }
-    return outputs;
+    return StoredColumn.names(released.sources());
   }
 
   private Lineage output(Exchange exchange) throws Declined {
     List<Lineage> columns = trace(exchange.getSource());
-    Declined.unless(columns.size() == exchange.getTypesCount(), MALFORMED);
+    Declined.unlessWellFormed(columns.size() == exchange.getTypesCount());
     Lineage row = Lineage.CONSTANT;
     for (int position = 0; position < columns.size(); position++) {
       policy.ownHosts().checkType(columns.get(position), exchange.getTypes(position));
@@ -92,25 +86,25 @@ final class PlanTracer {
           }
           case UNION -> union(relation.getUnion().getInputsList());
           case WINDOW -> window(relation.getWindow());
-          case RECEIVE, KIND_NOT_SET -> throw new Declined(MALFORMED);
+          case RECEIVE, KIND_NOT_SET -> throw Declined.malformed();
         };
-    Declined.unless(columns.size() <= MAX_COLUMNS, MALFORMED);
+    Declined.unlessWellFormed(columns.size() <= MAX_COLUMNS);
     return columns;
   }
 
   private static List<Lineage> scan(Scan scan) throws Declined {
-    Declined.unless(scan.getTable() != Table.UNRECOGNIZED, MALFORMED);
+    Declined.unlessWellFormed(scan.getTable() != Table.UNRECOGNIZED);
     List<StoredColumn> stored = StoredColumn.of(scan.getTable());
     List<Lineage> columns = new ArrayList<>();
     for (int position : scan.getColumnsList()) {
-      Declined.unless(position >= 0 && position < stored.size(), MALFORMED);
+      Declined.unlessWellFormed(position >= 0 && position < stored.size());
       columns.add(Lineage.of(stored.get(position)));
     }
     return columns;
   }
 
   private List<Lineage> shared(int number) throws Declined {
-    Declined.unless(number >= 0 && number < shared.size(), MALFORMED);
+    Declined.unlessWellFormed(number >= 0 && number < shared.size());
     return new ArrayList<>(shared.get(number));
   }
 
@@ -139,8 +133,7 @@ final class PlanTracer {
       columns.add(expressions.use(column(input, key)));
     }
     for (Measure measure : aggregate.getMeasuresList()) {
-
-      columns.add(measure(measure, input).aggregated());
+      columns.add(measure(measure, input));
     }
     return columns;
   }
@@ -148,10 +141,7 @@ final class PlanTracer {
   private Lineage measure(Measure measure, List<Lineage> input) throws Declined {
     Lineage result = sortKeys(measure.getOrderByList(), input);
     for (int position : measure.getArgumentsList()) {
-      Lineage argument = expressions.use(column(input, position));
-      // How many values there are says nothing of which, unless they were picked for that.
-      boolean counted = measure.getFunction() == Measure.Function.COUNT && argument.plain() != null;
-      result = result.and(counted ? argument.without(argument.traits()) : argument);
+      result = result.and(expressions.use(column(input, position)));
     }
     if (measure.getFunction() == Measure.Function.COUNT) {
       result = result.without(Lineage.ADDRESS);
@@ -177,45 +167,21 @@ final class PlanTracer {
         columns.subList(leftColumns, columns.size()).clear();
         columns.add(match);
       }
-      case UNRECOGNIZED -> throw new Declined(MALFORMED);
+      case UNRECOGNIZED -> throw Declined.malformed();
     }
     return columns;
   }
 
-  /**
-   * Rows that pass a condition on several columns tell of each through the others. Otherwise a join
-   * with a list of constants would turn an address into a harmless-looking number.
-   */
   private Lineage require(Expression condition, List<Lineage> columns) throws Declined {
-    if (condition.hasCall() && condition.getCall().getOperator() == Call.Operator.AND) {
-      Lineage all = Lineage.CONSTANT;
-      for (Expression part : condition.getCall().getArgumentsList()) {
-        all = all.and(require(part, columns));
-      }
-      return all;
-    }
-    Lineage tested = expressions.use(expressions.trace(condition, columns));
-    BitSet mentioned = new BitSet();
-    mention(condition, mentioned);
-    mentioned.stream()
-        .filter(position -> columns.get(position).isAnonymous())
-        .forEach(position -> columns.set(position, columns.get(position).tiedTo(tested)));
-    return tested;
-  }
-
-  private static void mention(Expression expression, BitSet columns) {
-    if (expression.hasColumn()) {
-      columns.set(expression.getColumn());
-    }
-    expression.getCall().getArgumentsList().forEach(argument -> mention(argument, columns));
+    return expressions.use(expressions.trace(condition, columns));
   }
 
   private List<Lineage> union(List<Relation> inputs) throws Declined {
-    Declined.unless(!inputs.isEmpty(), MALFORMED);
+    Declined.unlessWellFormed(!inputs.isEmpty());
     List<Lineage> columns = trace(inputs.getFirst());
     for (Relation input : inputs.subList(1, inputs.size())) {
       List<Lineage> more = trace(input);
-      Declined.unless(more.size() == columns.size(), MALFORMED);
+      Declined.unlessWellFormed(more.size() == columns.size());
       for (int position = 0; position < more.size(); position++) {
         Lineage one = columns.get(position);
         Lineage other = more.get(position);
@@ -231,7 +197,6 @@ final class PlanTracer {
     List<Lineage> input = trace(window.getInput());
     List<Lineage> columns = new ArrayList<>(input);
     for (WindowCall call : window.getCallsList()) {
-      // A row's number within a window identifies it as well as what the window is sorted by.
       Lineage result = sortKeys(call.getOrderByList(), input);
       for (int key : call.getPartitionByList()) {
         result = result.and(expressions.use(column(input, key)));
@@ -241,7 +206,7 @@ final class PlanTracer {
         result = result.and(expressions.use(expressions.trace(argument, input)));
       }
       policy.ownHosts().checkType(result, call.getType());
-      columns.add(result.and(new Lineage(null, 0, Lineage.FINGERPRINT)));
+      columns.add(result);
     }
     return columns;
   }

@@ -36,7 +36,7 @@ public record Policy(
     }
   }
 
-  /** Lets aggregate questions through, and stops anyone from paging out the raw logs. */
+  /** The default. docs/security.md gives the bound on what one asker can collect under it. */
   public static final Policy STANDARD =
       new Policy(
           Maps.toMap(EnumSet.allOf(Resource.class), Resource::standard),
@@ -54,6 +54,15 @@ public record Policy(
 
   public Allowance allowance(Resource resource) {
     return requireNonNull(allowances.get(resource));
+  }
+
+  public boolean limits(Resource resource) {
+    return !allowance(resource).equals(Allowance.UNLIMITED);
+  }
+
+  /** What the asker may be told of a failure. */
+  String shown(String failure) {
+    return quotesData ? failure : Failures.censored(failure);
   }
 
   public Policy with(Resource resource, Allowance allowance) {

@@ -1,50 +1,41 @@
 package org.muster.site.policy;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Decline.Rule;
 import org.muster.core.runtime.Loop;
 
 /**
- * The last hour's questions, and what each asking site has taken in that time.
+ * The last hour's questions, which are remembered in order to recognise replays.
  *
  * <p>It tells a replay without comparing two sites' clocks. Within the hour a question is known by
  * its key. When it is forgotten, its issue time becomes its asker's <em>floor</em>, and nothing
  * that the same asker issued at or before that is served again.
  */
-@SuppressWarnings("EnumOrdinal") // Indexes arrays that never leave memory.
 final class RecentQuestions {
   static final long HOUR_MILLIS = TimeUnit.HOURS.toMillis(1);
 
   /** A custodian's successor may ask again, a little after the deadline as seen from here. */
   private static final long GRACE_MILLIS = 10_000;
 
-  private static final String REPLAY = "it is a replay";
-  private static final int MAX_QUESTIONS = 200_000;
+  /** Once this many are remembered, only askers within their reserve are admitted. */
+  private static final int SHARED_QUESTIONS = 200_000;
 
-  /** One question, from when this site first saw it. */
-  static final class Question {
-    private final Key key;
-    private final long issuedAt;
-    private final long seenAt;
-    private final long[] taken = new long[Resource.values().length];
-    private boolean forgotten;
-
-    private Question(Key key, long issuedAt, long seenAt) {
-      this.key = key;
-      this.issuedAt = issuedAt;
-      this.seenAt = seenAt;
-    }
-  }
+  /** Each asker may have this many remembered, whatever the others have asked. */
+  private static final int RESERVED_QUESTIONS = 500;
 
   private record Key(String asker, long key) {}
 
+  private record Question(long issuedAt, long seenAt) {}
+
   private final Loop loop;
   private final Map<Key, Question> questions = new LinkedHashMap<>();
-  private final Map<String, long[]> takenBy = new HashMap<>();
+  private final Multiset<String> askers = HashMultiset.create();
   private final Map<String, Long> floors;
 
   RecentQuestions(Loop loop, Floors saved) {
@@ -52,45 +43,33 @@ final class RecentQuestions {
     this.floors = new HashMap<>(saved.getIssuedAtMillisMap());
   }
 
-  /** Whether this is the reason that {@link #admit} gives for a replay. */
-  static boolean isReplay(@Nullable String reason) {
-    return reason != null && reason.startsWith(REPLAY);
-  }
-
-  Question admit(String asker, long key, long issuedAt, long deadlineMillis) throws Declined {
+  void admit(String asker, long key, long issuedAt, long deadlineMillis) throws Declined {
     forgetOld();
     Question known = questions.get(new Key(asker, key));
     if (known != null) {
       Declined.unless(
           loop.now() - known.seenAt - GRACE_MILLIS <= deadlineMillis,
-          REPLAY + " of a question whose deadline has passed");
-      return known;
+          Rule.REPLAY,
+          "it is a replay of a question whose deadline has passed");
+      return;
     }
     Declined.unless(
         issuedAt > floors.getOrDefault(asker, Long.MIN_VALUE),
-        REPLAY + ", or its site's clock has gone back by more than an hour");
-    // Forgetting early would hand back budgets that have been spent.
-    Declined.unless(questions.size() < MAX_QUESTIONS, "too many questions have come this hour");
-    return remember(asker, key, issuedAt, 0);
+        Rule.REPLAY,
+        "it is a replay, or its site's clock has gone back by more than an hour");
+    Declined.unless(
+        questions.size() < SHARED_QUESTIONS || askers.count(asker) < RESERVED_QUESTIONS,
+        Rule.QUESTIONS,
+        "its site has asked too many questions this hour");
+    remember(asker, key, issuedAt, 0);
   }
 
-  Question remember(String asker, long key, long issuedAt, long ageMillis) {
+  void remember(String asker, long key, long issuedAt, long ageMillis) {
     forgetOld();
-    return questions.computeIfAbsent(
-        new Key(asker.intern(), key),
-        known -> new Question(known, issuedAt, loop.now() - ageMillis));
-  }
-
-  void charge(Question question, Resource resource, long amount) {
-    if (!question.forgotten) {
-      question.taken[resource.ordinal()] += amount;
-      totals(question)[resource.ordinal()] += amount;
+    Question question = new Question(issuedAt, loop.now() - ageMillis);
+    if (questions.putIfAbsent(new Key(asker.intern(), key), question) == null) {
+      askers.add(asker);
     }
-  }
-
-  /** By the site that asked this question. */
-  long takenThisHour(Question question, Resource resource) {
-    return totals(question)[resource.ordinal()];
   }
 
   Floors floors() {
@@ -101,25 +80,20 @@ final class RecentQuestions {
         .build();
   }
 
-  private long[] totals(Question question) {
-    return takenBy.computeIfAbsent(question.key.asker(), _ -> new long[question.taken.length]);
-  }
-
   private void forgetOld() {
     long horizon = loop.now() - HOUR_MILLIS;
-    for (Iterator<Question> oldest = questions.values().iterator(); oldest.hasNext(); ) {
-      Question question = oldest.next();
+    Iterator<Map.Entry<Key, Question>> oldest = questions.entrySet().iterator();
+    while (oldest.hasNext()) {
+      Map.Entry<Key, Question> entry = oldest.next();
+      String asker = entry.getKey().asker();
+      Question question = entry.getValue();
       if (question.seenAt > horizon) {
         return;
       }
       oldest.remove();
-      question.forgotten = true;
-      long[] totals = totals(question);
-      for (int resource = 0; resource < totals.length; resource++) {
-        totals[resource] -= question.taken[resource];
-      }
+      askers.remove(asker);
       // Capped, or one question from a clock set years ahead would shut its site out for years.
-      floors.merge(question.key.asker(), Math.min(question.issuedAt, loop.wallClock()), Math::max);
+      floors.merge(asker, Math.min(question.issuedAt, loop.wallClock()), Math::max);
     }
   }
 }

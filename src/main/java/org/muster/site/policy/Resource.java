@@ -1,30 +1,38 @@
 package org.muster.site.policy;
 
-import com.google.common.base.Ascii;
 import java.util.Arrays;
+import org.muster.core.query.Decline.Rule;
+import org.muster.core.query.MissingSites;
 
-/**
- * What a question takes from a site. Rows fall in three classes, by how near a raw log they are.
- */
+/** What a question takes from a site, with the default limits for one question and for an hour. */
 public enum Resource {
-  /** Rows about one end of the traffic, or about none. */
-  SUMMARY_ROWS(2_000_000, 200_000_000),
+  /**
+   * Addresses and exact times that can reach the asker, two to a row. The hourly limit is 1% of the
+   * 1.2 million records that a median site logs in an hour.
+   */
+  DISCLOSED_ROWS(Rule.DISCLOSED_ROWS, 3_000, 12_000),
 
-  /** Rows that say who talked to whom, or that tie an address to one flow's size or source port. */
-  PAIR_ROWS(500_000, 2_000_000),
+  /** All that can reach the asker from questions that depend on addresses or exact times. */
+  DISCLOSED_BYTES(Rule.DISCLOSED_BYTES, 48_000, 192_000),
 
-  /** Rows that are, or nearly are, lines of a log. */
-  RECORD_ROWS(2_000, 10_000),
+  /** What can reach the asker from questions that do not, such as traffic by port or by minute. */
+  STATISTICS_BYTES(Rule.STATISTICS_BYTES, 2_000_000, 8_000_000),
 
-  BYTES(48L << 20, 4L << 30),
+  /** What leaves for aggregators, as it is encoded. Each copy counts. */
+  TRANSIT_BYTES(Rule.TRANSIT_BYTES, 48L << 20, 4L << 30),
 
   /** Milliseconds of one thread. */
-  WORK_MILLIS(10_000, 900_000);
+  WORK_MILLIS(Rule.WORK_MILLIS, 20_000, 900_000),
 
+  /** Entries in the audit log, before compression. */
+  AUDIT_BYTES(Rule.AUDIT_BYTES, Long.MAX_VALUE, 4L << 20);
+
+  private final Rule rule;
   private final Policy.Allowance standard;
 
-  Resource(long perQuery, long perHour) {
-    standard = new Policy.Allowance(perQuery, perHour);
+  Resource(Rule rule, long perQuery, long perHour) {
+    this.rule = rule;
+    this.standard = new Policy.Allowance(perQuery, perHour);
   }
 
   /** Throws {@link IllegalArgumentException}. */
@@ -39,12 +47,16 @@ public enum Resource {
             .formatted(key, Arrays.stream(values()).map(Resource::key).toList()));
   }
 
+  Rule rule() {
+    return rule;
+  }
+
   Policy.Allowance standard() {
     return standard;
   }
 
   /** As in the configuration file. */
   String key() {
-    return Ascii.toLowerCase(name());
+    return MissingSites.nameOf(rule);
   }
 }

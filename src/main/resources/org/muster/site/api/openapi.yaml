@@ -416,6 +416,14 @@ components:
         properties:
           site: {type: string}
           reason: {enum: [unreachable, late, declined, stale, recovering, overloaded, failed]}
+          rule:
+            description: For a site that has declined. The amounts below are in this rule's unit, to two digits.
+            enum: [disclosed_rows, disclosed_bytes, statistics_bytes, transit_bytes, work_millis, audit_bytes,
+                   questions, columns, replay, malformed]
+          needed: {type: integer, description: What the question would have taken.}
+          left: {type: integer, description: What is left of the asking site's budget for the hour.}
+          per_query: {type: integer, description: "The most that one question may take, if this one needs more."}
+          retry_after_seconds: {type: integer, description: When enough of the budget will have come back.}
     Error:
       type: object
       required: [error]

@@ -49,8 +49,18 @@ export function fillMap(covered, missing) {
 function listMissing(missing) {
   if (missingShown === JSON.stringify(missing)) return;
   missingShown = JSON.stringify(missing);
-  const rows = missing.map(({ site, reason }) => [site, reason, describe(site).kind, describe(site).region]);
+  const rows = missing.map((entry) => [entry.site, whyMissing(entry), describe(entry.site).kind, describe(entry.site).region]);
   byId("missing").replaceChildren(rows.length ? table(["missing site", "reason", "kind", "region"], rows) : "");
+}
+
+/** The reason and, for a site that has declined, its rule, the budget left and when to retry. */
+export function whyMissing({ reason, rule, needed, left, per_query, retry_after_seconds }) {
+  const parts = [rule === undefined ? reason : `${reason} by ${rule}`];
+  if (needed !== undefined) parts.push(`needs ${count(needed)}`);
+  if (left !== undefined) parts.push(`${count(left)} left`);
+  if (per_query !== undefined) parts.push(`at most ${count(per_query)} a question`);
+  if (retry_after_seconds !== undefined) parts.push(`retry in ${Math.ceil(retry_after_seconds / 60)} min`);
+  return parts.join(", ");
 }
 
 const describe = (site) => members.get(site) ?? STRANGER;

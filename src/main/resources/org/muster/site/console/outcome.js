@@ -3,7 +3,7 @@
 import { chart } from "./chart.js";
 import { comparison } from "./compare.js";
 import { byId, count, element, percent, share } from "./dom.js";
-import { drawMap, fillMap } from "./map.js";
+import { drawMap, fillMap, whyMissing } from "./map.js";
 import { table, toCsv } from "./table.js";
 
 const shownIds = [];
@@ -62,7 +62,7 @@ function manifestTable({ covered, missing }) {
   return table(
     ["site", "state", "sequence", "newest record", "retained from", "snapshot"],
     [
-      ...missing.map(({ site, reason }) => [site, `MISSING: ${reason}`, "", "", "", ""]),
+      ...missing.map((entry) => [entry.site, `MISSING: ${whyMissing(entry)}`, "", "", "", ""]),
       ...covered.map((site) => [site.site, "covered", site.sequence, site.newest_record, site.retained_from, site.snapshot]),
     ],
   );

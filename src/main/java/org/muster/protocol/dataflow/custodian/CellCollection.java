@@ -163,9 +163,7 @@ final class CellCollection implements Turnout.Listener {
 
     Seal.Builder seal =
         job.context().attestations().seal(job.query(), covered).addAllOtherMembers(otherMembers);
-    turnout
-        .missing()
-        .forEach((site, reason) -> seal.addMissingBuilder().setSite(site).setReason(reason));
+    seal.addAllMissing(turnout.missing());
     seal.addAllEfforts(efforts);
     if (covered.size() == sitesMerged) {
       // Only a reason for being missing has changed.

@@ -1,13 +1,16 @@
 package org.muster.protocol.dataflow.custodian;
 
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.muster.core.query.Contribution;
+import org.muster.core.query.Decline;
+import org.muster.core.query.MissingSite;
 import org.muster.core.query.MissingSite.Reason;
+import org.muster.core.query.MissingSites;
 import org.muster.core.roster.Member;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
@@ -41,6 +44,7 @@ final class Turnout implements Cancellable {
   private final long ceiling;
   private final Listener listener;
   private final Map<String, Reason> missing = new LinkedHashMap<>();
+  private final Map<String, Decline> declines = new HashMap<>();
 
   /** Those whose call is open, or whose reply is final. */
   private final Set<String> asked = new HashSet<>();
@@ -71,8 +75,10 @@ final class Turnout implements Cancellable {
     return cells.members(cells.cellOf(overlay.self())).stream().map(Member::site).toList();
   }
 
-  Map<String, Reason> missing() {
-    return Collections.unmodifiableMap(missing);
+  List<MissingSite> missing() {
+    return missing.entrySet().stream()
+        .map(site -> MissingSites.of(site.getKey(), site.getValue(), declines.get(site.getKey())))
+        .toList();
   }
 
   /** Those who are alive, and have not replied. */
@@ -123,6 +129,9 @@ final class Turnout implements Cancellable {
         listener.changed(true);
       } else {
         Reason reason = reasonOf(contribution);
+        if (contribution.hasDecline()) {
+          declines.put(site, contribution.getDecline());
+        }
         if (reason == Reason.RECOVERING) {
           asked.remove(site);
         }

@@ -10,9 +10,11 @@ import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.muster.core.query.CoveredSite;
+import org.muster.core.query.Decline;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.MissingSite.Reason;
+import org.muster.core.query.MissingSites;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Terms;
@@ -30,6 +32,7 @@ public record Choice(List<Sealed> seals, Manifest manifest) {
   public static Choice of(Cells cells, List<Sealed> offered, IntPredicate isLate) {
     Map<String, CoveredSite> covered = new HashMap<>();
     Map<String, Reason> missing = new HashMap<>();
+    Map<String, Decline> declines = new HashMap<>();
     List<Sealed> chosen = new ArrayList<>();
     for (Sealed held : offered) {
       List<CoveredSite> sites = held.seal().getCoveredList();
@@ -38,6 +41,9 @@ public record Choice(List<Sealed> seals, Manifest manifest) {
         chosen.add(held);
         sites.forEach(site -> covered.put(site.getSite(), site));
         held.seal().getMissingList().forEach(site -> missing.put(site.getSite(), site.getReason()));
+        held.seal().getMissingList().stream()
+            .filter(MissingSite::hasDecline)
+            .forEach(site -> declines.put(site.getSite(), site.getDecline()));
         held.seal()
             .getOtherMembersList()
             .forEach(site -> missing.putIfAbsent(site, Reason.UNREACHABLE));
@@ -61,7 +67,9 @@ public record Choice(List<Sealed> seals, Manifest manifest) {
     missing.entrySet().stream()
         .sorted(Map.Entry.comparingByKey())
         .forEach(
-            site -> manifest.addMissingBuilder().setSite(site.getKey()).setReason(site.getValue()));
+            site ->
+                manifest.addMissing(
+                    MissingSites.of(site.getKey(), site.getValue(), declines.get(site.getKey()))));
     return new Choice(List.copyOf(chosen), manifest.build());
   }
 

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
 import org.muster.client.display.CoverageText;
+import org.muster.client.display.DeclineText;
 import org.muster.site.postgres.wire.ResultColumn;
 import org.muster.site.postgres.wire.ValueType;
 
@@ -48,11 +49,14 @@ final class AnswerRows {
 
     return String.format(
         Locale.ROOT,
-        "covers %s; %,d missing%s; answer %s",
+        "covers %s; %,d missing%s; answer %s%s",
         CoverageText.share(manifest.covered().size(), manifest.members()),
         manifest.missing().size(),
         manifest.missing().isEmpty() ? "" : ": " + some(manifest.missing()),
-        answer.id());
+        answer.id(),
+        DeclineText.summary(manifest.missing()).stream()
+            .map(line -> "\n" + line)
+            .collect(joining()));
   }
 
   private static String some(List<Answer.Missing> missing) {

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -133,13 +132,7 @@ final class PactQuestions {
   }
 
   private static SqlError refused(Refusal refusal) {
-    List<Answer.Missing> missing =
-        refusal.getMissingList().stream()
-            .map(
-                site ->
-                    new Answer.Missing(
-                        site.getSite(), site.getReason().name().toLowerCase(Locale.ROOT)))
-            .toList();
+    List<Answer.Missing> missing = Answer.Missing.of(refusal.getMissingList());
     int members = refusal.getReached() + missing.size();
     return new SqlError(State.REFUSED, "refused: " + refusal.getMessage())
         .withDetail(
