@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -25,6 +26,7 @@ import org.muster.core.query.Progress;
 import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
+import org.muster.data.engine.Lanes;
 import org.muster.data.sql.InvalidQueryException;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.answers.AnswerCodec;
@@ -109,7 +111,7 @@ final class PeerQuestions implements Questions {
     return refusal.toBuilder().setMessage(String.join(" ", sentences)).build();
   }
 
-  private final class Inquiry {
+  private final class Inquiry implements Lanes.Work {
     private final Question question;
     private final @Nullable Consumer<Progress> watcher;
     private final long deadline;
@@ -118,6 +120,7 @@ final class PeerQuestions implements Questions {
 
     // Touched only on the loop.
     private Cancellable timer = Cancellable.NOTHING;
+    private Cancellable planning = Cancellable.NOTHING;
     private Cancellable query = Cancellable.NOTHING;
     private int corrections;
 
@@ -154,8 +157,7 @@ final class PeerQuestions implements Questions {
           () ->
               stack
                   .turnAway(deadline - loop.now())
-                  .ifPresentOrElse(
-                      this::conclude, () -> offTheLoop(commons.questionThreads, this::plan)));
+                  .ifPresentOrElse(this::conclude, this::startPlanning));
       return verdict;
     }
 
@@ -167,7 +169,20 @@ final class PeerQuestions implements Questions {
       }
     }
 
-    private void plan() {
+    private void startPlanning() {
+      if (!verdict.isDone()) {
+        planning = commons.planningThreads.submit(0, 0, this);
+      }
+    }
+
+    @Override
+    public void shed() {
+      overloaded("Too many questions are waiting at this peer. Ask again soon, or ask another.");
+    }
+
+    /** Plans the question. */
+    @Override
+    public void run() {
       try {
         Plan plan =
             commons.planner.plan(question.sql(), Instant.ofEpochMilli(question.asOfMillis()));
@@ -175,6 +190,10 @@ final class PeerQuestions implements Questions {
         loop.execute(() -> put(plan, announced));
       } catch (InvalidQueryException problem) {
         verdict.complete(new Verdict.Invalid(problem));
+      } catch (CancellationException stopped) {
+        throw stopped;
+      } catch (RuntimeException | StackOverflowError bug) {
+        verdict.completeExceptionally(bug);
       }
     }
 
@@ -244,7 +263,7 @@ final class PeerQuestions implements Questions {
               }
             });
       } catch (RejectedExecutionException full) {
-        overloaded("Too many questions are waiting at this peer. Ask again soon, or ask another.");
+        shed();
       }
     }
 
@@ -254,6 +273,7 @@ final class PeerQuestions implements Questions {
 
     private void stop() {
       timer.cancel();
+      planning.cancel();
       query.cancel();
     }
   }

@@ -1,5 +1,6 @@
 package org.muster.site.policy;
 
+import java.util.ArrayList;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -45,6 +46,8 @@ public final class Bookkeeper implements AutoCloseable {
   /** What an entry is charged for each receipt. */
   private static final int RECEIPT_BYTES = 220;
 
+  private record Handover(Query query, List<String> recipients) {}
+
   private final Loop loop;
   private final Disk disk;
   private final Policy policy;
@@ -52,6 +55,7 @@ public final class Bookkeeper implements AutoCloseable {
   private final RecentQuestions recent;
   private final Budgets budgets;
   private final Map<String, Long> lastTurnedAway = new HashMap<>();
+  private @Nullable Handover handover;
 
   /** Blocks. Call it before the peer starts. */
   public Bookkeeper(Loop loop, Disk disk, AuditFiles files, long keptBytes, Policy policy)
@@ -145,8 +149,26 @@ public final class Bookkeeper implements AutoCloseable {
             now(), asked(query), outcome, why, keys(charged), release, recipients, null));
   }
 
-  /** Charges and logs a further copy of released rows, unless the asker's budgets forbid it. */
+  /**
+   * Hands over rows whose first copy has been charged, and gives that copy's recipient if it was
+   * named meanwhile. That saves the recipient an entry of its own.
+   */
+  List<String> handOver(Query query, Runnable delivery) {
+    Handover current = new Handover(query, new ArrayList<>());
+    handover = current;
+    try {
+      delivery.run();
+    } finally {
+      handover = null;
+    }
+    return current.recipients();
+  }
+
+  /** Charges and logs a copy of released rows. It is false if the asker's budgets forbid it. */
   boolean recordCopy(Query query, long bytes, String recipient) {
+    if (handover != null && handover.query().equals(query) && handover.recipients().isEmpty()) {
+      return handover.recipients().add(recipient);
+    }
     String asker = query.getAskingSite();
     if (!log.hasRoom()
         || !hasAuditBudget(asker, ENTRY_BYTES)

@@ -30,7 +30,7 @@ final class Examination implements Cancellable {
   private final Query query;
   private final Consumer<Contribution> done;
   private final Map<Resource, Long> charged = new EnumMap<>(Resource.class);
-  private final List<String> recipients = new ArrayList<>();
+  private @Nullable List<String> recipients;
   private List<String> columns = List.of();
   private @Nullable Disclosure disclosure;
   private Cancellable work = Cancellable.NOTHING;
@@ -146,11 +146,12 @@ final class Examination implements Cancellable {
     }
     String snapshot = HexFormat.of().formatHex(rows.getSnapshot().getSnapshot().toByteArray());
     long count = rows.getBundle().getBatchesList().stream().mapToLong(Batch::getRows).sum();
+    over = true;
+    recipients = books.handOver(query, () -> done.accept(contribution));
     end(
         Outcome.RELEASED,
         null,
         new Release(snapshot, rows.getSnapshot().getSequence(), count, bytes, columns));
-    done.accept(contribution);
   }
 
   /** Charges the asker for all of these amounts, or declines and charges for none. */
@@ -175,7 +176,7 @@ final class Examination implements Cancellable {
     over = true;
     watch.cancel();
     charge(Map.of(Resource.WORK_MILLIS, workMillis()));
-    books.record(query, outcome, reason, charged, release, release == null ? null : recipients);
+    books.record(query, outcome, reason, charged, release, recipients);
   }
 
   private String asker() {

@@ -51,6 +51,11 @@ public final class GuardedEngine extends ContributionFilter {
   }
 
   @Override
+  public boolean release(Query query, Contribution.Rows rows, String recipient) {
+    return books.recordCopy(query, rows.getBundle().getSerializedSize(), recipient);
+  }
+
+  @Override
   public Cancellable merge(Query query, List<Bundle> bundles, Consumer<Computed<Bundle>> done) {
     return engine.merge(query, bundles, censoring(done));
   }
@@ -102,8 +107,7 @@ public final class GuardedEngine extends ContributionFilter {
               case Computed.Value<T> _ -> computed;
               case Computed.QueryFault<T>(String message) ->
                   new Computed.QueryFault<>(policy.shown(message));
-              case Computed.PeerFault<T>(String message) ->
-                  new Computed.PeerFault<>(policy.shown(message));
+              case Computed.PeerFault<T> _ -> policy.quotesData() ? computed : new Computed.PeerFault<>("It could not do the work.");
             });
   }
 }

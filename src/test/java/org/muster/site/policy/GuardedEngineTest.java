@@ -1,5 +1,10 @@
 package org.muster.site.policy;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.muster.core.query.Decline;
+import org.muster.core.query.Decline.Rule;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,22 +36,22 @@ import org.muster.testing.simulation.world.World;
 
 /** Budgets, replays and the audit log, in simulated time and with a scan that only pretends. */
 class GuardedEngineTest {
-  private static final Contribution DECLINED =
-      Contribution.newBuilder().setAbsent(Reason.DECLINED).build();
+  private static final int AUDIT_BYTES = 8 << 20;
 
   @TempDir Path state;
   private final World world = new World(1);
   private final Host host = world.addHost("hospital");
   private Policy policy = Policy.STANDARD;
   private Bookkeeper books;
-  private Contribution scanned = rows(2_000);
+  private Contribution scanned = rows(1_500);
   private long queueMillis;
   private long scanMillis = 5;
   private long lastKey;
+  private int scans;
 
   @BeforeEach
   void start() throws IOException {
-    books = new Bookkeeper(host.loop(), host.disk(), AuditFiles.under(state), 1 << 20);
+    books = new Bookkeeper(host.loop(), host.disk(), AuditFiles.under(state), AUDIT_BYTES, policy);
   }
 
   @Test
@@ -54,17 +59,94 @@ class GuardedEngineTest {
     for (int page = 0; page < 5; page++) {
       assertThat(ask(question("isp"))).isEqualTo(scanned);
     }
-    assertThat(ask(question("isp"))).isEqualTo(DECLINED);
+    assertThat(rule(ask(question("isp")))).isEqualTo(Rule.DISCLOSED_ROWS);
     assertThat(ask(question("university"))).isEqualTo(scanned);
 
     restart();
     world.runFor(MINUTES.toMillis(50));
-    assertThat(ask(question("isp"))).isEqualTo(DECLINED);
+    assertThat(rule(ask(question("isp")))).isEqualTo(Rule.DISCLOSED_ROWS);
     world.runFor(MINUTES.toMillis(11));
     assertThat(ask(question("isp"))).isEqualTo(scanned);
 
     scanned = rows(2_001);
-    assertThat(ask(question("isp"))).isEqualTo(DECLINED);
+    assertThat(rule(ask(question("isp")))).isEqualTo(Rule.DISCLOSED_ROWS);
+  }
+
+  @Test
+  void aDeclineSaysWhatIsLeftAndWhenToRetry() {
+    for (int page = 0; page < 5; page++) {
+      ask(question("isp"));
+      world.runFor(MINUTES.toMillis(5));
+    }
+    Decline decline = ask(question("isp")).getDecline();
+    assertThat(decline.getNeeded()).isEqualTo(2_300);
+    assertThat(decline.getLeft()).isEqualTo(730);
+    assertThat(decline.hasPerQuery()).isFalse();
+
+    world.runFor(SECONDS.toMillis(decline.getRetryAfterSeconds() - 2));
+    assertThat(rule(ask(question("isp")))).isEqualTo(Rule.DISCLOSED_ROWS);
+    world.runFor(SECONDS.toMillis(2));
+    assertThat(ask(question("isp"))).isEqualTo(scanned);
+
+    scanned = rows(54_321);
+    decline = ask(question("university")).getDecline();
+    assertThat(decline.getPerQuery()).isEqualTo(3_000);
+    assertThat(decline.hasRetryAfterSeconds()).isFalse();
+  }
+
+  /** Each decline after a scan tells a few bits, so a site scans only while they are paid for. */
+  @Test
+  void declinesCannotBeUsedToReadTheLogsForNothing() throws IOException {
+    policy = policy.with(Resource.DISCLOSED_ROWS, new Allowance(10, 20));
+    start();
+    for (int attempt = 0; attempt < 100; attempt++) {
+      assertThat(rule(ask(question("isp")))).isEqualTo(Rule.DISCLOSED_ROWS);
+    }
+    assertThat(scans).isEqualTo(10);
+  }
+
+  @Test
+  void aFloodOfQuestionsFromOneSiteStopsNoOtherSite() {
+    RecentQuestions recent = new RecentQuestions(host.loop(), Floors.getDefaultInstance());
+    assertThatThrownBy(
+            () -> {
+              for (int key = 0; key < 300_000; key++) {
+                recent.admit("flooder", key, World.EPOCH_MILLIS, 1);
+              }
+            })
+        .hasMessageContaining("too many questions");
+    assertThatCode(() -> recent.admit("isp", 1, World.EPOCH_MILLIS, 1)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void aFloodOfQuestionsIsTurnedAwayAlmostUnlogged() throws IOException {
+    policy = policy.with(Resource.AUDIT_BYTES, new Allowance(Long.MAX_VALUE, 100_000));
+    start();
+    scanned = rows(0);
+    int served = 0;
+    for (int attempt = 0; attempt < 2_000; attempt++) {
+      Query bulky = question("flooder").toBuilder().setSql("\0".repeat(10_000)).build();
+      served += ask(bulky).hasRows() ? 1 : 0;
+    }
+    assertThat(served).isEqualTo(8);
+    assertThat(audit()).hasSize(served + 1);
+    assertThat(ask(question("isp"))).isEqualTo(scanned);
+  }
+
+  @Test
+  void everyCopyOfTheRowsIsLoggedWithItsRecipientAndCharged() throws IOException {
+    policy = policy.with(Resource.TRANSIT_BYTES, new Allowance(1_000, 2_500));
+    start();
+    Query query = question("isp");
+    contribute(query, _ -> books.recordCopy(query, 1_000, "aggregator"));
+    world.runFor(100);
+    assertThat(books.recordCopy(query, 1_000, "successor")).isTrue();
+    assertThat(books.recordCopy(query, 1_000, "carrier")).isTrue();
+    assertThat(books.recordCopy(query, 1_000, "one too many")).isFalse();
+
+    assertThat(audit())
+        .flatExtracting(AuditEntry::recipients)
+        .containsExactly("aggregator", "successor", "carrier");
   }
 
   @Test
@@ -76,9 +158,9 @@ class GuardedEngineTest {
 
     for (long minutes : new long[] {1, 30, 45, 600}) {
       world.runFor(MINUTES.toMillis(minutes));
-      assertThat(ask(query)).isEqualTo(DECLINED);
+      assertThat(rule(ask(query))).isEqualTo(Rule.REPLAY);
       restart();
-      assertThat(ask(query)).isEqualTo(DECLINED);
+      assertThat(rule(ask(query))).isEqualTo(Rule.REPLAY);
       assertThat(ask(question("isp"))).isEqualTo(scanned);
     }
   }
@@ -100,6 +182,7 @@ class GuardedEngineTest {
   @Test
   void workIsLimitedAndChargedEvenWhenCancelledButWaitingIsNot() throws IOException {
     policy = policy.with(Resource.WORK_MILLIS, new Allowance(1_000, 2_500));
+    start();
     scanned = rows(1);
     queueMillis = 5_000;
     scanMillis = 900;
@@ -107,13 +190,13 @@ class GuardedEngineTest {
 
     queueMillis = 0;
     scanMillis = 60_000;
-    assertThat(ask(question("isp"))).isEqualTo(DECLINED);
+    assertThat(rule(ask(question("isp")))).isEqualTo(Rule.WORK_MILLIS);
     Cancellable abandoned = contribute(question("isp"), _ -> {});
     world.runFor(500);
     abandoned.cancel();
 
     scanMillis = 200;
-    assertThat(ask(question("isp"))).isEqualTo(DECLINED);
+    assertThat(rule(ask(question("isp")))).isEqualTo(Rule.WORK_MILLIS);
     assertThat(audit())
         .extracting(AuditEntry::outcome)
         .containsExactly(Outcome.RELEASED, Outcome.DECLINED, Outcome.CANCELLED, Outcome.DECLINED);
@@ -135,16 +218,14 @@ class GuardedEngineTest {
     assertThat(List.of(entry.asked().site(), entry.asked().analyst(), entry.asked().sql()))
         .containsExactly("isp", "alice", "SELECT 1 -- or so she says");
     assertThat(entry.release())
-        .extracting("outputs")
-        .isEqualTo(
-            List.of(
-                new AuditEntry.Output(
-                    "record_rows", 2_000, List.of("flows.ts", "flows.src_ip", "flows.dst_ip"))));
+        .extracting("rows", "columns")
+        .containsExactly(1_500L, List.of("flows.ts", "flows.src_ip", "flows.dst_ip"));
   }
 
   @Test
   void aSiteThatCannotRecordStopsReleasing() throws IOException {
     policy = Policy.UNLIMITED;
+    start();
     Files.writeString(state.resolve("audit"), "a file in the folder's place");
     int released = 0;
     while (released <= 10_000 && ask(question("isp")).hasRows()) {
@@ -155,6 +236,11 @@ class GuardedEngineTest {
     Files.delete(state.resolve("audit"));
     assertThat(audit()).hasSize(10_000);
     assertThat(ask(question("isp")).hasRows()).isTrue();
+  }
+
+  private static Rule rule(Contribution contribution) {
+    assertThat(contribution.getAbsent()).isEqualTo(Reason.DECLINED);
+    return contribution.getDecline().getRule();
   }
 
   private void restart() throws IOException {
@@ -176,9 +262,10 @@ class GuardedEngineTest {
   }
 
   private Cancellable contribute(Query query, Consumer<Contribution> done) {
-    Examination examination = new Examination(host.loop(), policy, books, query, done);
+    Examination examination = new Examination(host.loop(), books, query, done);
     examination.begin(
         (_, started, finished) -> {
+          scans++;
           host.loop().schedule(queueMillis, started);
           return host.loop().schedule(queueMillis + scanMillis, () -> finished.accept(scanned));
         });
@@ -192,6 +279,8 @@ class GuardedEngineTest {
   private Query question(String asker, long clockError) {
     Plan.Builder plan = Plan.newBuilder();
     plan.addStagesBuilder();
+    plan.addStagesBuilder().setSingle(true).addReads(0);
+    plan.getResultBuilder().setReceive(0);
     plan.addExchangesBuilder()
         .addAllTypes(Collections.nCopies(3, Type.getDefaultInstance()))
         .getSourceBuilder()

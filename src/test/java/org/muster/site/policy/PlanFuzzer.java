@@ -1,5 +1,6 @@
 package org.muster.site.policy;
 
+import org.muster.core.query.Query;
 import static org.muster.data.store.SampleRows.blocklist;
 import static org.muster.data.store.SampleRows.flows;
 
@@ -43,11 +44,12 @@ public final class PlanFuzzer {
   public static void fuzzerTestOneInput(byte[] input) {
     try {
       Plan plan = Plan.parseFrom(bytesOf(input));
-      PlanTracer.outputs(plan, Policy.STANDARD);
+      PlanTracer.releasedColumns(plan, Policy.STANDARD);
+ new Disclosure(Query.newBuilder().setPlan(plan).build()).ofRunning();
       if (isSound(plan)) {
         SITE.get().run(plan, 1);
       }
-      PlanTracer.outputs(plan, STRICT);
+      PlanTracer.releasedColumns(plan, STRICT);
     } catch (InvalidProtocolBufferException | Declined | QueryException turnedAway) {
       // As it should be.
     }
