@@ -1,10 +1,10 @@
 package org.muster.site.policy;
 
-import java.util.ArrayList;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;

@@ -34,8 +34,9 @@ final class Disclosure {
       return count == 0 ? new Size(0, 0) : new Size(bits * count, identifying * count);
     }
 
-    Size atMost(Size other) {
-      return new Size(Math.min(bits, other.bits), Math.min(identifying, other.identifying));
+    /** The default budgets allow twice as many bits in all as identifying ones. */
+    double burden() {
+      return Math.max(bits, 2 * identifying);
     }
   }
 
@@ -69,7 +70,9 @@ final class Disclosure {
       // The number of rows tells something too, even if they have no columns.
       sent = sent.plus(rows).plus(new Size(Weight.COUNT_BITS, Weight.COUNT_BITS));
     }
-    return charge(sent.atMost(result));
+    // Both figures come from one place. Otherwise a plan could send addresses spread thinly over
+    // many counts, gather them into few values, and pay for neither.
+    return charge(sent.burden() < result.burden() ? sent : result);
   }
 
   private Size rowOf(RowBound relation) {

@@ -107,7 +107,10 @@ public final class GuardedEngine extends ContributionFilter {
               case Computed.Value<T> _ -> computed;
               case Computed.QueryFault<T>(String message) ->
                   new Computed.QueryFault<>(policy.shown(message));
-              case Computed.PeerFault<T> _ -> policy.quotesData() ? computed : new Computed.PeerFault<>("It could not do the work.");
+              case Computed.PeerFault<T> _ ->
+                  policy.quotesData()
+                      ? computed
+                      : new Computed.PeerFault<>("It could not do the work.");
             });
   }
 }

@@ -68,7 +68,8 @@ class PeerQuestionsTest {
   @Test
   void timeSpentUnreadCountsTowardsTheDeadline(@TempDir Path folder) throws Exception {
     try (Commons commons = new Commons(1, folder)) {
-      PeerQuestions questions = new PeerQuestions(commons.loops.newLoop(), frozenStack(), commons, false);
+      PeerQuestions questions =
+          new PeerQuestions(commons.loops.newLoop(), frozenStack(), commons, false);
       Question question =
           new Question("analyst", SQL, 0, Terms.newBuilder().setDeadlineMillis(2_000).build());
       List<String> order = new CopyOnWriteArrayList<>();
@@ -128,7 +129,8 @@ class PeerQuestionsTest {
                 .mapToObj(n -> "t%d.dst_port = t%d.src_port".formatted(n - 1, n))
                 .collect(joining(" AND "));
     try (Commons commons = new Commons(1, folder)) {
-      PeerQuestions questions = new PeerQuestions(commons.loops.newLoop(), frozenStack(), commons, false);
+      PeerQuestions questions =
+          new PeerQuestions(commons.loops.newLoop(), frozenStack(), commons, false);
       Terms patient = Terms.newBuilder().setDeadlineMillis(120_000).build();
       List<CompletableFuture<Verdict>> abandoned =
           Stream.generate(() -> questions.ask(new Question("analyst", hard, 0, patient)))

@@ -22,7 +22,9 @@ import org.muster.core.plan.Union;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
 
-/** What questions are charged, honest ones and those that are written to carry more than it seems. */
+/**
+ * What questions are charged, honest ones and those that are written to carry more than it seems.
+ */
 class DisclosureTest {
   private static final int MANY = 100_000;
 
@@ -109,7 +111,9 @@ class DisclosureTest {
     String minima = repeated("min(src_ip) FILTER (WHERE src_port = %d)", 40);
     String flags = repeated("max(1) FILTER (WHERE src_ip <<= '%d.0.0.0/8')", 64);
 
-    assertThat(rowsCharged(plan("SELECT " + lags + " FROM flows WINDOW w AS (ORDER BY ts) LIMIT 1"), MANY))
+    assertThat(
+            rowsCharged(
+                plan("SELECT " + lags + " FROM flows WINDOW w AS (ORDER BY ts) LIMIT 1"), MANY))
         .isGreaterThanOrEqualTo(20);
     assertThat(rowsCharged(plan("SELECT " + minima + " FROM flows"), 1)).isGreaterThanOrEqualTo(20);
     assertThat(rowsCharged(plan("SELECT " + flags + " FROM flows"), 1)).isGreaterThanOrEqualTo(2);
@@ -131,7 +135,8 @@ class DisclosureTest {
   @Test
   void constantsThatTheLogsPickAreChargedToo() throws Declined {
     String list = repeated("('%1$d.0.0.0/8'::cidr, %1$d)", 255);
-    String sql = "SELECT n FROM flows JOIN (VALUES " + list + ") v(net, n) ON src_ip <<= net LIMIT 800";
+    String sql =
+        "SELECT n FROM flows JOIN (VALUES " + list + ") v(net, n) ON src_ip <<= net LIMIT 800";
     assertThat(rowsCharged(plan(sql), MANY)).isGreaterThanOrEqualTo(199);
   }
 
@@ -146,12 +151,15 @@ class DisclosureTest {
   /** A sum of doubled counts can spell any number, digit by digit. */
   @Test
   void aMergeThatDoublesItsTotalsIsChargedForTheWholeWidthOfThem() throws Declined {
-    Plan honest = plan("SELECT count(*) FROM flows WHERE src_ip < dst_ip GROUP BY dst_port LIMIT 100");
+    Plan honest =
+        plan("SELECT count(*) FROM flows WHERE src_ip < dst_ip GROUP BY dst_port LIMIT 100");
     Plan.Builder crafted = honest.toBuilder();
-    Aggregate.Builder merge = crafted.getExchangesBuilder(0).getMergeBuilder().getAggregateBuilder();
+    Aggregate.Builder merge =
+        crafted.getExchangesBuilder(0).getMergeBuilder().getAggregateBuilder();
     merge.setInput(
         Relation.newBuilder()
-            .setUnion(Union.newBuilder().addAllInputs(List.of(merge.getInput(), merge.getInput()))));
+            .setUnion(
+                Union.newBuilder().addAllInputs(List.of(merge.getInput(), merge.getInput()))));
 
     assertThat(rowsCharged(honest, MANY)).isZero();
     assertThat(rowsCharged(crafted.build(), MANY)).isGreaterThanOrEqualTo(200);

@@ -51,7 +51,8 @@ class GreedyAskerIT {
   static void start() throws IOException {
     pact =
         TestPact.found(
-            folder.resolve("pact"), PactDesign.of(4).withSitesPerProcess(4).withDefaultPolicy(true));
+            folder.resolve("pact"),
+            PactDesign.of(4).withSitesPerProcess(4).withDefaultPolicy(true));
     victim = pact.site(0);
     Path file = ConfigurationFile.within(Path.of(victim.command().getLast())).getFirst();
     Files.writeString(
@@ -62,7 +63,8 @@ class GreedyAskerIT {
     for (int flow = 0; flow < FLOWS; flow++) {
       csv.append(
           "%s,203.0.%d.%d,198.51.100.7,%d,6,1,%d\n"
-              .formatted(Instant.ofEpochMilli(start + flow), flow / 256, flow % 256, flow % 300, flow));
+              .formatted(
+                  Instant.ofEpochMilli(start + flow), flow / 256, flow % 256, flow % 300, flow));
     }
     victim.client().ingest("flows", ofString(csv.toString()), "all");
   }
@@ -96,7 +98,8 @@ class GreedyAskerIT {
   @Test
   void pagingEndsWithinTheBoundAndEveryClientIsToldWhy() throws Exception {
     PactSite asker = pact.site(2);
-    String page = "SELECT ts, src_ip, dst_ip FROM flows WHERE bytes >= %d ORDER BY bytes LIMIT 1500";
+    String page =
+        "SELECT ts, src_ip, dst_ip FROM flows WHERE bytes >= %d ORDER BY bytes LIMIT 1500";
     int collected = 0;
     Answer answer;
     do {
@@ -115,16 +118,21 @@ class GreedyAskerIT {
 
     String told = victim.site() + " declined by the rule disclosed_rows";
     String sql = page.formatted(0);
-    Map<String, String> login = Map.of("MUSTER_URL", asker.url().toString(), "MUSTER_TOKEN", asker.token());
+    Map<String, String> login =
+        Map.of("MUSTER_URL", asker.url().toString(), "MUSTER_TOKEN", asker.token());
     Result refused = muster(login, "query", "--deadline", "2m", sql);
     assertThat(refused.exit()).isEqualTo(3);
     assertThat(refused.err()).contains(told, "left this hour", "Retry in");
     Result partial = muster(login, "query", "--min-coverage", "0.5", sql);
     assertThat(partial.out() + partial.err()).contains(told);
     try (Connection connection =
-            DriverManager.getConnection("jdbc:postgresql://" + asker.sqlAddress() + "/muster", "analyst", asker.token());
+            DriverManager.getConnection(
+                "jdbc:postgresql://" + asker.sqlAddress() + "/muster", "analyst", asker.token());
         Statement statement = connection.createStatement()) {
-      assertThat((Throwable) catchThrowableOfType(SQLException.class, () -> statement.executeQuery(sql))).hasMessageContaining(told);
+      assertThat(
+              (Throwable)
+                  catchThrowableOfType(SQLException.class, () -> statement.executeQuery(sql)))
+          .hasMessageContaining(told);
       statement.execute("SET muster.min_coverage = 0.5");
       statement.execute(sql);
       assertThat(statement.getWarnings().getMessage()).contains(told);
@@ -143,13 +151,21 @@ class GreedyAskerIT {
   void aFloodOfQuestionsNeitherErasesItsSendersTraceNorStopsOtherAskers() throws IOException {
     PactSite flooder = pact.site(3);
     flooder.client().ask(Question.of("SELECT count(*) AS evidence FROM flows"));
-    Question bulky = Question.of("SELECT count(*) FROM sites /*" + "é".repeat(10_000) + "*/").withMinCoverage(0.5);
+    Question bulky =
+        Question.of("SELECT count(*) FROM sites /*" + "é".repeat(10_000) + "*/")
+            .withMinCoverage(0.5);
     List<Answer.Missing> missing = List.of();
     for (int attempt = 0; attempt < 300; attempt++) {
       missing = flooder.client().ask(bulky).manifest().missing();
     }
     assertThat(missing).extracting(Answer.Missing::rule).containsExactly("audit_bytes");
-    assertThat(pact.site(1).client().ask(Question.of("SELECT count(*) AS last FROM flows")).manifest().missing()).isEmpty();
+    assertThat(
+            pact.site(1)
+                .client()
+                .ask(Question.of("SELECT count(*) AS last FROM flows"))
+                .manifest()
+                .missing())
+        .isEmpty();
 
     AuditFiles audit = AuditFiles.under(Path.of(victim.stateDir()));
     List<AuditEntry> entries = new ArrayList<>();

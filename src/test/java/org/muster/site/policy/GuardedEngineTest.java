@@ -1,13 +1,11 @@
 package org.muster.site.policy;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.muster.core.query.Decline;
-import org.muster.core.query.Decline.Rule;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,6 +22,8 @@ import org.muster.core.plan.Plan;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
 import org.muster.core.query.Contribution;
+import org.muster.core.query.Decline;
+import org.muster.core.query.Decline.Rule;
 import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;

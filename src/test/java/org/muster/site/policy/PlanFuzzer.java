@@ -1,6 +1,5 @@
 package org.muster.site.policy;
 
-import org.muster.core.query.Query;
 import static org.muster.data.store.SampleRows.blocklist;
 import static org.muster.data.store.SampleRows.flows;
 
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.muster.core.plan.Plan;
+import org.muster.core.query.Query;
 import org.muster.core.schema.IpNetwork;
 import org.muster.data.engine.LocalPact;
 import org.muster.data.engine.rows.QueryException;
@@ -45,7 +45,7 @@ public final class PlanFuzzer {
     try {
       Plan plan = Plan.parseFrom(bytesOf(input));
       PlanTracer.releasedColumns(plan, Policy.STANDARD);
- new Disclosure(Query.newBuilder().setPlan(plan).build()).ofRunning();
+      new Disclosure(Query.newBuilder().setPlan(plan).build()).ofRunning();
       if (isSound(plan)) {
         SITE.get().run(plan, 1);
       }

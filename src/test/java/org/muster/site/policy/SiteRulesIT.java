@@ -78,8 +78,10 @@ class SiteRulesIT {
     Answer hosts = ask("SELECT count(DISTINCT dst_ip), count(*) FROM flows WHERE proto = 6");
     assertThat(declining(hosts)).containsExactly(hospital.site());
     assertThat(hosts.rows().toString()).isEqualTo("[[10, " + 2 * FLOWS + "]]");
-    assertThat(declining(ask("SELECT count(*) FROM flows WHERE src_port = 53"))).containsExactly(hospital.site());
-    assertThat(declining(ask("SELECT bytes, count(*) FROM flows GROUP BY 1"))).containsExactly(hospital.site());
+    assertThat(declining(ask("SELECT count(*) FROM flows WHERE src_port = 53")))
+        .containsExactly(hospital.site());
+    assertThat(declining(ask("SELECT bytes, count(*) FROM flows GROUP BY 1")))
+        .containsExactly(hospital.site());
 
     Answer raw = ask("SELECT DISTINCT ts, src_ip, dst_ip FROM flows WHERE proto = 6");
     assertThat(declining(raw)).containsExactly(usual.site(), hospital.site());

@@ -37,16 +37,22 @@ class StandardPolicyTest {
         Disclosure disclosure = new Disclosure(query.build());
         Map<Resource, Long> cost = disclosure.ofReleasing(bundle);
         cost.put(Resource.TRANSIT_BYTES, (long) bundle.getSerializedSize());
-        disclosure.ofRunning().forEach((resource, amount) -> cost.merge(resource, amount, Long::sum));
+        disclosure
+            .ofRunning()
+            .forEach((resource, amount) -> cost.merge(resource, amount, Long::sum));
         cost.forEach(
             (resource, amount) -> {
-              assertThat(amount).as("%s of %s", resource, sql).isLessThanOrEqualTo(Policy.STANDARD.allowance(resource).perQuery());
+              assertThat(amount)
+                  .as("%s of %s", resource, sql)
+                  .isLessThanOrEqualTo(Policy.STANDARD.allowance(resource).perQuery());
               spent.merge(resource, amount, Long::sum);
             });
       }
     }
     spent.forEach(
         (resource, amount) ->
-            assertThat(5 * amount).as(resource.key()).isLessThanOrEqualTo(Policy.STANDARD.allowance(resource).perHour()));
+            assertThat(5 * amount)
+                .as(resource.key())
+                .isLessThanOrEqualTo(Policy.STANDARD.allowance(resource).perHour()));
   }
 }
