@@ -415,7 +415,7 @@ components:
         required: [site, reason]
         properties:
           site: {type: string}
-          reason: {enum: [unreachable, late, declined, stale, recovering, overloaded, failed]}
+          reason: {enum: [unreachable, late, declined, stale, recovering, overloaded, failed, outdated]}
           rule:
             description: For a site that has declined. The amounts below are in this rule's unit, to two digits.
             enum: [disclosed_rows, disclosed_bytes, statistics_bytes, transit_bytes, work_millis, audit_bytes,
