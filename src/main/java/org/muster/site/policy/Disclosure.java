@@ -10,7 +10,8 @@ import org.muster.core.query.Query;
  * A bound on what one question can tell its asker about this site's logs.
  *
  * <p>All of it passes through the site's contribution, and all of it passes through the result. So
- * the site is charged for whichever of the two can carry less.
+ * the site is charged for whichever of the two can carry less. Statistics, and totals for {@link
+ * WidespreadKeys widespread addresses}, are charged to a larger budget than everything else.
  */
 final class Disclosure {
   /** A disclosed row is as much as two addresses, or an address and an exact time. */
@@ -43,19 +44,22 @@ final class Disclosure {
   private final PlanBounds bounds;
   private final Size result;
   private final Size outcome;
+  private final boolean showsNoRecords;
 
   Disclosure(Query query) throws Declined {
     bounds = new PlanBounds(query.getPlan());
     double rows = Math.min(bounds.result().rows(), MOST_RESULT_ROWS);
     int announced = query.getTerms().getAnnouncedRows();
     result = rowOf(bounds.result()).times(announced > 0 ? Math.min(rows, announced) : rows);
+    showsNoRecords = bounds.isStatistics() || WidespreadKeys.areAllThatShow(query.getPlan());
     boolean analysed = query.getPlan().getExplanationsCount() > 0;
     outcome = OUTCOME.times(analysed ? 1 + query.getPlan().getStagesCount() : 1);
   }
 
   /** What a question costs that has run, whether or not any rows leave. */
   Map<Resource, Long> ofRunning() {
-    return charge(outcome);
+    // A question about widespread addresses can still be made to fail on a rare one.
+    return charge(outcome, bounds.isStatistics());
   }
 
   /** What the question costs beyond that, if this contribution leaves. */
@@ -72,7 +76,7 @@ final class Disclosure {
     }
     // Both figures come from one place. Otherwise a plan could send addresses spread thinly over
     // many counts, gather them into few values, and pay for neither.
-    return charge(sent.burden() < result.burden() ? sent : result);
+    return charge(sent.burden() < result.burden() ? sent : result, showsNoRecords);
   }
 
   private Size rowOf(RowBound relation) {
@@ -87,10 +91,10 @@ final class Disclosure {
     return row;
   }
 
-  private Map<Resource, Long> charge(Size size) {
+  private static Map<Resource, Long> charge(Size size, boolean asStatistics) {
     Map<Resource, Long> amounts = new EnumMap<>(Resource.class);
     long bytes = (long) Math.ceil(size.bits() / Byte.SIZE);
-    if (bounds.isStatistics()) {
+    if (asStatistics) {
       amounts.put(Resource.STATISTICS_BYTES, bytes);
     } else {
       amounts.put(Resource.DISCLOSED_BYTES, bytes);

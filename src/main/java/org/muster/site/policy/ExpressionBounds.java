@@ -27,7 +27,7 @@ final class ExpressionBounds {
   /** Seven days hold fewer than 2^16 coarse buckets. */
   private static final Weight PERIOD = new Weight(16, 0, 0, 0, false, Detail.SUMMARY);
 
-  private static final Set<Operator> RANGES =
+  static final Set<Operator> RANGES =
       EnumSet.of(
           Operator.LESS, Operator.LESS_OR_EQUAL, Operator.GREATER, Operator.GREATER_OR_EQUAL);
 
@@ -91,6 +91,10 @@ final class ExpressionBounds {
     }
     if (RANGES.contains(call.getOperator()) && comparesTimeWithConstant(call, input)) {
       return Weight.CONSTANT.fromOneOf(2);
+    }
+    if (call.getOperator() != Operator.IS_NULL) {
+      // Even a mere count of this call's values can tell which addresses or times it was given.
+      arguments.forEach(this::examine);
     }
     Weight value = Weight.computed(arguments, type);
     if (arguments.size() > 1) {

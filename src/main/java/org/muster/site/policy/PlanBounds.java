@@ -90,6 +90,12 @@ final class PlanBounds {
     Exchange exchange = plan.getExchanges(number);
     RowBound source = bound(exchange.getSource());
     sent.put(number, source);
+    if (exchange.getKeysCount() > 1) {
+      // A row's partition tells a few bits of its keys' hash, and other bits for each other key.
+      for (int key : exchange.getKeysList()) {
+        expressions.examine(source.column(key));
+      }
+    }
     boolean oneProducer =
         exchange.getStage() > 0 && plan.getStages(exchange.getStage()).getSingle();
     RowBound all = new RowBound(oneProducer ? source.rows() : RowBound.UNLIMITED, source.columns());
@@ -268,7 +274,14 @@ final class PlanBounds {
     for (Relation input : inputs.subList(1, inputs.size())) {
       RowBound more = bound(input);
       rows += more.rows();
-      columns = either(columns, more.columns());
+      List<Weight> both = either(columns, more.columns());
+      for (int position = 0; position < both.size(); position++) {
+        if (columns.get(position).detail() != more.column(position).detail()) {
+          // Counting distinct values among addresses and constants tests for those constants.
+          expressions.examine(both.get(position));
+        }
+      }
+      columns = both;
     }
     int branches = inputs.size();
     return new RowBound(

@@ -15,7 +15,10 @@ public enum Resource {
   /** All that can reach the asker from questions that depend on addresses or exact times. */
   DISCLOSED_BYTES(Rule.DISCLOSED_BYTES, 48_000, 192_000),
 
-  /** What can reach the asker from questions that do not, such as traffic by port or by minute. */
+  /**
+   * What can reach the asker from questions that do not, such as traffic by port or by minute, and
+   * from those that show only totals for widespread addresses.
+   */
   STATISTICS_BYTES(Rule.STATISTICS_BYTES, 2_000_000, 8_000_000),
 
   /** What leaves for aggregators, as it is encoded. Each copy counts. */

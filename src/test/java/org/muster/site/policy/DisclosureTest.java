@@ -53,7 +53,7 @@ class DisclosureTest {
 
   @Test
   void anAnswerIsChargedOnlyForTheRowsThatWereAnnounced() throws Declined {
-    Plan plan = plan("SELECT src_ip FROM flows GROUP BY 1 HAVING count(DISTINCT site) > 9");
+    Plan plan = plan("SELECT src_ip FROM flows GROUP BY 1 HAVING count(DISTINCT site) > 2");
     Query.Builder query = Query.newBuilder().setPlan(plan);
     query.getTermsBuilder().setAnnouncedRows(AnnouncedRows.guess(plan));
 
@@ -79,6 +79,9 @@ class DisclosureTest {
       strings = {
         "SELECT dst_port, count(*) FROM flows WHERE src_ip <<= '128.0.0.0/1' GROUP BY 1",
         "SELECT dst_port, count(*) FILTER (WHERE src_ip < dst_ip) FROM flows GROUP BY 1",
+        "SELECT dst_port, count(CASE WHEN src_ip <<= '128.0.0.0/1' THEN 1 END) FROM flows GROUP BY 1",
+        "SELECT dst_port, count(DISTINCT nullif(subnet(src_ip, 1), '0.0.0.0/1')) FROM flows GROUP BY 1",
+        "SELECT count(DISTINCT ip) FROM (SELECT src_ip FROM flows UNION ALL SELECT '192.0.2.1'::inet) u(ip)",
         "SELECT dst_port FROM flows ORDER BY src_ip LIMIT 9",
         "SELECT dst_port, bytes, packets FROM flows",
         "SELECT src_port, count(*) FROM flows GROUP BY 1",
