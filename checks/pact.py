@@ -1,5 +1,6 @@
 """A pact of real processes, and the things that can be done to it from outside."""
 
+import gzip
 import json
 import os
 import re
@@ -21,6 +22,9 @@ class Pact:
 
     def up(self, size, *options):
         self._cluster("up", "--sites", str(size), "--empty", "--address-per-site", *options)
+
+    def up_with_logs(self, size, *options):
+        self._cluster("up", "--sites", str(size), *options)
 
     def add(self):
         self._cluster("add")
@@ -59,6 +63,11 @@ class Pact:
                 return {key: float(value) for key, value in re.findall(r"^muster_(\w+) (\S+)$", reply.read().decode(), re.M)}
         except OSError:
             return {}
+
+    def audit_entries(self, name):
+        for path in (Path(self.sites[name]["state_dir"]) / "audit").rglob("*.jsonl*"):
+            with (gzip.open if path.suffix == ".gz" else open)(path, "rt") as lines:
+                yield from map(json.loads, lines)
 
     def limit_uplink(self, name, megabits):
         """From its next start."""

@@ -19,7 +19,7 @@ public enum Resource {
    * What can reach the asker from questions that do not, such as traffic by port or by minute, and
    * from those that show only totals for widespread addresses.
    */
-  STATISTICS_BYTES(Rule.STATISTICS_BYTES, 2_000_000, 8_000_000),
+  STATISTICS_BYTES(Rule.STATISTICS_BYTES, 2_000_000, 16_000_000),
 
   /** What leaves for aggregators, as it is encoded. Each copy counts. */
   TRANSIT_BYTES(Rule.TRANSIT_BYTES, 48L << 20, 4L << 30),
