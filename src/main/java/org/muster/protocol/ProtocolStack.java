@@ -15,6 +15,8 @@ import org.muster.core.roster.Directory;
 import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.Loop;
 import org.muster.core.transport.Transport;
+import org.muster.protocol.answers.AnswerLimits;
+import org.muster.protocol.answers.AnswerUsage;
 import org.muster.protocol.answers.Answers;
 import org.muster.protocol.dataflow.Dataflow;
 import org.muster.protocol.dataflow.asking.Asking;
@@ -29,7 +31,8 @@ import org.muster.protocol.recovery.Standing;
 /** Everything that one peer says to others. Once it has started, use it only on its loop. */
 public final class ProtocolStack {
   /** All that the protocol keeps across restarts, and the site's own batches. */
-  public record Storage(Disk roster, Disk answers, Disk recovery, OwnBatches history) {}
+  public record Storage(
+      Disk roster, Disk answers, Disk recovery, OwnBatches history, AnswerLimits answerLimits) {}
 
   private final Transport transport;
   private final Overlay overlay;
@@ -52,17 +55,13 @@ public final class ProtocolStack {
     this.membership = Membership.open(overlay, directory, storage.roster());
     this.recovery =
         new Recovery(overlay, storage.recovery(), storage.history(), membership::isReady);
-    this.answers = new Answers(overlay, storage.answers());
+    this.answers = new Answers(overlay, notary, storage.answers(), storage.answerLimits());
     Engine gated =
         new GatedEngine(
             loop, engine, () -> membership.isReady() && recovery.standing() == Standing.INTACT);
     this.dataflow =
         new Dataflow(
-            overlay,
-            notary,
-            gated,
-            answers::store,
-            () -> membership.isReady() && overlay.isSettled());
+            overlay, notary, gated, answers, () -> membership.isReady() && overlay.isSettled());
     dataflow.countBacklog(answers::backlogMillis);
   }
 
@@ -89,7 +88,10 @@ public final class ProtocolStack {
 
   /** To be asked once for each question, before it is planned. See {@link Dataflow#turnAway}. */
   public Optional<Outcome> turnAway(long remainingMillis) {
-    return dataflow.turnAway(remainingMillis);
+    return answers
+        .quotaObjection()
+        .map(message -> Outcome.newBuilder().setOverloaded(message).build())
+        .or(() -> dataflow.turnAway(remainingMillis));
   }
 
   public Asking ask(PlannedQuestion question, long remainingMillis, Consumer<Outcome> done) {
@@ -103,6 +105,11 @@ public final class ProtocolStack {
   /** See {@link Dataflow#keepReceiptsWith}. */
   public void keepReceiptsWith(BiConsumer<Query, List<Receipt>> keeper) {
     dataflow.keepReceiptsWith(keeper);
+  }
+
+  /** See {@link Answers#usage}. */
+  public AnswerUsage answerUsage(long freeBytes) {
+    return answers.usage(freeBytes);
   }
 
   public Membership membership() {

@@ -43,7 +43,7 @@ public final class SigningKey {
     return new SigningKey(secret);
   }
 
-  /** For test pacts only: whoever knows the seed has the key. */
+  /** Whoever knows the seed has the key, so a real site or steward must not get its key thus. */
   public static SigningKey fromSeed(String seed, String name) {
     return new SigningKey(Hashing.sha256().hashString(seed + "\0" + name, UTF_8).asBytes());
   }

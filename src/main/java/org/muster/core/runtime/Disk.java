@@ -17,6 +17,15 @@ public interface Disk {
 
   boolean has(String name);
 
+  /** The file's length in bytes, or 0 if it is not there. */
+  long size(String name);
+
+  /** Says whether the file was there. It may be there again after a loss of power. */
+  boolean delete(String name) throws IOException;
+
+  /** The free space on the device that holds the folder. */
+  long freeBytes();
+
   /** In no order, and without holding them all in memory. */
   void forEachName(String prefix, Consumer<String> action) throws IOException;
 

@@ -13,7 +13,6 @@ import java.io.UncheckedIOException;
 import java.security.GeneralSecurityException;
 import java.util.HexFormat;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
@@ -61,25 +60,14 @@ public final class AnswerCodec {
         : Optional.empty();
   }
 
-  /**
-   * Packs a JSON object, trying salts from the given one on until the locator is acceptable.
-   *
-   * @param acceptable must hold for a fair share of locators
-   */
-  static PackedAnswer pack(
-      ByteString object, long saltHigh, long saltLow, Predicate<String> acceptable) {
-    ByteString rest = object.substring(1);
-    String digest = digest(rest);
-    for (long low = saltLow; ; low++) {
-      String salt = HexFormat.of().toHexDigits(saltHigh) + HexFormat.of().toHexDigits(low);
-      String id = id(salt, digest);
-      if (acceptable.test(locator(id))) {
-        return PackedAnswer.newBuilder()
-            .setId(id)
-            .setCiphertext(encrypt(id, head(id, salt).concat(rest)))
-            .build();
-      }
-    }
+  /** Packs a JSON object. */
+  static PackedAnswer pack(ByteString object, long saltHigh, long saltLow) {
+    return packRest(object.substring(1), saltHigh, saltLow);
+  }
+
+  /** The same answer under another salt, and so another ID. Empty if it does not open. */
+  static Optional<PackedAnswer> repack(PackedAnswer answer, long saltHigh, long saltLow) {
+    return tryOpen(answer).map(text -> packRest(text.substring(HEAD_BYTES), saltHigh, saltLow));
   }
 
   static Optional<ByteString> tryOpen(PackedAnswer answer) {
@@ -95,13 +83,17 @@ public final class AnswerCodec {
     }
   }
 
-  /** The name under which keepers know the answer. */
-  public static String locator(String id) {
-    return name("locator " + id);
-  }
-
   static boolean isLocator(String text) {
     return NAME.matcher(text).matches();
+  }
+
+  private static PackedAnswer packRest(ByteString rest, long saltHigh, long saltLow) {
+    String salt = HexFormat.of().toHexDigits(saltHigh) + HexFormat.of().toHexDigits(saltLow);
+    String id = id(salt, digest(rest));
+    return PackedAnswer.newBuilder()
+        .setId(id)
+        .setCiphertext(encrypt(id, head(id, salt).concat(rest)))
+        .build();
   }
 
   private static ByteString head(String id, String salt) {
@@ -112,7 +104,7 @@ public final class AnswerCodec {
     return name("answer " + salt + " " + digest);
   }
 
-  private static String name(String text) {
+  static String name(String text) {
     return Hashing.sha256().hashString(text, UTF_8).toString().substring(0, NAME_DIGITS);
   }
 

@@ -1,19 +1,30 @@
 package org.muster.protocol.answers;
 
 import com.google.protobuf.Empty;
+import org.muster.protocol.answers.wire.ConfirmRequest;
 import org.muster.protocol.answers.wire.Copy;
 import org.muster.protocol.answers.wire.CopyRequest;
+import org.muster.protocol.answers.wire.KeepRequest;
 import org.muster.protocol.answers.wire.Kept;
 import org.muster.protocol.answers.wire.ListRequest;
 import org.muster.protocol.answers.wire.Listing;
 import org.muster.protocol.answers.wire.Offer;
+import org.muster.protocol.answers.wire.OfferReply;
 import org.muster.protocol.overlay.Procedure;
 import org.muster.protocol.overlay.Vigilance;
 
 /** The calls that store, find and repair answers. */
 final class AnswerProcedures {
-  static final Procedure<Copy, Kept> KEEP =
-      new Procedure<>("keep", Copy.parser(), Kept.parser(), Vigilance.NORMAL);
+  /** Has a coordinator send a new copy to its replicas. */
+  static final Procedure<KeepRequest, Kept> PLACE =
+      new Procedure<>("place", KeepRequest.parser(), Kept.parser(), Vigilance.CLOSE).inAHurry();
+
+  /** The reply holds the replica's receipt, or nothing if it declines. */
+  static final Procedure<KeepRequest, Kept> KEEP =
+      new Procedure<>("keep", KeepRequest.parser(), Kept.parser(), Vigilance.NORMAL);
+
+  static final Procedure<ConfirmRequest, Kept> CONFIRM =
+      new Procedure<>("confirm", ConfirmRequest.parser(), Kept.parser(), Vigilance.PATIENT);
 
   static final Procedure<CopyRequest, Copy> GET =
       new Procedure<>("get", CopyRequest.parser(), Copy.parser(), Vigilance.NORMAL);
@@ -22,8 +33,8 @@ final class AnswerProcedures {
   static final Procedure<CopyRequest, Copy> SEARCH_CELL =
       new Procedure<>("search-cell", CopyRequest.parser(), Copy.parser(), Vigilance.NORMAL);
 
-  static final Procedure<Offer, Empty> OFFER =
-      new Procedure<>("offer", Offer.parser(), Empty.parser(), Vigilance.PATIENT);
+  static final Procedure<Offer, OfferReply> OFFER =
+      new Procedure<>("offer", Offer.parser(), OfferReply.parser(), Vigilance.PATIENT);
 
   /** For a peer that has just started, and will not wait for the next offers. */
   static final Procedure<Empty, Offer> ASK_FOR_OFFER =

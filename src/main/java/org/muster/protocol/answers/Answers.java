@@ -5,7 +5,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.muster.core.identity.Notary;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Precedence;
@@ -13,47 +17,71 @@ import org.muster.core.query.Query;
 import org.muster.core.roster.Member;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Disk;
+import org.muster.core.runtime.Loop;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.answers.wire.Copy;
 import org.muster.protocol.answers.wire.CopyRequest;
-import org.muster.protocol.answers.wire.Kept;
+import org.muster.protocol.dataflow.seams.Archive;
+import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Responder;
 
 /** One peer's part in storing and fetching answers. */
-public final class Answers {
+public final class Answers implements Archive {
   private static final long FETCH_MILLIS = 8_000;
+
+  /** An answer under its final ID, ready to be sent to its replicas. */
+  private record Prepared(PackedAnswer answer, Copy copy, ByteString digest) {
+    static Prepared of(PackedAnswer answer) {
+      Copy copy = Copies.of(answer);
+      return new Prepared(answer, copy, Copies.digest(copy));
+    }
+  }
 
   private final Overlay overlay;
   private final Keepers keepers;
   private final Shelves shelves;
+  private final StorageSignatures signatures;
+  private final DailyQuota ownQuota;
   private final Repair repair;
   private final CatchUp catchUp;
+  private final Strays strays;
 
-  public Answers(Overlay overlay, Disk disk) {
+  public Answers(Overlay overlay, Notary notary, Disk disk, AnswerLimits limits) {
+    Loop loop = overlay.loop();
     this.overlay = overlay;
     this.keepers = new Keepers(overlay);
-    this.shelves = new Shelves(overlay.loop(), disk);
-    Pulls pulls = new Pulls(overlay, shelves);
+    this.shelves = new Shelves(loop, disk, limits);
+    this.signatures = new StorageSignatures(overlay, notary);
+    this.ownQuota = new DailyQuota(loop, () -> limits.dailyQuota(members()));
+    LongSupplier limitAtReplica = () -> limits.dailyQuotaAtReplica(members());
+    Vetting vetting = new Vetting(keepers, signatures, new DailyQuota(loop, limitAtReplica));
+    Pulls pulls = new Pulls(overlay, shelves, vetting);
     this.repair = new Repair(overlay, keepers, shelves, pulls);
     this.catchUp = new CatchUp(overlay, keepers, pulls);
-    overlay.calls().serve(AnswerProcedures.KEEP, this::keep);
-    overlay
-        .calls()
-        .serve(
-            AnswerProcedures.GET,
-            (request, responder) -> shelves.read(request.getLocator(), replyTo(responder)));
-    overlay.calls().serve(AnswerProcedures.SEARCH_CELL, this::searchCell);
+    this.strays = new Strays(keepers, shelves, signatures);
+    Replica replica =
+        new Replica(keepers, shelves, signatures, new DailyQuota(loop, limitAtReplica));
+    Calls calls = overlay.calls();
+    calls.serve(AnswerProcedures.PLACE, replica::place);
+    calls.serve(AnswerProcedures.KEEP, replica::keep);
+    calls.serve(AnswerProcedures.CONFIRM, replica::confirm);
+    calls.serve(AnswerProcedures.GET, this::get);
+    calls.serve(AnswerProcedures.SEARCH_CELL, this::searchCell);
   }
 
   public void start() {
     repair.start();
   }
 
-  /** Fetches the answers that this peer should hold. Call it once the roster has been learned. */
+  /**
+   * Fetches the answers that this peer should hold, and begins to delete those that it should not.
+   * Call it once the roster has been learned.
+   */
   public void catchUp() {
     catchUp.start();
+    strays.start();
   }
 
   public boolean isCaughtUp() {
@@ -70,37 +98,57 @@ public final class Answers {
     return shelves.backlogMillis();
   }
 
-  /** Calls back once enough copies are on disk, and keeps trying until then or until cancelled. */
+  /** How near the answers are to their limits, while the disk has that much free. */
+  public AnswerUsage usage(long freeBytes) {
+    return new AnswerUsage(
+        shelves.size(),
+        shelves.bytes(),
+        shelves.room(freeBytes),
+        ownQuota.used(overlay.self()),
+        ownQuota.limit(),
+        shelves.hasFilesTooNew());
+  }
+
+  /** What to tell this site's analysts if their questions have used up its daily quota. */
+  public Optional<String> quotaObjection() {
+    if (!ownQuota.isUsedUp(overlay.self())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ("This site has used up its daily quota of %d MB of answers, which other sites store for"
+                + " ever. It can ask again in %d minutes. Answers with fewer rows take less.")
+            .formatted(
+                ownQuota.limit() >> 20, ownQuota.untilRenewal(overlay.self()).toMinutes() + 1));
+  }
+
+  @Override
+  public Cancellable pack(
+      Query query, Manifest manifest, ByteString rows, Consumer<PackedAnswer> packed) {
+    Scope scope = new Scope();
+    // The asking peer gives the answer its real salt.
+    offload(() -> AnswerCodec.pack(AnswerJson.write(query, manifest, rows), 0, 0), scope, packed);
+    return scope;
+  }
+
+  /** Salts the answer anew. Whoever knows an ID can sign copies for it, and the root must not. */
+  @Override
   public Cancellable store(
-      Query query, Manifest manifest, ByteString rows, Consumer<PackedAnswer> stored) {
+      Query query, PackedAnswer answer, Consumer<PackedAnswer> stored, Consumer<String> failed) {
     long saltHigh = overlay.loop().random().nextLong();
     long saltLow = overlay.loop().random().nextLong();
-    Cells cells = Cells.of(overlay.roster());
-    int home = cells.cellOf(overlay.self());
-    // A salt that shelves the answer in this cell makes its keepers peers with links already open.
-    Predicate<String> atHome =
-        locator -> cells.cellOf(Keepers.pointOf(Keepers.shelfOf(locator))) == home;
     Scope scope = new Scope();
-    overlay
-        .loop()
-        .offload(
-            () ->
-                AnswerCodec.pack(
-                    AnswerJson.write(query, manifest, rows), saltHigh, saltLow, atHome),
-            answer -> {
-              if (!scope.isCancelled()) {
-                Copy copy =
-                    Copy.newBuilder()
-                        .setLocator(AnswerCodec.locator(answer.getId()))
-                        .setCiphertext(answer.getCiphertext())
-                        .build();
-                Placing placing =
-                    new Placing(
-                        overlay, keepers, copy, Precedence.of(query), () -> stored.accept(answer));
-                scope.add(placing);
-                placing.start();
-              }
-            });
+    offload(
+        () -> AnswerCodec.repack(answer, saltHigh, saltLow).map(Prepared::of),
+        scope,
+        prepared -> {
+          if (prepared.isEmpty()) {
+            failed.accept("The peer that ran the query sent a damaged answer.");
+          } else if (ownQuota.tryCharge(overlay.self(), prepared.get().copy())) {
+            scope.add(store(prepared.get(), Precedence.of(query), stored, failed));
+          } else {
+            failed.accept(quotaObjection().orElseThrow());
+          }
+        });
     return scope;
   }
 
@@ -108,55 +156,83 @@ public final class Answers {
    * Looks here, then at the keepers, then in every cell. Empty if no sound copy is within reach.
    */
   public void fetch(String id, Consumer<Optional<PackedAnswer>> done) {
-    String locator = AnswerCodec.locator(id);
-    Predicate<ByteString> isSound =
-        ciphertext -> AnswerCodec.tryOpen(packed(id, ciphertext)).isPresent();
+    overlay
+        .loop()
+        .offload(
+            () ->
+                CopyRequest.newBuilder()
+                    .setLocator(Copies.locator(id))
+                    .setUnsignedLocator(Copies.unsignedLocator(id))
+                    .build(),
+            request -> fetch(id, request, done));
+  }
+
+  private Cancellable store(
+      Prepared prepared, long order, Consumer<PackedAnswer> stored, Consumer<String> failed) {
+    Consumer<Boolean> done =
+        safe -> {
+          if (safe) {
+            stored.accept(prepared.answer());
+          } else {
+            failed.accept(
+                ("The answer could not be stored safely: too few sites have room for its %d kB, on"
+                        + " their disks and in their daily quotas for this site. An answer with"
+                        + " fewer rows may fit.")
+                    .formatted(CopyFiles.bytesOnDisk(prepared.copy()) >> 10));
+          }
+        };
+    Storing storing =
+        new Storing(keepers, signatures, prepared.copy(), prepared.digest(), order, done);
+    storing.start();
+    return storing;
+  }
+
+  private void fetch(String id, CopyRequest request, Consumer<Optional<PackedAnswer>> done) {
+    Function<Copy, PackedAnswer> packed =
+        copy -> PackedAnswer.newBuilder().setId(id).setCiphertext(copy.getCiphertext()).build();
+    Predicate<Copy> isSound = copy -> AnswerCodec.tryOpen(packed.apply(copy)).isPresent();
     Scope scope = new Scope();
-    Consumer<Optional<ByteString>> finish =
-        ciphertext -> {
+    Consumer<Optional<Copy>> finish =
+        copy -> {
           scope.cancel();
-          done.accept(ciphertext.map(found -> packed(id, found)));
+          done.accept(copy.map(packed));
         };
     scope.add(overlay.loop().schedule(FETCH_MILLIS, () -> finish.accept(Optional.empty())));
-    Consumer<Optional<ByteString>> afterKeepers =
-        ciphertext -> {
-          if (ciphertext.isPresent()) {
-            finish.accept(ciphertext);
+    Consumer<Optional<Copy>> afterKeepers =
+        copy -> {
+          if (copy.isPresent()) {
+            finish.accept(copy);
           } else {
             scope.add(
-                new Lookup(overlay, AnswerProcedures.SEARCH_CELL, locator, isSound, finish)
+                new Lookup<>(overlay, AnswerProcedures.SEARCH_CELL, request, isSound, finish)
                     .start(delegates()));
           }
         };
     List<String> sites =
-        new ArrayList<>(keepers.nearest(Keepers.shelfOf(locator), 2 * Keepers.COPIES));
-    if (shelves.mayHold(locator)) {
+        new ArrayList<>(
+            keepers.nearest(Keepers.shelfOf(request.getLocator()), Keepers.RIGHTFUL_RANKS));
+    if (shelves.mayHold(request.getLocator())) {
       sites.addFirst(overlay.self());
     }
     scope.add(
-        new Lookup(overlay, AnswerProcedures.GET, locator, isSound, afterKeepers).start(sites));
+        new Lookup<>(overlay, AnswerProcedures.GET, request, isSound, afterKeepers).start(sites));
   }
 
-  private void keep(Copy copy, Responder<Kept> responder) {
-    if (AnswerCodec.isLocator(copy.getLocator()) && !copy.getCiphertext().isEmpty()) {
-      Cancellable write =
-          shelves.write(
-              copy.getLocator(),
-              copy.getCiphertext(),
-              stored -> responder.reply(Kept.newBuilder().setStored(stored).build()));
-      responder.onAbandoned(write::cancel);
-    } else {
-      responder.reply(Kept.getDefaultInstance());
-    }
+  private void get(CopyRequest request, Responder<Copy> responder) {
+    shelves.read(
+        request.getLocator(),
+        copy ->
+            copy.ifPresentOrElse(
+                responder::reply,
+                () -> shelves.read(request.getUnsignedLocator(), replyTo(responder))));
   }
 
   private void searchCell(CopyRequest request, Responder<Copy> responder) {
     Cells cells = Cells.of(overlay.roster());
     List<String> mates =
         cells.members(cells.cellOf(overlay.self())).stream().map(Member::site).toList();
-    Lookup lookup =
-        new Lookup(
-            overlay, AnswerProcedures.GET, request.getLocator(), _ -> true, replyTo(responder));
+    var lookup =
+        new Lookup<>(overlay, AnswerProcedures.GET, request, _ -> true, replyTo(responder));
     responder.onAbandoned(lookup::cancel);
     lookup.start(mates);
   }
@@ -174,13 +250,23 @@ public final class Answers {
     return sites;
   }
 
-  private static Consumer<Optional<ByteString>> replyTo(Responder<Copy> responder) {
-    return ciphertext ->
-        responder.reply(
-            Copy.newBuilder().setCiphertext(ciphertext.orElse(ByteString.EMPTY)).build());
+  private int members() {
+    return overlay.roster().members().size();
   }
 
-  private static PackedAnswer packed(String id, ByteString ciphertext) {
-    return PackedAnswer.newBuilder().setId(id).setCiphertext(ciphertext).build();
+  private <T> void offload(Supplier<T> work, Scope scope, Consumer<T> done) {
+    overlay
+        .loop()
+        .offload(
+            work,
+            result -> {
+              if (!scope.isCancelled()) {
+                done.accept(result);
+              }
+            });
+  }
+
+  private static Consumer<Optional<Copy>> replyTo(Responder<Copy> responder) {
+    return copy -> responder.reply(copy.orElse(Copy.getDefaultInstance()));
   }
 }

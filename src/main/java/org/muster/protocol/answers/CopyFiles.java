@@ -5,42 +5,68 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.muster.core.runtime.Disk;
+import org.muster.protocol.answers.wire.Copy;
 
 /**
- * One file for each copy: a version, a checksum and the ciphertext. The checksum covers the locator
- * too, so that another answer's file does not pass for this one. Every method blocks.
+ * One file for each copy: a line that names its format, a checksum, and the body. Every method
+ * blocks.
+ *
+ * <p>In format 3 the body is a {@link Copy}, and the checksum covers the locator too, so that
+ * another answer's file does not pass for this one. Earlier formats are still read: the body of
+ * format 2 is the ciphertext alone, and so is that of format 1, whose checksum lacks the locator.
+ * Later formats must begin with the same kind of line, by which this version knows to leave them
+ * alone.
  */
 record CopyFiles(Disk disk) {
-  private static final ByteString VERSION = ByteString.copyFromUtf8("muster-answer-2\n");
+  private static final int FORMAT = 3;
+  private static final Pattern FORMAT_LINE = Pattern.compile("muster-answer-([1-9][0-9]{0,8})\n");
+  private static final int LONGEST_FORMAT_LINE = 32;
 
-  /** Its checksum leaves out the locator. Such files are still read. */
-  private static final ByteString FIRST_VERSION = ByteString.copyFromUtf8("muster-answer-1\n");
+  /** File systems give out space in blocks, usually of this size. */
+  private static final int BLOCK_BYTES = 4_096;
 
-  private static final int HEADER_BYTES = VERSION.size() + Integer.BYTES;
+  /** What reading a copy's file can find. */
+  sealed interface Found {
+    record Sound(Copy copy) implements Found {}
 
-  record Found(boolean isThere, Optional<ByteString> ciphertext) {
-    boolean isDamaged() {
-      return isThere && ciphertext.isEmpty();
-    }
+    record Absent() implements Found {}
+
+    record Damaged() implements Found {}
+
+    record TooNew(int format) implements Found {}
   }
 
-  void write(String locator, ByteString ciphertext) throws IOException {
-    disk.write(locator, header(VERSION, locator, ciphertext).concat(ciphertext));
+  static long bytesOnDisk(Copy copy) {
+    return inBlocks(formatLine().size() + Integer.BYTES + (long) copy.getSerializedSize());
+  }
+
+  /** 0 if there is no such file. */
+  long bytesOnDisk(String locator) {
+    return inBlocks(disk.size(locator));
+  }
+
+  void write(Copy copy) throws IOException {
+    ByteString body = copy.toByteString();
+    disk.write(
+        copy.getLocator(), formatLine().concat(checksum(copy.getLocator(), body)).concat(body));
   }
 
   Found read(String locator) {
     try {
       Optional<ByteString> file = disk.read(locator);
-      return new Found(file.isPresent(), file.flatMap(content -> ciphertextOf(locator, content)));
+      return file.isEmpty() ? new Found.Absent() : parse(locator, file.get());
     } catch (IOException unreadable) {
-      return new Found(has(locator), Optional.empty());
+      return has(locator) ? new Found.Damaged() : new Found.Absent();
     }
   }
 
@@ -70,24 +96,45 @@ record CopyFiles(Disk disk) {
     return Optional.of(locators);
   }
 
-  private static Optional<ByteString> ciphertextOf(String locator, ByteString file) {
-    if (file.size() <= HEADER_BYTES) {
-      return Optional.empty();
+  private static Found parse(String locator, ByteString file)
+      throws InvalidProtocolBufferException {
+    ByteString start = file.substring(0, Math.min(file.size(), LONGEST_FORMAT_LINE));
+    Matcher line = FORMAT_LINE.matcher(start.toString(US_ASCII));
+    if (!line.lookingAt()) {
+      return new Found.Damaged();
     }
-    ByteString ciphertext = file.substring(HEADER_BYTES);
-    ByteString expected =
-        file.startsWith(FIRST_VERSION)
-            ? header(FIRST_VERSION, "", ciphertext)
-            : header(VERSION, locator, ciphertext);
-    return file.startsWith(expected) ? Optional.of(ciphertext) : Optional.empty();
+    int format = Integer.parseInt(line.group(1));
+    if (format > FORMAT) {
+      return new Found.TooNew(format);
+    }
+    ByteString body = file.substring(Math.min(file.size(), line.end() + Integer.BYTES));
+    if (body.isEmpty()
+        || !file.substring(line.end()).startsWith(checksum(format == 1 ? "" : locator, body))) {
+      return new Found.Damaged();
+    }
+    Copy copy =
+        format == FORMAT
+            ? Copy.parseFrom(body)
+            : Copy.newBuilder().setLocator(locator).setCiphertext(body).build();
+    // The checksum leaves out the format line, which one flipped bit can turn into an earlier one.
+    boolean fitsItsName = format == FORMAT || Copies.isUnsigned(locator);
+    return fitsItsName ? new Found.Sound(copy) : new Found.Damaged();
   }
 
-  private static ByteString header(ByteString version, String locator, ByteString ciphertext) {
+  private static ByteString formatLine() {
+    return ByteString.copyFromUtf8("muster-answer-" + FORMAT + "\n");
+  }
+
+  private static ByteString checksum(String locator, ByteString body) {
     Hasher checksum =
         Hashing.crc32c()
             .newHasher()
             .putString(locator, US_ASCII)
-            .putBytes(ciphertext.asReadOnlyByteBuffer());
-    return version.concat(ByteString.copyFrom(checksum.hash().asBytes()));
+            .putBytes(body.asReadOnlyByteBuffer());
+    return ByteString.copyFrom(checksum.hash().asBytes());
+  }
+
+  private static long inBlocks(long bytes) {
+    return Math.ceilDiv(bytes, BLOCK_BYTES) * BLOCK_BYTES;
   }
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -23,6 +24,12 @@ final class Inventory {
 
   private final NavigableMap<Integer, Tally> tallies = new TreeMap<>();
   private final Set<String> damaged = new HashSet<>();
+  private long losses;
+
+  /** Changes whenever a copy that was counted is no longer held. */
+  long losses() {
+    return losses;
+  }
 
   int copies() {
     return tallies.values().stream().mapToInt(Tally::copies).sum();
@@ -47,14 +54,24 @@ final class Inventory {
     boolean isNews = damaged.size() < MOST_DAMAGED && damaged.add(locator);
     if (isNews) {
       count(locator, -1);
+      losses++;
     }
     return isNews;
   }
 
+  /** For a copy whose file has been deleted. */
+  void remove(String locator) {
+    if (!damaged.remove(locator)) {
+      count(locator, -1);
+      losses++;
+    }
+  }
+
   /** Believes the disk, from which files may have vanished. */
   void recount(int shelf, List<String> files) {
-    tallies.remove(shelf);
+    Tally before = tallies.remove(shelf);
     files.stream().filter(locator -> !isDamaged(locator)).forEach(locator -> count(locator, 1));
+    losses += Objects.equals(before, tallies.get(shelf)) ? 0 : 1;
   }
 
   private void count(String locator, int change) {

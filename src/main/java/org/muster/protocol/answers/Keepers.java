@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
@@ -21,9 +22,18 @@ final class Keepers {
   static final int COPIES = 16;
 
   /** An ID is given out at this many copies, and repair keeps this many within reach. */
-  private static final int SAFE_COPIES = 12;
+  static final int SAFE_COPIES = 12;
 
-  private static final int SHELF_BITS = 12;
+  /** The replicas and their first stand-ins. Only these can be reached through a coordinator. */
+  static final int RIGHTFUL_RANKS = 2 * COPIES;
+
+  /** How many of a locator's digits name its shelf. */
+  static final int SHELF_DIGITS = 3;
+
+  /** In a pact that has no room, a holder does not go on to offer its shelves to every member. */
+  private static final int MOST_OFFERED = 4 * COPIES;
+
+  private static final int SHELF_BITS = 4 * SHELF_DIGITS;
 
   /** Ranking every shelf takes some tens of milliseconds, so the peers of a process share it. */
   private static final Map<Roster, List<Set<String>>> REPLICA_SETS =
@@ -36,11 +46,15 @@ final class Keepers {
   }
 
   static int shelfOf(String locator) {
-    return Integer.parseInt(locator, 0, SHELF_BITS / 4, 16);
+    return Integer.parseInt(locator, 0, SHELF_DIGITS, 16);
+  }
+
+  static boolean isShelf(int number) {
+    return number >>> SHELF_BITS == 0;
   }
 
   /** Where the shelf lies among the members' IDs. */
-  static long pointOf(int shelf) {
+  private static long pointOf(int shelf) {
     return (long) shelf << (Long.SIZE - SHELF_BITS)
         | Hashing.murmur3_128().hashInt(shelf).asLong() >>> SHELF_BITS;
   }
@@ -78,22 +92,29 @@ final class Keepers {
     return overlay.nearest(pointOf(shelf), count).stream().map(Member::site).toList();
   }
 
+  boolean isRightful(String site, int shelf) {
+    return nearest(shelf, RIGHTFUL_RANKS).contains(site);
+  }
+
   /**
-   * The shelf's keepers that seem to be alive, with stand-ins only if those are too few. Most
-   * absences are short, and copying a whole shelf for each would swamp the links.
+   * The shelf's keepers that seem to be alive, with stand-ins only if too few of those take copies.
+   * Most absences are short, and copying a whole shelf for each would swamp the links.
    */
-  List<String> inReach(int shelf) {
+  List<String> inReach(int shelf, Predicate<String> isDeclining) {
     for (int count = COPIES; ; count *= 2) {
       List<String> candidates = nearest(shelf, count);
       List<String> alive = new ArrayList<>();
+      int taking = 0;
       for (int rank = 0;
-          rank < candidates.size() && (rank < COPIES || alive.size() < SAFE_COPIES);
+          rank < candidates.size() && (rank < COPIES || taking < SAFE_COPIES);
           rank++) {
-        if (!overlay.liveness().suspects(candidates.get(rank))) {
-          alive.add(candidates.get(rank));
+        String site = candidates.get(rank);
+        if (!overlay.liveness().suspects(site)) {
+          alive.add(site);
+          taking += isDeclining.test(site) ? 0 : 1;
         }
       }
-      if (alive.size() >= SAFE_COPIES || candidates.size() < count) {
+      if (taking >= SAFE_COPIES || candidates.size() < count || alive.size() >= MOST_OFFERED) {
         return alive;
       }
     }

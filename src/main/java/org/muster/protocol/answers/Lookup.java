@@ -1,6 +1,6 @@
 package org.muster.protocol.answers;
 
-import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -9,25 +9,24 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
-import org.muster.protocol.answers.wire.Copy;
-import org.muster.protocol.answers.wire.CopyRequest;
 import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
 import org.muster.protocol.overlay.ReplyListener;
 
 /**
- * Asks sites for a copy, in the given order, until one has a sound one. It starts with one site, as
- * that is nearly always enough, and asks two more for each that fails it or keeps it waiting.
+ * Asks sites, in the given order, until one gives a sound reply. An empty reply is never sound. It
+ * starts with one site, as that is nearly always enough, and asks two more for each that fails it
+ * or keeps it waiting.
  */
-final class Lookup implements Cancellable {
+final class Lookup<Q extends MessageLite, R extends MessageLite> implements Cancellable {
   private static final long HEDGE_MILLIS = 300;
 
   private final Overlay overlay;
-  private final Procedure<CopyRequest, Copy> procedure;
-  private final CopyRequest request;
-  private final Predicate<ByteString> isSound;
-  private final Consumer<Optional<ByteString>> done;
+  private final Procedure<Q, R> procedure;
+  private final Q request;
+  private final Predicate<R> isSound;
+  private final Consumer<Optional<R>> done;
   private final Queue<String> unasked = new ArrayDeque<>();
   private final Scope scope = new Scope();
   private int awaited;
@@ -35,18 +34,18 @@ final class Lookup implements Cancellable {
   /** Soundness is tested off the loop. */
   Lookup(
       Overlay overlay,
-      Procedure<CopyRequest, Copy> procedure,
-      String locator,
-      Predicate<ByteString> isSound,
-      Consumer<Optional<ByteString>> done) {
+      Procedure<Q, R> procedure,
+      Q request,
+      Predicate<R> isSound,
+      Consumer<Optional<R>> done) {
     this.overlay = overlay;
     this.procedure = procedure;
-    this.request = CopyRequest.newBuilder().setLocator(locator).build();
+    this.request = request;
     this.isSound = isSound;
     this.done = done;
   }
 
-  Lookup start(List<String> sites) {
+  Lookup<Q, R> start(List<String> sites) {
     unasked.addAll(sites);
     hedge();
     return this;
@@ -77,30 +76,29 @@ final class Lookup implements Cancellable {
     }
   }
 
-  private void finish(Optional<ByteString> ciphertext) {
+  private void finish(Optional<R> reply) {
     if (!scope.isCancelled()) {
       scope.cancel();
-      done.accept(ciphertext);
+      done.accept(reply);
     }
   }
 
-  private final class Source implements ReplyListener<Copy> {
+  private final class Source implements ReplyListener<R> {
     private boolean givenUp;
 
     @Override
-    public void replied(Copy copy) {
-      ByteString ciphertext = copy.getCiphertext();
-      if (ciphertext.isEmpty()) {
+    public void replied(R reply) {
+      if (reply.getSerializedSize() == 0) {
         silent();
         return;
       }
       overlay
           .loop()
           .offload(
-              () -> isSound.test(ciphertext),
+              () -> isSound.test(reply),
               sound -> {
                 if (sound) {
-                  finish(Optional.of(ciphertext));
+                  finish(Optional.of(reply));
                 } else {
                   silent();
                 }

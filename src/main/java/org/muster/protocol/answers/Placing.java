@@ -1,17 +1,26 @@
 package org.muster.protocol.answers;
 
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
-import org.muster.protocol.answers.wire.Copy;
+import org.muster.protocol.answers.wire.KeepRequest;
 import org.muster.protocol.answers.wire.Kept;
+import org.muster.protocol.answers.wire.StorageReceipt;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.ReplyListener;
 
 /**
- * Puts a new answer on its keepers' disks. The next nearest member stands in for one that is silent
- * or full. More are asked than have to succeed, so a few slow disks delay nobody.
+ * A coordinator's part in storing a new answer: it sends the copy to the replicas, and collects
+ * their receipts. The next member in rank stands in for one that is silent or that declines. More
+ * are asked than have to succeed, so a few slow disks delay nobody.
+ *
+ * <p>For another site's answer it tries only the first ranks, and then reports what it has. For
+ * this site's own it goes on until too many have declined, or it is cancelled.
  */
 final class Placing implements Cancellable {
   private static final long RETRY_GAP_MILLIS = 700;
@@ -19,57 +28,93 @@ final class Placing implements Cancellable {
   /** How long the last copies get once the answer is safe. Repair sees to any that are left. */
   private static final long AFTERMATH_MILLIS = 5_000;
 
+  /** A pact that has no room is not sent the copy at every one of its members. */
+  private static final int MOST_DECLINING = 4 * Keepers.COPIES;
+
   private final Overlay overlay;
   private final Keepers keepers;
-  private final Copy copy;
-  private final long order;
-  private final Runnable onSafe;
+  private final StorageSignatures signatures;
+  private final KeepRequest request;
+  private final ByteString digest;
+  private final Consumer<List<StorageReceipt>> done;
   private final Scope scope = new Scope();
   private final Set<String> asked = new HashSet<>();
   private final Set<String> hopedFor = new HashSet<>();
-  private int stored;
-  private boolean safe;
+  private final List<StorageReceipt> receipts = new ArrayList<>();
+  private int declining;
+  private boolean ended;
 
-  Placing(Overlay overlay, Keepers keepers, Copy copy, long order, Runnable onSafe) {
-    this.overlay = overlay;
+  Placing(
+      Keepers keepers,
+      StorageSignatures signatures,
+      KeepRequest request,
+      ByteString digest,
+      Consumer<List<StorageReceipt>> done) {
+    this.overlay = signatures.overlay();
     this.keepers = keepers;
-    this.copy = copy;
-    this.order = order;
-    this.onSafe = onSafe;
+    this.signatures = signatures;
+    this.request = request;
+    this.digest = digest;
+    this.done = done;
   }
 
   void start() {
-    if (!safe) {
+    if (!ended && !scope.isCancelled()) {
       scope.add(overlay.loop().schedule(RETRY_GAP_MILLIS, this::start));
-      askMore();
+      advance();
     }
   }
 
   @Override
   public void cancel() {
-    if (!safe) {
+    if (!ended) {
       scope.cancel();
     }
   }
 
-  private void askMore() {
-    int shelf = Keepers.shelfOf(copy.getLocator());
+  private void advance() {
+    if (ended) {
+      return;
+    }
     int members = overlay.roster().members().size();
+    boolean isOwn = request.getAskingSite().equals(overlay.self());
+    if (receipts.size() >= keepers.safeCopies()
+        || declining > Math.min(MOST_DECLINING, members - keepers.safeCopies())) {
+      end();
+      return;
+    }
+    askMore(isOwn ? members : Keepers.RIGHTFUL_RANKS);
+    if (!isOwn && hopedFor.isEmpty()) {
+      end();
+    }
+  }
+
+  private void askMore(int ranks) {
+    int shelf = Keepers.shelfOf(request.getCopy().getLocator());
     for (int count = Keepers.COPIES;
-        isShort() && count < 2 * Math.max(members, Keepers.COPIES);
+        isShort() && count < 2 * Math.max(ranks, Keepers.COPIES);
         count *= 2) {
       for (String site : keepers.nearest(shelf, count)) {
         if (isShort() && !overlay.liveness().suspects(site) && asked.add(site)) {
           hopedFor.add(site);
           scope.add(
-              overlay.calls().call(site, AnswerProcedures.KEEP, copy, order, new Keeper(site)));
+              overlay
+                  .calls()
+                  .call(
+                      site, AnswerProcedures.KEEP, request, request.getOrder(), new Keeper(site)));
         }
       }
     }
   }
 
   private boolean isShort() {
-    return !safe && stored + hopedFor.size() < Keepers.COPIES;
+    return receipts.size() + hopedFor.size() < Keepers.COPIES;
+  }
+
+  private void end() {
+    ended = true;
+    scope.add(overlay.loop().schedule(AFTERMATH_MILLIS, scope::cancel));
+    done.accept(List.copyOf(receipts));
   }
 
   private final class Keeper implements ReplyListener<Kept> {
@@ -80,21 +125,23 @@ final class Placing implements Cancellable {
     }
 
     @Override
-    public void replied(Kept kept) {
+    public void replied(Kept reply) {
       hopedFor.remove(site);
-      if (!kept.getStored()) {
-        askMore();
-      } else if (++stored >= keepers.safeCopies() && !safe) {
-        safe = true;
-        scope.add(overlay.loop().schedule(AFTERMATH_MILLIS, scope::cancel));
-        onSafe.run();
+      if (!ended) {
+        reply.getReceiptsList().stream()
+            .limit(1)
+            .filter(receipt -> receipt.getSite().equals(site))
+            .filter(receipt -> signatures.isValid(receipt, request.getCopy().getLocator(), digest))
+            .findFirst()
+            .ifPresentOrElse(receipts::add, () -> declining++);
+        advance();
       }
     }
 
     @Override
     public void silent() {
       hopedFor.remove(site);
-      askMore();
+      advance();
     }
   }
 }

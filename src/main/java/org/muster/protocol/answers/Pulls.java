@@ -1,5 +1,9 @@
 package org.muster.protocol.answers;
 
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -7,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.muster.core.runtime.Loop;
+import org.muster.protocol.answers.wire.Copy;
 import org.muster.protocol.answers.wire.CopyRequest;
 import org.muster.protocol.answers.wire.ListRequest;
 import org.muster.protocol.answers.wire.Listing;
@@ -23,32 +29,64 @@ import org.muster.protocol.overlay.Overlay;
 final class Pulls {
   private static final int FETCHES_AT_ONCE = 16;
 
+  /** A pull ends when this many of its copies have been rejected, or have found no room. */
+  private static final int MOST_DECLINED = 8;
+
+  private static final long SHORTEST_REST_MILLIS = 60_000;
+  private static final long LONGEST_REST_MILLIS = 3_600_000;
+
+  /** What the last complete pull from a holder found. It saves repeating a pull in vain. */
+  private sealed interface Result {
+    /** This peer held all that these digests stand for, when its count of losses was this. */
+    record HeldAll(Map<Integer, Long> digestByShelf, long losses) implements Result {}
+
+    record Declined(long at, long restMillis) implements Result {}
+  }
+
+  private final Loop loop;
   private final BackgroundCalls calls;
   private final Shelves shelves;
+  private final Vetting vetting;
   private final Map<String, Pull> pullByHolder = new LinkedHashMap<>();
+  private final Map<String, Result> resultByHolder = new HashMap<>();
   private final Set<String> fetching = new HashSet<>();
 
-  Pulls(Overlay overlay, Shelves shelves) {
+  Pulls(Overlay overlay, Shelves shelves, Vetting vetting) {
+    this.loop = overlay.loop();
     this.calls = new BackgroundCalls(overlay);
     this.shelves = shelves;
+    this.vetting = vetting;
   }
 
   /**
+   * Fetches all that this peer lacks and can take. After declining some of a holder's copies, it
+   * rests from that holder for a time that doubles with each such pull.
+   *
    * @param done told false if the holder fell silent, or if a pull from it is under way already
    */
   void pull(String holder, Offer offer, Consumer<Boolean> done) {
-    Pull pull = new Pull(holder, offer, done);
-    if (pullByHolder.putIfAbsent(holder, pull) == null) {
-      pull.listPage();
-    } else {
+    if (resultByHolder.get(holder) instanceof Result.Declined(long at, long restMillis)
+        && loop.now() < at + restMillis) {
+      done.accept(true);
+    } else if (pullByHolder.containsKey(holder)) {
       done.accept(false);
+    } else {
+      Pull pull = new Pull(holder, offer, done);
+      pullByHolder.put(holder, pull);
+      pull.listPage();
     }
+  }
+
+  /** Whether the last pull from this holder left copies behind. */
+  boolean isDeclining(String holder) {
+    return resultByHolder.get(holder) instanceof Result.Declined;
   }
 
   private final class Pull {
     private final String holder;
     private final Offer offer;
     private final Consumer<Boolean> done;
+    private final long lossesAtStart = shelves.losses();
 
     /** What is left of the present page, with the copies that are being fetched. */
     private final Set<String> wanted = new LinkedHashSet<>();
@@ -56,6 +94,7 @@ final class Pulls {
     private String resumeAfter = "";
     private boolean listing;
     private int running;
+    private int declined;
 
     Pull(String holder, Offer offer, Consumer<Boolean> done) {
       this.holder = holder;
@@ -64,9 +103,14 @@ final class Pulls {
     }
 
     private void listPage() {
+      Map<Integer, Long> known =
+          resultByHolder.get(holder) instanceof Result.HeldAll last
+                  && last.losses() == lossesAtStart
+              ? last.digestByShelf()
+              : Map.of();
       List<Integer> differing =
-          offer.getDigestByShelfMap().entrySet().stream()
-              .filter(shelf -> !shelf.getValue().equals(shelves.digests().get(shelf.getKey())))
+          differingDigests().entrySet().stream()
+              .filter(shelf -> !shelf.getValue().equals(known.get(shelf.getKey())))
               .map(Map.Entry::getKey)
               .toList();
       if (differing.isEmpty()) {
@@ -81,13 +125,24 @@ final class Pulls {
           page -> page.ifPresentOrElse(this::want, () -> end(false)));
     }
 
+    private Map<Integer, Long> differingDigests() {
+      return Maps.filterEntries(
+          offer.getDigestByShelfMap(),
+          shelf ->
+              Keepers.isShelf(shelf.getKey())
+                  && !shelf.getValue().equals(shelves.digests().get(shelf.getKey())));
+    }
+
     private void want(Listing page) {
       resumeAfter = page.getResumeAfter();
       shelves.findLacking(
           page.getLocatorsList().stream().filter(AnswerCodec::isLocator).toList(),
           lacking -> {
             listing = false;
-            wanted.addAll(lacking);
+            // In a fixed order, a few copies that are always declined would hold back the rest.
+            List<String> shuffled = new ArrayList<>(lacking);
+            Collections.shuffle(shuffled, loop.random());
+            wanted.addAll(shuffled);
             advance();
           });
     }
@@ -123,16 +178,27 @@ final class Pulls {
             } else if (copy.get().getCiphertext().isEmpty()) {
               fetched(locator, false);
             } else {
-              shelves.write(
-                  locator,
-                  copy.get().getCiphertext(),
-                  stored -> {
-                    if (!stored) {
-                      // The rest would fail too. They are offered again next turn.
-                      end(true);
-                    }
-                    fetched(locator, stored);
-                  });
+              store(copy.get().toBuilder().setLocator(locator).build());
+            }
+          });
+    }
+
+    private void store(Copy copy) {
+      Consumer<Boolean> settle =
+          stored -> {
+            if (!stored && ++declined == MOST_DECLINED) {
+              end(true);
+            }
+            fetched(copy.getLocator(), stored);
+          };
+      vetting.vet(
+          copy,
+          holder,
+          admitted -> {
+            if (admitted) {
+              shelves.write(copy, settle);
+            } else {
+              settle.accept(false);
             }
           });
     }
@@ -155,8 +221,22 @@ final class Pulls {
 
     private void end(boolean complete) {
       if (pullByHolder.remove(holder, this)) {
+        if (complete) {
+          resultByHolder.put(holder, result());
+        }
         done.accept(complete);
       }
+    }
+
+    private Result result() {
+      if (declined == 0) {
+        return new Result.HeldAll(Map.copyOf(differingDigests()), lossesAtStart);
+      }
+      long restMillis =
+          resultByHolder.get(holder) instanceof Result.Declined last
+              ? Math.min(2 * last.restMillis(), LONGEST_REST_MILLIS)
+              : SHORTEST_REST_MILLIS;
+      return new Result.Declined(loop.now(), restMillis);
     }
   }
 }

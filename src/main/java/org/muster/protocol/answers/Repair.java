@@ -1,9 +1,11 @@
 package org.muster.protocol.answers;
 
-import com.google.protobuf.Empty;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.muster.protocol.answers.wire.Offer;
+import org.muster.protocol.answers.wire.OfferReply;
 import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
 
@@ -12,8 +14,8 @@ import org.muster.protocol.overlay.Overlay;
  * and a keeper whose digest differs fetches what it lacks.
  *
  * <p>That one exchange serves a lost disk, a damaged file, a new keeper and a stand-in handing
- * back. It remembers nothing between turns, so there is nothing to get out of step. The receiver
- * fetches, rather than the holders sending, so that fifteen holders do not each send the same copy.
+ * back. The receiver fetches, rather than the holders sending, so that fifteen holders do not each
+ * send the same copy.
  */
 final class Repair {
   private static final long TURN_MILLIS = 20_000;
@@ -28,6 +30,10 @@ final class Repair {
   private final Keepers keepers;
   private final Shelves shelves;
   private final Scrubber scrubber;
+
+  /** Those that did not take all of this peer's last offer, and so cannot be counted on. */
+  private final Set<String> declining = new HashSet<>();
+
   private long turns;
 
   Repair(Overlay overlay, Keepers keepers, Shelves shelves, Pulls pulls) {
@@ -39,7 +45,8 @@ final class Repair {
     calls.serve(
         AnswerProcedures.OFFER,
         (offer, responder) -> {
-          responder.reply(Empty.getDefaultInstance());
+          responder.reply(
+              OfferReply.newBuilder().setDeclining(pulls.isDeclining(responder.caller())).build());
           pulls.pull(responder.caller(), offer, _ -> {});
         });
     calls.serve(
@@ -67,8 +74,20 @@ final class Repair {
     for (Map.Entry<String, Offer.Builder> offer : offers.entrySet()) {
       if (place++ % stride == 0) {
         new BackgroundCalls(overlay)
-            .call(offer.getKey(), AnswerProcedures.OFFER, offer.getValue().build(), _ -> {});
+            .call(
+                offer.getKey(),
+                AnswerProcedures.OFFER,
+                offer.getValue().build(),
+                reply -> reply.ifPresent(given -> heard(offer.getKey(), given)));
       }
+    }
+  }
+
+  private void heard(String site, OfferReply reply) {
+    if (reply.getDeclining()) {
+      declining.add(site);
+    } else {
+      declining.remove(site);
     }
   }
 
@@ -78,7 +97,7 @@ final class Repair {
         .digests()
         .forEach(
             (shelf, digest) -> {
-              for (String site : keepers.inReach(shelf)) {
+              for (String site : keepers.inReach(shelf, declining::contains)) {
                 offers
                     .computeIfAbsent(site, _ -> Offer.newBuilder())
                     .putDigestByShelf(shelf, digest);

@@ -35,6 +35,7 @@ import org.muster.protocol.overlay.Overlay;
 /** One peer's part in all queries. It takes up whichever role it is called to. */
 public final class Dataflow {
   private final Context context;
+  private final Archive archive;
   private final Roots roots;
   private final Custodies custodies;
   private final Contributor contributor;
@@ -57,6 +58,7 @@ public final class Dataflow {
             new Stragglers(overlay),
             new Counters(),
             new HashSet<>());
+    this.archive = archive;
     this.roots = new Roots(context, archive);
     this.custodies = new Custodies(context, knowsItsCell);
     this.contributor = new Contributor(context);
@@ -94,7 +96,7 @@ public final class Dataflow {
 
   /** Gives an outcome within half a second of the remaining time, unless it is cancelled. */
   public Asking ask(PlannedQuestion question, long remainingMillis, Consumer<Outcome> done) {
-    Asking asking = new Asking(context, question, remainingMillis, done);
+    Asking asking = new Asking(context, archive, question, remainingMillis, done);
     asking.start();
     return asking;
   }

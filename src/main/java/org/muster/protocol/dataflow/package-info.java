@@ -10,8 +10,8 @@
  *       {@code CellCollection} merges the contributions and seals them.
  *   <li>{@code Choice} makes the manifest of one seal from each cell, and the root starts a round.
  *   <li>Each custodian's {@code Reducer} takes a slice of every seal, and runs the later stages.
- *   <li>The root stores the answer in the {@link org.muster.protocol.dataflow.seams.Archive}, and
- *       replies.
+ *   <li>The root replies, and the asking peer stores the answer in the {@link
+ *       org.muster.protocol.dataflow.seams.Archive}.
  * </ol>
  *
  * <p>Rows are opaque here; the {@link org.muster.protocol.dataflow.seams.Engine} computes on them.

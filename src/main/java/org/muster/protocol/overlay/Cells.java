@@ -136,7 +136,7 @@ public record Cells(Roster roster, int bits) {
     return fast.isEmpty() ? members : fast;
   }
 
-  static boolean isFast(Member member) {
+  public static boolean isFast(Member member) {
     return member.linkMegabits() >= FAST_MEGABITS;
   }
 

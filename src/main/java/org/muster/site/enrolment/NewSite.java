@@ -59,7 +59,7 @@ public record NewSite(
         new Sql(sql),
         // Empty rather than absent, so that the file shows what can be set.
         SiteConfiguration.Rules.STANDARD,
-        new LogRetention(null, null),
+        new LogRetention(null, null, null),
         null,
         null,
         null);

@@ -78,7 +78,12 @@ public final class Checkup {
                         this::storage,
                         storage ->
                             vitals.complete(
-                                new Vitals(overlay.self(), standing(), network(), storage))));
+                                new Vitals(
+                                    overlay.self(),
+                                    standing(),
+                                    network(),
+                                    storage,
+                                    stack.answerUsage(storage.freeBytes())))));
     return vitals;
   }
 

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
+import org.muster.protocol.answers.AnswerUsage;
 import org.muster.site.api.Routes;
 import org.muster.site.api.SiteView;
 import org.muster.site.http.Exchange;
@@ -60,6 +61,13 @@ public final class HealthCalls {
         .storage()
         .newestRecordAge()
         .ifPresent(age -> reply.put("newest_record_age_ms", age.toMillis()));
+    reply
+        .putObject("answers")
+        .put("copies", vitals.answers().copies())
+        .put("bytes", vitals.answers().bytes())
+        .put("room_bytes", vitals.answers().roomBytes())
+        .put("quota_used_bytes", vitals.answers().quotaUsedBytes())
+        .put("quota_bytes", vitals.answers().quotaBytes());
     ArrayNode problems = reply.putArray("problems");
     for (Problem problem : vitals.problems()) {
       problems.addObject().put("code", problem.kind().code()).put("message", problem.message());
@@ -82,6 +90,11 @@ public final class HealthCalls {
         .newestRecordAge()
         .ifPresent(
             age -> gauge(text, "newest_record_age_seconds", "Of the logs.", age.toSeconds()));
+    AnswerUsage answers = vitals.answers();
+    gauge(text, "answer_bytes", "What stored answers take on this disk.", answers.bytes());
+    gauge(text, "answer_room_bytes", "How much more they may take.", answers.roomBytes());
+    gauge(text, "answer_quota_used_bytes", "By this site's questions.", answers.quotaUsedBytes());
+    gauge(text, "answer_quota_bytes", "The most that they may store a day.", answers.quotaBytes());
     describe(text, "problem", "1 while `muster status` reports it.");
     List<Problem.Kind> present = vitals.problems().stream().map(Problem::kind).toList();
     for (Problem.Kind kind : Problem.Kind.values()) {

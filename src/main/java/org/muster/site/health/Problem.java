@@ -15,7 +15,10 @@ record Problem(Kind kind, String message) {
     NO_LOGS,
     LOGS_FROM_THE_FUTURE,
     SOURCE_FAILING,
-    DISK_NEARLY_FULL;
+    DISK_NEARLY_FULL,
+    ANSWERS_NEARLY_FULL,
+    ANSWER_QUOTA_NEARLY_USED,
+    ANSWERS_TOO_NEW;
 
     String code() {
       return name().toLowerCase(Locale.ROOT);

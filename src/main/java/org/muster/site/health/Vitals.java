@@ -6,15 +6,21 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.muster.protocol.answers.AnswerUsage;
 import org.muster.protocol.membership.Tally;
 import org.muster.site.health.Problem.Kind;
 
 /** What one peer can see of itself at one moment. */
-record Vitals(String site, Standing standing, Network network, Storage storage) {
+record Vitals(
+    String site, Standing standing, Network network, Storage storage, AnswerUsage answers) {
   private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(5);
   private static final Duration LONGEST_QUIET = Duration.ofMinutes(10);
   private static final long LEAST_FREE_BYTES = 1L << 30;
   private static final double LEAST_FREE_SHARE = 0.05;
+  private static final double NEAR_LIMIT_SHARE = 0.8;
+
+  /** A peer that declines answers of this size declines many. */
+  private static final long ORDINARY_ANSWER_BYTES = 1 << 20;
 
   /**
    * The site as a member.
@@ -80,6 +86,7 @@ record Vitals(String site, Standing standing, Network network, Storage storage) 
                   + " folder, or accept the loss with `muster site accept-loss`."));
     }
     addStorageProblems(problems);
+    addAnswerProblems(problems);
     return problems;
   }
 
@@ -147,6 +154,37 @@ record Vitals(String site, Standing standing, Network network, Storage storage) 
                   Locale.ROOT,
                   "The state folder's disk has only %.1f GB free. Make room, or shorten retention.",
                   storage.freeBytes() / 1e9)));
+    }
+  }
+
+  private void addAnswerProblems(List<Problem> problems) {
+    if (answers.bytes() >= NEAR_LIMIT_SHARE * (answers.bytes() + answers.roomBytes())
+        || answers.largestCopyBytes() < ORDINARY_ANSWER_BYTES) {
+      problems.add(
+          new Problem(
+              Kind.ANSWERS_NEARLY_FULL,
+              ("Stored answers take %d MB, and may take only %d MB more, since the rest of the disk"
+                      + " is kept for logs. Answers over %d kB go to other sites. Make room, or"
+                      + " enlarge the disk.")
+                  .formatted(
+                      answers.bytes() >> 20,
+                      answers.roomBytes() >> 20,
+                      answers.largestCopyBytes() >> 10)));
+    }
+    if (answers.quotaUsedBytes() >= NEAR_LIMIT_SHARE * answers.quotaBytes()) {
+      problems.add(
+          new Problem(
+              Kind.ANSWER_QUOTA_NEARLY_USED,
+              ("This site's questions have used %d of their daily %d MB of stored answers, beyond"
+                      + " which they are refused. Ask less often, or for fewer rows.")
+                  .formatted(answers.quotaUsedBytes() >> 20, answers.quotaBytes() >> 20)));
+    }
+    if (answers.hasFilesTooNew()) {
+      problems.add(
+          new Problem(
+              Kind.ANSWERS_TOO_NEW,
+              "Some stored answers were written by a later version of Muster. They are left alone,"
+                  + " but this peer cannot serve them. Upgrade it."));
     }
   }
 

@@ -25,6 +25,7 @@ import org.muster.data.engine.SiteProfile;
 import org.muster.data.store.SiteStore;
 import org.muster.data.store.StoreHistory;
 import org.muster.protocol.ProtocolStack;
+import org.muster.protocol.answers.AnswerLimits;
 import org.muster.protocol.dataflow.seams.Engine;
 import org.muster.site.access.Callers;
 import org.muster.site.access.ClientTls;
@@ -35,6 +36,7 @@ import org.muster.site.api.Routes;
 import org.muster.site.api.SiteCalls;
 import org.muster.site.api.SourceCalls;
 import org.muster.site.api.TableCalls;
+import org.muster.site.configuration.LogRetention;
 import org.muster.site.configuration.SiteConfiguration;
 import org.muster.site.health.Checkup;
 import org.muster.site.health.HealthCalls;
@@ -133,9 +135,18 @@ final class Peer implements Closeable {
             disk("roster"),
             new FannedDisk(configuration.stateDir().resolve("answers")),
             disk("recovery"),
-            new StoreHistory(store));
+            new StoreHistory(store),
+            answerLimits());
     return new ProtocolStack(
         loop, transport, identity.directory(), identity.notary(), guarded, storage);
+  }
+
+  private AnswerLimits answerLimits() {
+    AnswerLimits usual = AnswerLimits.forDisk(configuration.stateDir().toFile().getTotalSpace());
+    return Optional.ofNullable(configuration.retention())
+        .map(LogRetention::reserveGigabytes)
+        .map(gigabytes -> usual.withReserve(Math.round(gigabytes * 1e9)))
+        .orElse(usual);
   }
 
   private Disk disk(String name) throws IOException {

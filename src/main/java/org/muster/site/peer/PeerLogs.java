@@ -112,7 +112,7 @@ final class PeerLogs implements Closeable {
   }
 
   private static Retention retention(SiteStore store, @Nullable LogRetention configured) {
-    LogRetention settings = requireNonNullElse(configured, new LogRetention(null, null));
+    LogRetention settings = requireNonNullElse(configured, new LogRetention(null, null, null));
     Double days = settings.days();
     Double gigabytes = settings.gigabytes();
     return new Retention(

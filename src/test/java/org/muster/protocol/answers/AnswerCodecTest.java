@@ -11,8 +11,7 @@ class AnswerCodecTest {
   private static final ByteString OBJECT =
       ByteString.copyFromUtf8("{\"rows\":[[\"203.0.113.0/24\",912345]]}");
 
-  private final PackedAnswer answer =
-      AnswerCodec.pack(OBJECT, 1, 2, locator -> locator.startsWith("a"));
+  private final PackedAnswer answer = AnswerCodec.pack(OBJECT, 1, 2);
 
   @Test
   void theTextBearsAnIdThatIsItsOwnHash() {
@@ -24,15 +23,17 @@ class AnswerCodecTest {
   }
 
   @Test
-  void theSaltPutsTheAnswerWhereItIsWanted() {
-    assertThat(AnswerCodec.locator(answer.getId())).startsWith("a");
+  void anotherSaltGivesTheSameAnswerAnotherId() {
+    PackedAnswer other = AnswerCodec.repack(answer, 3, 4).orElseThrow();
+    assertThat(other).isEqualTo(AnswerCodec.pack(OBJECT, 3, 4));
+    assertThat(other.getId()).isNotEqualTo(answer.getId());
   }
 
   @Test
   void aCopyThatInflatesPastTheLimitDoesNotOpen() {
     ByteString megabyte = ByteString.copyFrom(new byte[1 << 20]);
     ByteString endless = OBJECT.concat(ByteString.copyFrom(Collections.nCopies(129, megabyte)));
-    PackedAnswer bomb = AnswerCodec.pack(endless, 1, 2, _ -> true);
+    PackedAnswer bomb = AnswerCodec.pack(endless, 1, 2);
 
     assertThat(bomb.getSerializedSize()).isLessThan(1 << 20);
     assertThat(AnswerCodec.tryOpen(bomb).isPresent()).isFalse();
@@ -47,8 +48,7 @@ class AnswerCodecTest {
                 answer.toBuilder().setCiphertext(ByteString.copyFrom(damaged)).build()))
         .isEmpty();
     assertThat(
-            AnswerCodec.tryOpen(
-                answer.toBuilder().setId(AnswerCodec.locator(answer.getId())).build()))
+            AnswerCodec.tryOpen(answer.toBuilder().setId(Copies.locator(answer.getId())).build()))
         .isEmpty();
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,10 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.muster.core.runtime.Cancellable;
+import org.muster.protocol.answers.wire.Copy;
 import org.muster.protocol.answers.wire.ListRequest;
 import org.muster.protocol.answers.wire.Listing;
 import org.muster.testing.simulation.world.Host;
@@ -25,7 +29,7 @@ class ShelvesTest {
 
   private final World world = new World(1);
   private final Host host = world.addHost("keeper");
-  private final Shelves shelves = new Shelves(host.loop(), host.disk());
+  private final Shelves shelves = new Shelves(host.loop(), host.disk(), AnswerLimits.DEFAULT);
 
   @Test
   void copiesThatNobodyWaitsForAnyMoreDoNotHoldUpTheRest() {
@@ -33,9 +37,7 @@ class ShelvesTest {
     List<Cancellable> writes = new ArrayList<>();
     for (int number = 0; number < 100; number++) {
       int copy = number;
-      writes.add(
-          shelves.write(
-              "%040x".formatted(copy), ByteString.copyFromUtf8("rows"), _ -> stored.add(copy)));
+      writes.add(shelves.write(copy("%040x".formatted(copy), ROWS), _ -> stored.add(copy)));
     }
 
     writes.subList(0, 90).forEach(Cancellable::cancel);
@@ -50,7 +52,7 @@ class ShelvesTest {
   void aCopyIsNeitherReplacedNorCountedTwiceEvenAfterARestart() {
     String locator = locator(0);
     write(shelves, locator, ROWS);
-    Shelves restarted = new Shelves(host.loop(), host.disk());
+    Shelves restarted = new Shelves(host.loop(), host.disk(), AnswerLimits.DEFAULT);
     write(restarted, locator, ByteString.copyFromUtf8("forged"));
 
     assertThat(read(restarted, locator)).contains(ROWS);
@@ -89,11 +91,47 @@ class ShelvesTest {
   @Test
   void aCopyThatArrivesWhileItsShelfIsCountedIsCountedOnce() {
     for (int copy = 0; copy < 200; copy++) {
-      shelves.write(locator(copy), ROWS, _ -> {});
+      shelves.write(copy(locator(copy), ROWS), _ -> {});
       shelves.recount(Keepers.shelfOf(locator(copy)), _ -> {});
       world.runFor(1_000);
       assertThat(shelves.size()).isEqualTo(copy + 1);
     }
+  }
+
+  @Test
+  void aFileOfALaterFormatIsReportedAndLeftAlone() throws IOException {
+    ByteString later = ByteString.copyFromUtf8("muster-answer-12\nwhatever that format holds");
+    host.disk().write(locator(0), later);
+    Shelves older = new Shelves(host.loop(), host.disk(), AnswerLimits.DEFAULT);
+
+    new Scrubber(older).turn();
+    world.runFor(1_000);
+    assertThat(older.hasFilesTooNew()).isTrue();
+
+    List<String> lacking = world.await(1_000, done -> older.findLacking(List.of(locator(0)), done));
+    Map<String, ByteString> confirmed =
+        world.await(1_000, done -> older.digestsOf(List.of(locator(0)), done));
+    write(older, locator(0), ROWS);
+    assertThat(lacking).isEmpty();
+    assertThat(confirmed).isEmpty();
+    assertThat(host.disk().read(locator(0))).contains(later);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"15, 15", "1, 10"})
+  void copiesLeaveTheReserveAndHalfTheDiskFree(long reserveMegabytes, long freeMegabytes) {
+    host.disk().setCapacity(20 << 20);
+    Shelves small =
+        new Shelves(
+            host.loop(), host.disk(), AnswerLimits.DEFAULT.withReserve(reserveMegabytes << 20));
+    ByteString large = ByteString.copyFrom(new byte[32_000]);
+    for (int number = 0; number < 1_000; number++) {
+      small.write(copy(locator(number), large), _ -> {});
+    }
+    world.runFor(60_000);
+
+    assertThat(host.disk().freeBytes() >> 20).isBetween(freeMegabytes, freeMegabytes + 2);
+    write(small, locator(1_000), ROWS);
   }
 
   @Test
@@ -134,11 +172,18 @@ class ShelvesTest {
   }
 
   private void write(Shelves target, String locator, ByteString ciphertext) {
-    boolean stored = world.<Boolean>await(1_000, done -> target.write(locator, ciphertext, done));
+    boolean stored =
+        world.<Boolean>await(1_000, done -> target.write(copy(locator, ciphertext), done));
     assertThat(stored).isTrue();
   }
 
   private Optional<ByteString> read(Shelves source, String locator) {
-    return world.await(1_000, done -> source.read(locator, done));
+    return world
+        .<Optional<Copy>>await(1_000, done -> source.read(locator, done))
+        .map(Copy::getCiphertext);
+  }
+
+  private static Copy copy(String locator, ByteString ciphertext) {
+    return Copy.newBuilder().setLocator(locator).setCiphertext(ciphertext).build();
   }
 }

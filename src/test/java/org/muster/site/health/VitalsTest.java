@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.muster.protocol.answers.AnswerUsage;
 import org.muster.protocol.membership.Tally;
 import org.muster.site.health.Problem.Kind;
 import org.muster.site.health.Vitals.Network;
@@ -19,6 +20,8 @@ class VitalsTest {
   private Standing standing = new Standing(true, false, 4, Optional.of("a:1"), Optional.empty());
   private Network network = new Network(List.of(0L, 20L, -30L), false);
   private Storage storage = storage(Duration.ofMinutes(9), 50);
+
+  private AnswerUsage answers = new AnswerUsage(10, 1 << 20, 1L << 30, 0, 100 << 20, false);
 
   @Test
   void aSoundSiteHasNoProblem() {
@@ -63,12 +66,22 @@ class VitalsTest {
     assertThat(problems()).extracting(Problem::kind).containsExactly(Kind.ISOLATED);
   }
 
+  @Test
+  void answersThatNearTheirLimitsAreReported() {
+    answers = new AnswerUsage(10, 9L << 30, 1L << 30, 90 << 20, 100 << 20, true);
+    assertThat(problems())
+        .extracting(Problem::kind)
+        .containsExactly(
+            Kind.ANSWERS_NEARLY_FULL, Kind.ANSWER_QUOTA_NEARLY_USED, Kind.ANSWERS_TOO_NEW);
+    assertThat(problems().get(1).message()).contains("90 of their daily 100 MB");
+  }
+
   private static OptionalLong confirmed(Long... clocksAhead) {
     return new Network(List.of(clocksAhead), false).confirmedTime(1_000);
   }
 
   private List<Problem> problems() {
-    return new Vitals("a", standing, network, storage).problems();
+    return new Vitals("a", standing, network, storage, answers).problems();
   }
 
   private static Storage storage(Duration newestRecordAge, long freeGigabytes) {

@@ -22,6 +22,7 @@ import org.muster.core.roster.Directory;
 import org.muster.core.roster.SeededPact;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.ProtocolStack;
+import org.muster.protocol.answers.AnswerLimits;
 import org.muster.site.api.Questions.Question;
 import org.muster.site.api.Verdict;
 import org.muster.testing.simulation.model.ModelEngine;
@@ -126,6 +127,7 @@ class PeerQuestionsTest {
             host.disk().folder("roster"),
             host.disk().folder("answers"),
             host.disk().folder("recovery"),
-            site));
+            site,
+            AnswerLimits.DEFAULT));
   }
 }

@@ -25,6 +25,7 @@ import org.muster.core.runtime.Loop;
 import org.muster.core.transport.Frame;
 import org.muster.core.transport.Transport;
 import org.muster.protocol.ProtocolStack;
+import org.muster.protocol.answers.AnswerLimits;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
 import org.muster.protocol.dataflow.seams.Computed;
 import org.muster.protocol.dataflow.seams.Engine;
@@ -80,7 +81,8 @@ public final class TamperedPact {
               host.disk().folder("roster"),
               host.disk().folder("answers"),
               host.disk().folder("recovery"),
-              new NoBatches()));
+              new NoBatches(),
+              AnswerLimits.DEFAULT));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -62,6 +62,21 @@ public final class FannedDisk implements Disk {
   }
 
   @Override
+  public long size(String name) {
+    return folderOf(name).resolve(name).toFile().length();
+  }
+
+  @Override
+  public boolean delete(String name) throws IOException {
+    return Files.deleteIfExists(folderOf(name).resolve(name));
+  }
+
+  @Override
+  public long freeBytes() {
+    return top.freeBytes();
+  }
+
+  @Override
   public void forEachName(String prefix, Consumer<String> action) throws IOException {
     Set<String> folders = new TreeSet<>();
     if (prefix.length() < PREFIX_LENGTH) {

@@ -80,6 +80,26 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public long size(String name) {
+    return file(name).toFile().length();
+  }
+
+  @Override
+  public boolean delete(String name) throws IOException {
+    return Files.deleteIfExists(file(name));
+  }
+
+  @Override
+  public long freeBytes() {
+    // The folder itself may have been deleted. A FannedDisk makes it again when it writes.
+    Path existing = folder;
+    while (!Files.exists(existing) && existing.getParent() != null) {
+      existing = requireNonNull(existing.getParent());
+    }
+    return existing.toFile().getUsableSpace();
+  }
+
+  @Override
   public void forEachName(String prefix, Consumer<String> action) throws IOException {
     forEachName(folder, prefix, action);
   }

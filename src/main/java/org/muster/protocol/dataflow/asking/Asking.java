@@ -16,6 +16,7 @@ import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.context.Context;
 import org.muster.protocol.dataflow.context.Counters.Counter;
 import org.muster.protocol.dataflow.rules.Procedures;
+import org.muster.protocol.dataflow.seams.Archive;
 import org.muster.protocol.dataflow.wire.ProgressRequest;
 import org.muster.protocol.dataflow.wire.RunRequest;
 import org.muster.protocol.dataflow.wire.SignedQuery;
@@ -41,6 +42,7 @@ public final class Asking implements Cancellable {
   private static final long SHORTEST_ECHO_MILLIS = 2_000;
 
   private final Context context;
+  private final Archive archive;
   private final Query query;
   private final SignedQuery signed;
   private final long deadline;
@@ -53,12 +55,18 @@ public final class Asking implements Cancellable {
   private boolean hasBeenPut;
   private boolean wasTakenOn;
   private Cancellable progressCall = Cancellable.NOTHING;
+  private Cancellable storage = Cancellable.NOTHING;
 
   public Asking(
-      Context context, PlannedQuestion question, long remainingMillis, Consumer<Outcome> done) {
+      Context context,
+      Archive archive,
+      PlannedQuestion question,
+      long remainingMillis,
+      Consumer<Outcome> done) {
     Cells cells = Cells.of(context.overlay().roster());
     String self = context.overlay().self();
     this.context = context;
+    this.archive = archive;
     this.done = done;
     this.deadline = context.loop().now() + rootsMillis(remainingMillis);
     this.giveUpAt = context.loop().now() + longestMillis(remainingMillis);
@@ -141,6 +149,7 @@ public final class Asking implements Cancellable {
   @Override
   public void cancel() {
     scope.cancel();
+    storage.cancel();
   }
 
   private void appointRoot() {
@@ -232,8 +241,13 @@ public final class Asking implements Cancellable {
             .build());
   }
 
+  /** An answer's ID is given out only once this peer has the replicas' receipts for it. */
   private void finish(Outcome outcome) {
     scope.cancel();
-    done.accept(outcome);
+    if (outcome.hasAnswer()) {
+      storage = new AnswerStorage(outcome, done).start(context.loop(), archive, query, giveUpAt);
+    } else {
+      done.accept(outcome);
+    }
   }
 }

@@ -1,10 +1,8 @@
 package org.muster.protocol.dataflow.root;
 
 import com.google.protobuf.ByteString;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +43,6 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
 
   /** When this share of the other cells has gone silent, the fault is more likely here. */
   private static final double CUT_OFF_SHARE = 0.75;
-
-  private static final long SLOW_STORING_MILLIS = 1_000;
 
   private final Context context;
   private final Archive archive;
@@ -171,18 +167,13 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
   public void answered(Choice choice, ByteString rows) {
     answered = choice;
     computing.cancel();
-    if (mayResign) {
-      scope.add(
-          context
-              .loop()
-              .schedule(SLOW_STORING_MILLIS, () -> watchWhileStoring(choice, new HashSet<>())));
-    }
+    var outcome = Outcome.newBuilder().setUnlessStored(choice.refusal("").getRefusal());
     scope.add(
-        archive.store(
+        archive.pack(
             query,
             context.attestations().attested(query, choice, rows),
             rows,
-            answer -> finish(Outcome.newBuilder().setAnswer(answer).build())));
+            answer -> finish(outcome.setAnswer(answer).build())));
   }
 
   private void review() {
@@ -222,31 +213,8 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     finish(RESIGNATION);
   }
 
-  /**
-   * The custodians have been let go, so nothing else would show a cut that holds up the storing.
-   */
-  private void watchWhileStoring(Choice choice, Set<String> silent) {
-    var liveness = context.overlay().liveness();
-    for (Sealed held : choice.seals()) {
-      liveness.check(held.custodian(), SLOW_STORING_MILLIS);
-      if (liveness.suspects(held.custodian())) {
-        silent.add(held.custodian());
-      }
-    }
-    if (isCutOff(silent.size())) {
-      resign();
-    } else {
-      scope.add(
-          context.loop().schedule(REVIEW_GAP_MILLIS, () -> watchWhileStoring(choice, silent)));
-    }
-  }
-
   private void runOutOfTime() {
-    if (answered != null) {
-      finish(answered.refusal("The answer could not be stored safely by the deadline."));
-      return;
-    }
-    Choice choice = choice();
+    Choice choice = answered == null ? choice() : answered;
     finish(
         choice.refusal(
             choice

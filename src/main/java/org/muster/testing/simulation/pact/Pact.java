@@ -16,7 +16,7 @@ import org.muster.core.roster.SeededPact;
 import org.muster.core.roster.SiteDetails;
 import org.muster.core.roster.SiteRecords;
 import org.muster.data.synthetic.SiteLogs;
-import org.muster.protocol.answers.AnswerCodec;
+import org.muster.protocol.answers.Copies;
 import org.muster.protocol.overlay.Cells;
 import org.muster.testing.simulation.model.Ballast;
 import org.muster.testing.simulation.model.ModelSite;
@@ -76,7 +76,7 @@ public final class Pact {
 
   /** The sites with a file for this answer, whether they are up or not. */
   public Stream<Site> holdersOf(String answerId) {
-    String locator = AnswerCodec.locator(answerId);
+    String locator = Copies.locator(answerId);
     return sites.stream().filter(site -> site.answersDisk().read(locator).isPresent());
   }
 

@@ -12,6 +12,7 @@ import org.muster.core.roster.Directory;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.ProtocolStack;
+import org.muster.protocol.answers.AnswerLimits;
 import org.muster.testing.simulation.model.ModelEngine;
 import org.muster.testing.simulation.model.ModelNotary;
 import org.muster.testing.simulation.model.ModelSite;
@@ -33,6 +34,7 @@ public final class Site {
   private final SiteHealth running;
   private @Nullable Running process;
   private Cancellable downtime;
+  private AnswerLimits answerLimits = AnswerLimits.DEFAULT;
   private long firstReadyAt = NEVER;
   private long diskHarmedAt = -1;
   private boolean expelled;
@@ -126,7 +128,11 @@ public final class Site {
     try {
       var storage =
           new ProtocolStack.Storage(
-              host.disk().folder("roster"), answersDisk(), host.disk().folder("recovery"), model);
+              host.disk().folder("roster"),
+              answersDisk(),
+              host.disk().folder("recovery"),
+              model,
+              answerLimits);
       var stack =
           new ProtocolStack(host.loop(), host.transport(), directory, notary, engine, storage);
       process = new Running(directory, engine, stack);
@@ -156,6 +162,11 @@ public final class Site {
       host.resume();
       absence.cancel();
     };
+  }
+
+  /** Takes effect at the next start. */
+  void limitAnswers(AnswerLimits limits) {
+    answerLimits = limits;
   }
 
   SimulatedDisk answersDisk() {

@@ -17,10 +17,13 @@ public final class SimulatedDisk implements Disk {
   /** Every answer is on 16 disks, and at 10,000 sites it is a third of a megabyte. */
   private static final Interner<ByteString> CONTENTS = Interners.newWeakInterner();
 
+  private static final long AMPLE_BYTES = 1L << 50;
+
   private final RandomGenerator random;
   private final TreeMap<String, ByteString> files = new TreeMap<>();
   private final TreeMap<String, SimulatedDisk> folders = new TreeMap<>();
   private boolean full;
+  private long capacity = AMPLE_BYTES;
 
   /** What a disk held at one moment. */
   public record Backup(
@@ -59,6 +62,30 @@ public final class SimulatedDisk implements Disk {
   @Override
   public boolean has(String name) {
     return files.containsKey(name);
+  }
+
+  @Override
+  public long size(String name) {
+    return files.getOrDefault(name, ByteString.EMPTY).size();
+  }
+
+  @Override
+  public boolean delete(String name) {
+    return files.remove(name) != null;
+  }
+
+  /**
+   * Counts this folder's files alone. A disk that is {@linkplain #setFull full} gives no warning.
+   */
+  @Override
+  public long freeBytes() {
+    return capacity == AMPLE_BYTES
+        ? capacity
+        : capacity - files.values().stream().mapToLong(ByteString::size).sum();
+  }
+
+  public void setCapacity(long bytes) {
+    capacity = bytes;
   }
 
   @Override

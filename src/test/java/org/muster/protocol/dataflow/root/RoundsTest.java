@@ -2,10 +2,13 @@ package org.muster.protocol.dataflow.root;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.muster.core.identity.Notary;
+import org.muster.core.query.Manifest;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Query;
@@ -75,11 +78,7 @@ class RoundsTest {
       Notary notary = new ModelNotary(member.publicKey());
       if (cells.cellOf(member.id()) == smaller) {
         var model = new ModelSite(member.site(), 1, 0.01, 1, world::now);
-        Archive archive =
-            (_, _, _, stored) -> {
-              stored.accept(PackedAnswer.getDefaultInstance());
-              return Cancellable.NOTHING;
-            };
+        Archive archive = new NoArchive();
         home.add(
             new Dataflow(
                 overlay, notary, new ModelEngine(model, host.loop()), archive, () -> true));
@@ -100,6 +99,23 @@ class RoundsTest {
         new PlannedQuestion(shape.sql(1), shape.plan(), World.EPOCH_MILLIS, terms, "analyst");
     var _ = home.getFirst().ask(question, DEADLINE_MILLIS, outcomes::add);
     world.runFor(STEP_MILLIS);
+  }
+
+  /** Calls every answer stored at once. */
+  private record NoArchive() implements Archive {
+    @Override
+    public Cancellable pack(
+        Query query, Manifest manifest, ByteString rows, Consumer<PackedAnswer> packed) {
+      packed.accept(PackedAnswer.getDefaultInstance());
+      return Cancellable.NOTHING;
+    }
+
+    @Override
+    public Cancellable store(
+        Query query, PackedAnswer answer, Consumer<PackedAnswer> stored, Consumer<String> failed) {
+      stored.accept(answer);
+      return Cancellable.NOTHING;
+    }
   }
 
   /** Each move is followed by the time that the root needs to reply to it. */

@@ -102,11 +102,12 @@ class DeliberateBugsTest {
             "new ArrayList<>(terms.getRequireSitesList())",
             "new ArrayList<>()"),
         Bug.of(
-            "the ID is given after the first copy",
-            "same answer forever",
-            "answers/Placing.java",
-            ">= keepers.safeCopies()",
-            ">= 1"),
+                "the ID is given after the first copy",
+                "same answer forever",
+                "answers/Placing.java",
+                "receipts.size() >= keepers.safeCopies()",
+                "receipts.size() >= 1")
+            .and("answers/Storing.java", ">= keepers.safeCopies()", ">= 1"),
         Bug.of(
             "a keeper acknowledges before its copy is synced",
             "same answer forever",
@@ -135,7 +136,7 @@ class DeliberateBugsTest {
                 "lost copies are not repaired",
                 "progress",
                 "answers/Pulls.java",
-                "wanted.addAll(lacking);",
+                "wanted.addAll(shuffled);",
                 "")
             .under(Scenario.DURABILITY),
         Bug.of(

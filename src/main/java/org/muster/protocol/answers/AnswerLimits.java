@@ -1,0 +1,52 @@
+package org.muster.protocol.answers;
+
+/**
+ * How much disk answers may take. They never expire, so these limits are all that bounds them.
+ *
+ * @param reserveBytes free space that answers leave to the site's own logs
+ * @param baseQuotaBytes what one site may ask to have stored in a day, in the smallest pact
+ */
+public record AnswerLimits(long reserveBytes, long baseQuotaBytes) {
+  public static final AnswerLimits DEFAULT = new AnswerLimits(1L << 30, 2L << 30);
+
+  /** A manifest names every member, so the quota grows by its base for this many members. */
+  private static final int MEMBERS_PER_BASE_QUOTA = 1_024;
+
+  /** The last room then goes to many small answers, and not to one large one. */
+  private static final int ROOM_PER_COPY_BYTE = 64;
+
+  /** The defaults, with a reserve of at most a quarter of the disk. */
+  public static AnswerLimits forDisk(long totalBytes) {
+    return DEFAULT.withReserve(Math.min(DEFAULT.reserveBytes, totalBytes / 4));
+  }
+
+  public AnswerLimits withReserve(long bytes) {
+    return new AnswerLimits(bytes, baseQuotaBytes);
+  }
+
+  /**
+   * How many more bytes answers may take. They leave the reserve free, and at least as much as they
+   * take themselves, so that logs can go on growing on a disk of any size.
+   */
+  long room(long freeBytes, long answerBytes) {
+    return Math.max(0, Math.min(freeBytes - reserveBytes, (freeBytes - answerBytes) / 2));
+  }
+
+  static long largestCopy(long room) {
+    return room / ROOM_PER_COPY_BYTE;
+  }
+
+  /** What one site's questions may store in a day, counting each answer once. */
+  long dailyQuota(int members) {
+    return baseQuotaBytes + baseQuotaBytes * members / MEMBERS_PER_BASE_QUOTA;
+  }
+
+  /**
+   * What one replica takes from one site in a day. A site that keeps to its own quota does not meet
+   * this one: it allows for a replica with twice the average share of the answers, and for a day at
+   * the replica that overlaps two of that site's days.
+   */
+  long dailyQuotaAtReplica(int members) {
+    return 2 * dailyQuota(members) * Math.min(2 * Keepers.COPIES, members) / Math.max(1, members);
+  }
+}

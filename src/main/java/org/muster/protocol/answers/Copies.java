@@ -1,0 +1,89 @@
+package org.muster.protocol.answers;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import org.muster.core.identity.Signatures;
+import org.muster.core.identity.SigningKey;
+import org.muster.core.query.PackedAnswer;
+import org.muster.protocol.answers.wire.Copy;
+
+/**
+ * Names and signs the copies of an answer, so that a replica can check a copy that it cannot read.
+ *
+ * <p>A key pair is derived from the answer's ID. The locator holds a hash of the public key, and
+ * the copy is signed with the private key. So nobody who lacks the ID can put other bytes under an
+ * answer's locator. All methods may take milliseconds: call them off the loop.
+ */
+public final class Copies {
+  private static final String PURPOSE = "answer-copy";
+
+  /**
+   * Follows the shelf's digits in the locator of every signed copy. Earlier builds stored unsigned
+   * copies under a plain hash of the ID, and this mark tells the two kinds apart.
+   */
+  private static final String SIGNED_MARK = "00000000";
+
+  private Copies() {}
+
+  /** The name under which replicas know the answer. */
+  public static String locator(String id) {
+    return locator(unsignedLocator(id), keyOf(id).publicKey());
+  }
+
+  /** The name that earlier builds gave it. Both names are on the same shelf. */
+  static String unsignedLocator(String id) {
+    return AnswerCodec.name("locator " + id);
+  }
+
+  static Copy of(PackedAnswer answer) {
+    SigningKey key = keyOf(answer.getId());
+    Copy.Builder copy =
+        Copy.newBuilder()
+            .setLocator(locator(unsignedLocator(answer.getId()), key.publicKey()))
+            .setCiphertext(answer.getCiphertext())
+            .setPublicKey(key.publicKey());
+    ByteString statement = statement(copy.getLocator(), digest(copy.build()));
+    return copy.setSignature(key.notary().sign(PURPOSE, statement)).build();
+  }
+
+  /** Whether the copy was signed by someone who knows the ID that its locator stands for. */
+  static boolean isAuthentic(Copy copy, ByteString digest) {
+    String locator = copy.getLocator();
+    return AnswerCodec.isLocator(locator)
+        && locator.equals(locator(locator, copy.getPublicKey()))
+        && Signatures.verify(
+            copy.getPublicKey(), PURPOSE, statement(locator, digest), copy.getSignature());
+  }
+
+  /** Whether this is a name from before copies were signed, whose copy cannot be checked alone. */
+  static boolean isUnsigned(String locator) {
+    return AnswerCodec.isLocator(locator) && !locator.startsWith(SIGNED_MARK, Keepers.SHELF_DIGITS);
+  }
+
+  /** Whether the copy is authentic, or of the kind that has no signature. */
+  static boolean isPlausible(Copy copy, ByteString digest) {
+    return isUnsigned(copy.getLocator())
+        ? copy.getPublicKey().isEmpty() && copy.getSignature().isEmpty()
+        : isAuthentic(copy, digest);
+  }
+
+  static ByteString digest(Copy copy) {
+    return ByteString.copyFrom(
+        Hashing.sha256().hashBytes(copy.getCiphertext().asReadOnlyByteBuffer()).asBytes());
+  }
+
+  /** What every signature about a copy covers. */
+  static ByteString statement(String locator, ByteString digest) {
+    return ByteString.copyFromUtf8(locator + " ").concat(digest);
+  }
+
+  private static String locator(String onSameShelf, ByteString publicKey) {
+    String prefix = onSameShelf.substring(0, Keepers.SHELF_DIGITS) + SIGNED_MARK;
+    String hash = Hashing.sha256().hashBytes(publicKey.toByteArray()).toString();
+    return prefix + hash.substring(prefix.length(), onSameShelf.length());
+  }
+
+  private static SigningKey keyOf(String id) {
+    return SigningKey.fromSeed(id, PURPOSE);
+  }
+}

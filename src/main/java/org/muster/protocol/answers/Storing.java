@@ -1,0 +1,178 @@
+package org.muster.protocol.answers;
+
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.muster.core.roster.Member;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Scope;
+import org.muster.protocol.answers.wire.Copy;
+import org.muster.protocol.answers.wire.Kept;
+import org.muster.protocol.answers.wire.StorageReceipt;
+import org.muster.protocol.overlay.Cells;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.overlay.ReplyListener;
+import org.muster.protocol.overlay.Succession;
+
+/**
+ * The asking peer's part in storing its answer. The answer is safe once this peer has verified
+ * enough replicas' receipts, and no other peer's word counts.
+ *
+ * <p>The replicas can be anywhere in the pact, where this peer has no links. So it sends one copy
+ * to a <em>coordinator</em>: the owner of its own track in the replicas' cell, which has links to
+ * it and to them. A coordinator that is slow, or that returns too few valid receipts, is followed
+ * by another. The last coordinator is this peer itself, which dials the replicas.
+ */
+final class Storing implements Cancellable {
+  private static final int MOST_REMOTE_COORDINATORS = 2;
+
+  /** A coordinator gets this long, and the time that the copy would take on a thin link. */
+  private static final long HEDGE_MILLIS = 1_000;
+
+  private static final long BYTES_PER_MILLISECOND = 1_000;
+
+  private final Overlay overlay;
+  private final Keepers keepers;
+  private final StorageSignatures signatures;
+  private final Copy copy;
+  private final ByteString digest;
+  private final long order;
+  private final Consumer<Boolean> done;
+  private final int shelf;
+  private final Succession coordinators;
+  private final Set<String> confirmed = new HashSet<>();
+  private final Scope scope = new Scope();
+  private int remoteLeft;
+
+  /**
+   * @param done told false if too many replicas have declined
+   */
+  Storing(
+      Keepers keepers,
+      StorageSignatures signatures,
+      Copy copy,
+      ByteString digest,
+      long order,
+      Consumer<Boolean> done) {
+    this.overlay = signatures.overlay();
+    this.keepers = keepers;
+    this.signatures = signatures;
+    this.copy = copy;
+    this.digest = digest;
+    this.order = order;
+    this.done = done;
+    this.shelf = Keepers.shelfOf(copy.getLocator());
+    Cells cells = Cells.of(overlay.roster());
+    List<String> replicas = keepers.nearest(shelf, Keepers.COPIES);
+    int cell = replicas.isEmpty() ? 0 : cells.cellOf(replicas.getFirst());
+    this.coordinators = new Succession(overlay, cells.bits(), ownTrack(cells), cell);
+    this.remoteLeft = canCoordinate(replicas) ? 0 : MOST_REMOTE_COORDINATORS;
+  }
+
+  void start() {
+    Optional<String> remote = remoteLeft-- > 0 ? coordinators.next(_ -> false) : Optional.empty();
+    String coordinator = remote.orElse(overlay.self());
+    var request = signatures.request(copy, digest, coordinator, order);
+    if (coordinator.equals(overlay.self())) {
+      Placing placing =
+          new Placing(
+              keepers,
+              signatures,
+              request,
+              digest,
+              receipts -> {
+                receipts.forEach(receipt -> confirmed.add(receipt.getSite()));
+                finish();
+              });
+      scope.add(placing);
+      placing.start();
+    } else {
+      Remote listener = new Remote();
+      long patience = HEDGE_MILLIS + copy.getSerializedSize() / BYTES_PER_MILLISECOND;
+      scope.add(overlay.loop().schedule(patience, listener::silent));
+      scope.add(
+          overlay.calls().call(coordinator, AnswerProcedures.PLACE, request, order, listener));
+    }
+  }
+
+  @Override
+  public void cancel() {
+    scope.cancel();
+  }
+
+  /** A peer that owns no track always uses the same one, so that its links are used again. */
+  private long ownTrack(Cells cells) {
+    int home = cells.cellOf(overlay.self());
+    return IntStream.range(0, cells.tracks())
+        .filter(
+            track ->
+                cells
+                    .owner(track, home, _ -> true)
+                    .filter(owner -> owner.site().equals(overlay.self()))
+                    .isPresent())
+        .findFirst()
+        .orElse((int) Member.idOf(overlay.self()));
+  }
+
+  /** Whether this peer has the links, and the bandwidth, to send every replica its copy. */
+  private boolean canCoordinate(List<String> replicas) {
+    var liveness = overlay.liveness();
+    return overlay.roster().find(overlay.self()).filter(Cells::isFast).isPresent()
+        && replicas.stream()
+            .allMatch(
+                site ->
+                    site.equals(overlay.self())
+                        || liveness.isLinked(site)
+                        || liveness.suspects(site));
+  }
+
+  private boolean isSafe() {
+    return confirmed.size() >= keepers.safeCopies();
+  }
+
+  private void finish() {
+    if (!scope.isCancelled()) {
+      scope.cancel();
+      done.accept(isSafe());
+    }
+  }
+
+  /** The call stays open after the next coordinator has been called, since either may succeed. */
+  private final class Remote implements ReplyListener<Kept> {
+    private boolean followed;
+
+    @Override
+    public void replied(Kept reply) {
+      // A coordinator could otherwise collect receipts from its accomplices all over the pact.
+      Set<String> rightful = new HashSet<>(keepers.nearest(shelf, Keepers.RIGHTFUL_RANKS));
+      for (StorageReceipt receipt : reply.getReceiptsList()) {
+        if (rightful.remove(receipt.getSite())
+            && signatures.isValid(receipt, copy.getLocator(), digest)) {
+          confirmed.add(receipt.getSite());
+        }
+      }
+      if (isSafe()) {
+        finish();
+      } else {
+        silent();
+      }
+    }
+
+    @Override
+    public void overdue() {
+      silent();
+    }
+
+    @Override
+    public void silent() {
+      if (!followed) {
+        followed = true;
+        start();
+      }
+    }
+  }
+}

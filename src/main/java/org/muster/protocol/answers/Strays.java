@@ -1,0 +1,145 @@
+package org.muster.protocol.answers;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.muster.protocol.answers.wire.ConfirmRequest;
+import org.muster.protocol.answers.wire.Kept;
+import org.muster.protocol.answers.wire.ListRequest;
+import org.muster.protocol.answers.wire.StorageReceipt;
+import org.muster.protocol.overlay.Overlay;
+
+/**
+ * Deletes the copies that this peer holds without being one of their replicas. It gets them as a
+ * stand-in, or is left with them when the pact grows.
+ *
+ * <p>A copy is deleted only when {@link #RECEIPTS_TO_DELETE} members that rank before this peer
+ * have each read it from their disks and signed a receipt for the same bytes. A peer relies only on
+ * those before it, so two peers never both delete a copy on each other's word.
+ */
+final class Strays {
+  /** Two more than are promised, so that the promise outlasts two members that lie. */
+  private static final int RECEIPTS_TO_DELETE = Keepers.SAFE_COPIES + 2;
+
+  private static final long SHORTEST_GAP_MILLIS = 20_000;
+  private static final long LONGEST_GAP_MILLIS = 1_800_000;
+
+  private final Overlay overlay;
+  private final Keepers keepers;
+  private final Shelves shelves;
+  private final StorageSignatures signatures;
+  private long gapMillis = SHORTEST_GAP_MILLIS;
+  private boolean hasAsked;
+  private boolean hasDeleted;
+
+  Strays(Keepers keepers, Shelves shelves, StorageSignatures signatures) {
+    this.overlay = signatures.overlay();
+    this.keepers = keepers;
+    this.shelves = shelves;
+    this.signatures = signatures;
+  }
+
+  /** Sweeps the shelves again and again, and less often while asking about them is in vain. */
+  void start() {
+    boolean wasInVain = hasAsked && !hasDeleted;
+    gapMillis = wasInVain ? Math.min(2 * gapMillis, LONGEST_GAP_MILLIS) : SHORTEST_GAP_MILLIS;
+    hasAsked = false;
+    hasDeleted = false;
+    overlay.loop().schedule(gapMillis, () -> sweepFrom(0));
+  }
+
+  private void sweepFrom(int first) {
+    for (int shelf : shelves.digests().tailMap(first).keySet()) {
+      if (!keepers.nearest(shelf, Keepers.COPIES).contains(overlay.self())) {
+        sweep(shelf, "");
+        return;
+      }
+    }
+    start();
+  }
+
+  private void sweep(int shelf, String after) {
+    List<String> before =
+        keepers.nearest(shelf, Keepers.RIGHTFUL_RANKS).stream()
+            .takeWhile(site -> !site.equals(overlay.self()))
+            .filter(site -> !overlay.liveness().suspects(site))
+            .toList();
+    if (before.size() < RECEIPTS_TO_DELETE) {
+      overlay.loop().execute(() -> sweepFrom(shelf + 1));
+      return;
+    }
+    hasAsked = true;
+    shelves.list(
+        ListRequest.newBuilder().addShelves(shelf).setAfter(after).build(),
+        Replica.MOST_CONFIRMED,
+        page ->
+            shelves.digestsOf(
+                page.getLocatorsList(),
+                digests -> new Batch(shelf, page.getResumeAfter(), digests).ask(before)));
+  }
+
+  /** Some copies of one shelf, and the receipts that have come for them. */
+  private final class Batch {
+    private final int shelf;
+    private final String resumeAfter;
+    private final Map<String, ByteString> digests;
+    private final Multiset<String> receipts = HashMultiset.create();
+    private int awaited;
+
+    Batch(int shelf, String resumeAfter, Map<String, ByteString> digests) {
+      this.shelf = shelf;
+      this.resumeAfter = resumeAfter;
+      this.digests = digests;
+    }
+
+    private void ask(List<String> sites) {
+      var request = ConfirmRequest.newBuilder().addAllLocators(digests.keySet()).build();
+      awaited = sites.size();
+      for (String site : sites) {
+        new BackgroundCalls(overlay)
+            .call(
+                site,
+                AnswerProcedures.CONFIRM,
+                request,
+                reply -> heard(site, reply.orElse(Kept.getDefaultInstance())));
+      }
+    }
+
+    private void heard(String site, Kept reply) {
+      if (awaited == 0) {
+        return;
+      }
+      Set<String> unconfirmed = new HashSet<>(digests.keySet());
+      for (StorageReceipt receipt : reply.getReceiptsList()) {
+        String locator = receipt.getLocator();
+        if (receipt.getSite().equals(site)
+            && unconfirmed.remove(locator)
+            && signatures.isValid(
+                receipt, locator, digests.getOrDefault(locator, ByteString.EMPTY))) {
+          receipts.add(locator);
+        }
+      }
+      List<String> confirmed =
+          digests.keySet().stream()
+              .filter(locator -> receipts.count(locator) >= RECEIPTS_TO_DELETE)
+              .toList();
+      awaited = confirmed.size() == digests.size() ? 0 : awaited - 1;
+      if (awaited == 0) {
+        shelves.delete(confirmed, this::goOn);
+      }
+    }
+
+    private void goOn(int deleted) {
+      hasDeleted |= deleted > 0;
+      if (deleted == 0 || resumeAfter.isEmpty()) {
+        sweepFrom(shelf + 1);
+      } else {
+        sweep(shelf, resumeAfter);
+      }
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package org.muster.protocol.answers;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.muster.core.identity.Notary;
+import org.muster.core.roster.Member;
+import org.muster.protocol.answers.wire.Copy;
+import org.muster.protocol.answers.wire.KeepRequest;
+import org.muster.protocol.answers.wire.Kept;
+import org.muster.protocol.answers.wire.Listing;
+import org.muster.protocol.answers.wire.Offer;
+import org.muster.protocol.answers.wire.StorageReceipt;
+import org.muster.protocol.overlay.Calls;
+import org.muster.protocol.overlay.Overlay;
+
+/**
+ * A member that stores nothing. It signs for every copy, in its own name and in every other
+ * member's, and it offers junk. It runs in the simulator and against real peers alike.
+ */
+public final class HostileReplica {
+  private final Overlay overlay;
+  private final Notary notary;
+  private final Map<String, Copy> offered = new ConcurrentHashMap<>();
+  private final Map<String, ByteString> knownDigests = new ConcurrentHashMap<>();
+  private final List<String> served = new CopyOnWriteArrayList<>();
+  private Function<String, Notary> notaryOf;
+  private int placeCalls;
+
+  public HostileReplica(Overlay overlay, Notary notary) {
+    this.overlay = overlay;
+    this.notary = notary;
+    this.notaryOf = _ -> notary;
+    Calls calls = overlay.calls();
+    calls.serve(
+        AnswerProcedures.PLACE,
+        (request, responder) -> {
+          placeCalls++;
+          responder.reply(receiptsFor(request.getCopy()));
+        });
+    calls.serve(
+        AnswerProcedures.KEEP,
+        (request, responder) -> responder.reply(receiptsFor(request.getCopy())));
+    calls.serve(
+        AnswerProcedures.CONFIRM,
+        (request, responder) -> {
+          String locator = request.getLocators(0);
+          responder.reply(
+              receiptsFor(locator, knownDigests.getOrDefault(locator, ByteString.EMPTY)));
+        });
+    calls.serve(AnswerProcedures.ASK_FOR_OFFER, (_, responder) -> responder.reply(offer()));
+    calls.serve(
+        AnswerProcedures.LIST,
+        (_, responder) ->
+            responder.reply(
+                Listing.newBuilder()
+                    .addAllLocators(offered.keySet().stream().sorted().toList())
+                    .build()));
+    calls.serve(
+        AnswerProcedures.GET,
+        (request, responder) -> {
+          served.add(request.getLocator());
+          responder.reply(offered.getOrDefault(request.getLocator(), Copy.getDefaultInstance()));
+        });
+  }
+
+  /** A copy that is properly signed, under an ID that this member has made up. */
+  public static Copy madeUp(int number) {
+    return Copies.of(AnswerCodec.pack(ByteString.copyFromUtf8("{}"), 0, number));
+  }
+
+  /** Other bytes under a locator whose ID this member does not know. */
+  public static Copy forged(String locator) {
+    return madeUp(0).toBuilder().setLocator(locator).build();
+  }
+
+  /** Asks the victim to store the copy in that site's name, and says whether it gave a receipt. */
+  public CompletableFuture<Boolean> keep(String victim, Copy copy, String askingSite) {
+    KeepRequest request =
+        new StorageSignatures(overlay, notary)
+            .request(copy, Copies.digest(copy), overlay.self(), 0).toBuilder()
+                .setAskingSite(askingSite)
+                .build();
+    CompletableFuture<Boolean> stored = new CompletableFuture<>();
+    overlay
+        .loop()
+        .execute(
+            () ->
+                overlay
+                    .calls()
+                    .call(
+                        victim,
+                        AnswerProcedures.KEEP,
+                        request,
+                        0,
+                        reply -> stored.complete(reply.getReceiptsCount() > 0)));
+    return stored;
+  }
+
+  /** Tells the victim that this member holds these copies, as repair does. */
+  public void offer(String victim, List<Copy> copies) {
+    copies.forEach(copy -> offered.put(copy.getLocator(), copy));
+    overlay.loop().execute(() -> overlay.calls().notice(victim, AnswerProcedures.OFFER, offer()));
+  }
+
+  /** The locators that others have fetched from this member. */
+  public List<String> served() {
+    return List.copyOf(served);
+  }
+
+  int placeCalls() {
+    return placeCalls;
+  }
+
+  /** Gives this member the keys of its accomplices. */
+  void signWith(Function<String, Notary> notaries) {
+    notaryOf = notaries;
+  }
+
+  void claimToHold(Copy copy) {
+    knownDigests.put(copy.getLocator(), Copies.digest(copy));
+  }
+
+  private Offer offer() {
+    Offer.Builder offer = Offer.newBuilder();
+    offered
+        .keySet()
+        .forEach(locator -> offer.putDigestByShelf(Keepers.shelfOf(locator), offered.size()));
+    return offer.build();
+  }
+
+  private Kept receiptsFor(Copy copy) {
+    return receiptsFor(copy.getLocator(), Copies.digest(copy));
+  }
+
+  /** Its own receipt many times over, and then one in each member's name. */
+  private Kept receiptsFor(String locator, ByteString digest) {
+    StorageReceipt own = new StorageSignatures(overlay, notary).receipt(locator, digest);
+    List<StorageReceipt> receipts = new ArrayList<>(Collections.nCopies(Keepers.COPIES, own));
+    for (Member member : overlay.roster().members()) {
+      receipts.add(
+          new StorageSignatures(overlay, notaryOf.apply(member.site()))
+              .receipt(locator, digest).toBuilder().setSite(member.site()).build());
+    }
+    return Kept.newBuilder().addAllReceipts(receipts).build();
+  }
+}
