@@ -139,6 +139,6 @@ final class ReplicaPact {
   private Overlay newOverlay(String site) {
     Host host = host(site);
     host.restart();
-    return new Overlay(site, host.loop(), host.transport(), () -> roster);
+    return new Overlay(site, host.loop(), host.transport(), () -> roster, notary(site));
   }
 }
