@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.muster.core.identity.Notary;
+import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
@@ -142,8 +143,12 @@ class RoundsTest {
       if (calls.isEmpty()) {
         appointed.add(this);
         query =
-            new QuerySignatures(overlay, notary)
-                .open(request.getQuery(), responder, CollectReply.getDefaultInstance())
+            new QuerySignatures(overlay, notary, PlanVersion.CURRENT)
+                .open(
+                    request.getQuery(),
+                    responder,
+                    CollectReply.getDefaultInstance(),
+                    CollectReply.getDefaultInstance())
                 .orElseThrow();
       }
       calls.add(responder);
