@@ -10,4 +10,9 @@ interface Ed25519Library {
 
   /** The key is in X.509 encoding, and it and the signature have the right lengths. */
   boolean verify(ByteString publicKey, byte[] message, byte[] signature);
+
+  /** As {@link #verify}, but keeps nothing about the key in memory. */
+  default boolean verifyOnce(ByteString publicKey, byte[] message, byte[] signature) {
+    return verify(publicKey, message, signature);
+  }
 }

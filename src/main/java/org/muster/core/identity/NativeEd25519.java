@@ -27,8 +27,7 @@ final class NativeEd25519 implements Ed25519Library {
               new CacheLoader<>() {
                 @Override
                 public PublicKey load(ByteString encoded) throws GeneralSecurityException {
-                  return KeyFactory.getInstance(ALGORITHM)
-                      .generatePublic(new X509EncodedKeySpec(encoded.toByteArray()));
+                  return parse(encoded);
                 }
               });
 
@@ -62,12 +61,31 @@ final class NativeEd25519 implements Ed25519Library {
   @Override
   public boolean verify(ByteString publicKey, byte[] message, byte[] signature) {
     try {
-      Signature verifier = Signature.getInstance(ALGORITHM, provider);
-      verifier.initVerify(parsedKeys.get(publicKey));
-      verifier.update(message);
-      return verifier.verify(signature);
+      return verify(parsedKeys.get(publicKey), message, signature);
     } catch (GeneralSecurityException | ExecutionException malformed) {
       return false;
     }
+  }
+
+  private boolean verify(PublicKey key, byte[] message, byte[] signature)
+      throws GeneralSecurityException {
+    Signature verifier = Signature.getInstance(ALGORITHM, provider);
+    verifier.initVerify(key);
+    verifier.update(message);
+    return verifier.verify(signature);
+  }
+
+  @Override
+  public boolean verifyOnce(ByteString publicKey, byte[] message, byte[] signature) {
+    try {
+      return verify(parse(publicKey), message, signature);
+    } catch (GeneralSecurityException malformed) {
+      return false;
+    }
+  }
+
+  private static PublicKey parse(ByteString encoded) throws GeneralSecurityException {
+    return KeyFactory.getInstance(ALGORITHM)
+        .generatePublic(new X509EncodedKeySpec(encoded.toByteArray()));
   }
 }

@@ -52,6 +52,14 @@ public final class Signatures {
         && LIBRARY.get().verify(publicKey, message(purpose, content), signature.toByteArray());
   }
 
+  /** As {@link #verify}, for a key that signs only once and so must not displace cached ones. */
+  public static boolean verifyOnce(
+      ByteString publicKey, String purpose, ByteString content, ByteString signature) {
+    return isPublicKey(publicKey)
+        && signature.size() == SIGNATURE_BYTES
+        && LIBRARY.get().verifyOnce(publicKey, message(purpose, content), signature.toByteArray());
+  }
+
   public static boolean isPublicKey(ByteString encoded) {
     return encoded.size() == KEY_BYTES && encoded.startsWith(KEY_PREFIX);
   }

@@ -51,7 +51,7 @@ public final class Copies {
     String locator = copy.getLocator();
     return AnswerCodec.isLocator(locator)
         && locator.equals(locator(locator, copy.getPublicKey()))
-        && Signatures.verify(
+        && Signatures.verifyOnce(
             copy.getPublicKey(), PURPOSE, statement(locator, digest), copy.getSignature());
   }
 

@@ -127,7 +127,7 @@ final class Shelves {
     int firstShelf = AnswerCodec.isLocator(after) ? Keepers.shelfOf(after) : 0;
     List<Integer> filled =
         request.getShelvesList().stream()
-            .filter(digests().tailMap(firstShelf)::containsKey)
+            .filter(digests().tailMap(firstShelf, true)::containsKey)
             .distinct()
             .sorted()
             .toList();

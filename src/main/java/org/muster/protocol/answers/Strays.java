@@ -53,7 +53,7 @@ final class Strays {
   }
 
   private void sweepFrom(int first) {
-    for (int shelf : shelves.digests().tailMap(first).keySet()) {
+    for (int shelf : shelves.digests().tailMap(first, true).keySet()) {
       if (!keepers.nearest(shelf, Keepers.COPIES).contains(overlay.self())) {
         sweep(shelf, "");
         return;

@@ -27,6 +27,8 @@ class SignaturesTest {
     assertThat(notary.verify(key.publicKey(), "seal", CONTENT, signature)).isFalse();
     assertThat(notary.verify(key.publicKey(), "query", CONTENT.substring(1), signature)).isFalse();
     assertThat(notary.verify(otherKey, "query", CONTENT, signature)).isFalse();
+    assertThat(Signatures.verifyOnce(key.publicKey(), "query", CONTENT, signature)).isTrue();
+    assertThat(Signatures.verifyOnce(otherKey, "query", CONTENT, signature)).isFalse();
   }
 
   @Test
@@ -39,6 +41,8 @@ class SignaturesTest {
       random.nextBytes(signature);
       ByteString publicKey = Signatures.encodePublicKey(point);
       assertThat(Signatures.verify(publicKey, "query", CONTENT, ByteString.copyFrom(signature)))
+          .isFalse();
+      assertThat(Signatures.verifyOnce(publicKey, "query", CONTENT, ByteString.copyFrom(signature)))
           .isFalse();
     }
   }
