@@ -86,6 +86,11 @@ public final class Pact {
     return cells.cellOf(one) == cells.cellOf(other);
   }
 
+  /** Whether the founder's link is fast enough for it to be chosen as an aggregator. */
+  public boolean isFast(String site) {
+    return keys.roster().find(site).filter(Cells::isFast).isPresent();
+  }
+
   public Site anySite(RandomGenerator random) {
     return sites.get(random.nextInt(sites.size()));
   }

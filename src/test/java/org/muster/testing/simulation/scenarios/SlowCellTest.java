@@ -36,7 +36,10 @@ class SlowCellTest {
   private void askBesideAStall() {
     Site asker = trial.anyServing();
     Site stalled = trial.anyServing();
-    while (trial.pact.areCellMates(asker.name(), stalled.name())) {
+    // A stalled aggregator is replaced, and then its cell waits for nobody. LostCustodianTest has
+    // that.
+    while (trial.pact.areCellMates(asker.name(), stalled.name())
+        || trial.pact.isFast(stalled.name())) {
       stalled = trial.anyServing();
     }
     Set<String> reducers = new LinkedHashSet<>();
