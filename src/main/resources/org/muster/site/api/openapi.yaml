@@ -102,7 +102,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [site, ready, members, links, clock_ahead_ms, disk_free_bytes, problems]
+                required: [site, ready, members, links, clock_ahead_ms, disk_free_bytes, answers, problems]
                 properties:
                   site: {type: string}
                   ready: {type: boolean}
@@ -111,6 +111,16 @@ paths:
                   clock_ahead_ms: {type: integer}
                   disk_free_bytes: {type: integer}
                   newest_record_age_ms: {type: integer}
+                  answers:
+                    type: object
+                    description: The copies of answers on this disk, and this site's daily quota.
+                    required: [copies, bytes, room_bytes, quota_used_bytes, quota_bytes]
+                    properties:
+                      copies: {type: integer}
+                      bytes: {type: integer}
+                      room_bytes: {type: integer}
+                      quota_used_bytes: {type: integer}
+                      quota_bytes: {type: integer}
                   problems:
                     type: array
                     items:

@@ -1,7 +1,10 @@
 package org.muster.testing.simulation.scenarios;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -41,9 +44,16 @@ final class Growth {
     load.openLoop(1, Attack.WARM_UP_MILLIS);
     Tally tally = new Tally(trial);
     WaitBreakdown steps = new WaitBreakdown(trial);
+    SetMultimap<String, String> receiversBySender = HashMultimap.create();
+    Cancellable watching =
+        trial.world.network().observe((from, to, _) -> receiversBySender.put(from, to));
     load.openLoop(Attack.QUERIES_PER_SECOND, run.millis(120));
     tally.close();
+    watching.cancel();
     tally.report("steady");
+    var links =
+        receiversBySender.asMap().values().stream().mapToInt(Collection::size).summaryStatistics();
+    trial.note("  links that a peer used: mean %.1f, most %d", links.getAverage(), links.getMax());
     steps.report();
     churning.cancel();
     return trial.healAndFinish();
