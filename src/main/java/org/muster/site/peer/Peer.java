@@ -25,6 +25,7 @@ import org.muster.data.engine.SiteProfile;
 import org.muster.data.store.SiteStore;
 import org.muster.data.store.StoreHistory;
 import org.muster.protocol.ProtocolStack;
+import org.muster.protocol.answers.AnswerLimits;
 import org.muster.protocol.dataflow.seams.Engine;
 import org.muster.site.access.Callers;
 import org.muster.site.access.ClientTls;
@@ -35,12 +36,14 @@ import org.muster.site.api.Routes;
 import org.muster.site.api.SiteCalls;
 import org.muster.site.api.SourceCalls;
 import org.muster.site.api.TableCalls;
+import org.muster.site.configuration.LogRetention;
 import org.muster.site.configuration.SiteConfiguration;
 import org.muster.site.health.Checkup;
 import org.muster.site.health.HealthCalls;
 import org.muster.site.http.HttpServer;
 import org.muster.site.policy.Bookkeeper;
 import org.muster.site.policy.GuardedEngine;
+import org.muster.site.policy.Resource;
 import org.muster.site.postgres.PostgresServer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,7 +80,8 @@ final class Peer implements Closeable {
       NettyTransport transport = listenToPeers(identity);
       ProtocolStack stack = protocol(identity, transport, books);
       stack.keepReceiptsWith(books::sealed);
-      questions = new PeerQuestions(loop, stack, commons);
+      questions =
+          new PeerQuestions(loop, stack, commons, books.policy().limits(Resource.DISCLOSED_ROWS));
       List<String> contacts =
           Objects.requireNonNullElse(configuration.links().contacts(), List.of());
       Checkup checkup =
@@ -126,16 +130,24 @@ final class Peer implements Closeable {
 
   private ProtocolStack protocol(SiteIdentity identity, NettyTransport transport, Bookkeeper books)
       throws IOException {
-    Engine guarded =
-        new GuardedEngine(loop, engine, engine::contribute, SiteRules.policy(configuration), books);
+    Engine guarded = new GuardedEngine(loop, engine, engine::contribute, books);
     ProtocolStack.Storage storage =
         new ProtocolStack.Storage(
             disk("roster"),
             new FannedDisk(configuration.stateDir().resolve("answers")),
             disk("recovery"),
-            new StoreHistory(store));
+            new StoreHistory(store),
+            answerLimits());
     return new ProtocolStack(
         loop, transport, identity.directory(), identity.notary(), guarded, storage);
+  }
+
+  private AnswerLimits answerLimits() {
+    AnswerLimits usual = AnswerLimits.forDisk(configuration.stateDir().toFile().getTotalSpace());
+    return Optional.ofNullable(configuration.retention())
+        .map(LogRetention::reserveGigabytes)
+        .map(gigabytes -> usual.withReserve(Math.round(gigabytes * 1e9)))
+        .orElse(usual);
   }
 
   private Disk disk(String name) throws IOException {

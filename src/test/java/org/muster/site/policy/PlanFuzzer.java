@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.muster.core.plan.Plan;
+import org.muster.core.query.Query;
 import org.muster.core.schema.IpNetwork;
 import org.muster.data.engine.LocalPact;
 import org.muster.data.engine.rows.QueryException;
@@ -43,11 +44,12 @@ public final class PlanFuzzer {
   public static void fuzzerTestOneInput(byte[] input) {
     try {
       Plan plan = Plan.parseFrom(bytesOf(input));
-      PlanTracer.outputs(plan, Policy.STANDARD);
+      PlanTracer.releasedColumns(plan, Policy.STANDARD);
+      new Disclosure(Query.newBuilder().setPlan(plan).build()).ofRunning();
       if (isSound(plan)) {
         SITE.get().run(plan, 1);
       }
-      PlanTracer.outputs(plan, STRICT);
+      PlanTracer.releasedColumns(plan, STRICT);
     } catch (InvalidProtocolBufferException | Declined | QueryException turnedAway) {
       // As it should be.
     }
