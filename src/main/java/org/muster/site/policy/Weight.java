@@ -58,7 +58,14 @@ record Weight(
   /** A count is as wide as the rows that a plan has time to produce for it. */
   static final double COUNT_BITS = 24;
 
-  private static final double SUM_BITS = 48;
+  /**
+   * Real totals are narrower, but the asker can put any sizes in its own logs, and have another
+   * site's addresses pick which of them are added up.
+   */
+  private static final double SUM_BITS = 64;
+
+  /** The same for durations, which are stored in 32 bits. */
+  private static final double SHORT_SUM_BITS = 48;
 
   /**
    * A value that a plan has built can hold addresses and times without their redundant bits, so
@@ -76,7 +83,8 @@ record Weight(
     return switch (name) {
       case "site" -> SITE;
       case "src_port" -> new Weight(16, 0, 0, 0, false, Detail.IDENTITY);
-      case "bytes", "packets", "duration_ms" -> new Weight(32, 0, SUM_BITS, 0, false, Detail.SIZE);
+      case "bytes", "packets" -> new Weight(32, 0, SUM_BITS, 0, false, Detail.SIZE);
+      case "duration_ms" -> new Weight(32, 0, SHORT_SUM_BITS, 0, false, Detail.SIZE);
       default ->
           switch (column.kind()) {
             case TIMESTAMP -> new Weight(IDENTIFIER, IDENTIFIER, 0, 0, false, Detail.TIME);

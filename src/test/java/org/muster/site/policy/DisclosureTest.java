@@ -36,7 +36,7 @@ class DisclosureTest {
       delimiter = '|',
       textBlock =
           """
-           50 | 1000 | SELECT src_ip, sum(bytes) FROM flows GROUP BY 1 ORDER BY 2 DESC LIMIT 100
+           50 | 1200 | SELECT src_ip, sum(bytes) FROM flows GROUP BY 1 ORDER BY 2 DESC LIMIT 100
           100 | 1100 | SELECT src_ip, dst_ip, count(*) FROM flows GROUP BY 1, 2 ORDER BY 3 LIMIT 100
           150 | 1200 | SELECT ts, src_ip, dst_ip FROM flows ORDER BY ts LIMIT 100
             0 |    3 | SELECT count(*) FROM flows WHERE src_ip <<= '203.0.113.0/24'
