@@ -32,7 +32,9 @@ class ShellIT {
     PactSite site = pact.site(0);
     String shell =
         "'%s' shell --url %s --token %s".formatted(Launcher.PATH, site.url(), site.token());
-    tmux("new-session", "-d", "-x", "120", "-y", "30", shell + "; echo left; " + shell);
+    // The JVM would report these variables on the screen.
+    String quiet = "unset JAVA_TOOL_OPTIONS JDK_JAVA_OPTIONS _JAVA_OPTIONS; ";
+    tmux("new-session", "-d", "-x", "120", "-y", "30", quiet + shell + "; echo left; " + shell);
     see("site-0000>");
   }
 

@@ -109,7 +109,7 @@ class StoreUnderFaultsTest {
                 Writer.class.getName(),
                 folder.toString(),
                 Integer.toString(rows))
-            .redirectErrorStream(true)
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     replies = writer.inputReader(UTF_8);
   }

@@ -43,12 +43,17 @@ public final class Launcher {
       if (!process.waitFor(5, TimeUnit.MINUTES)) {
         throw new AssertionError(command + " did not end: " + Files.readString(err));
       }
-      return new Result(process.exitValue(), Files.readString(out), Files.readString(err));
+      return new Result(process.exitValue(), withoutJvmNotices(out), withoutJvmNotices(err));
     } finally {
       process.destroy();
       Files.delete(out);
       Files.delete(err);
     }
+  }
+
+  /** Every JVM reports the options that it took from variables such as JAVA_TOOL_OPTIONS. */
+  private static String withoutJvmNotices(Path output) throws IOException {
+    return Files.readString(output).replaceAll("(?m)^(NOTE: )?Picked up \\w+_OPTIONS: .*\n", "");
   }
 
   /** The command lines of running processes that mention the text. */

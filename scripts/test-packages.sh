@@ -1,0 +1,39 @@
+# Sourced by ./test: installs the Debian packages whose programs the tests need and cannot find.
+
+# Each package, and one program of it: a command, or a pattern for its path.
+test_packages=(
+  chromium:chromium  # a real browser for the console
+  chromium-driver:chromedriver
+  curl:curl
+  iproute2:ss
+  maven:mvn
+  nfdump:nfdump  # the reference for NetFlow totals
+  nftables:nft   # cuts the network between peers
+  npm:npm        # for node-postgres
+  openssl:openssl
+  'postgresql:/usr/lib/postgresql/*/bin/initdb'  # the reference for SQL's meaning, and psql
+  procps:ps
+  softflowd:softflowd  # a real NetFlow exporter
+  tmux:tmux            # a real terminal for the shell
+)
+
+# Fails, and prints the command that would do it, where packages are missing and cannot be installed.
+install_test_packages() {
+  local entry missing=() sudo=()
+  for entry in "${test_packages[@]}"; do
+    command -v "${entry#*:}" >/dev/null || compgen -G "${entry#*:}" | grep -q '^/' || missing+=("${entry%%:*}")
+  done
+  [ ${#missing[@]} -gt 0 ] || return 0
+
+  [ "$(id -u)" = 0 ] || sudo=(sudo -n)
+  if command -v apt-get >/dev/null && "${sudo[@]}" env true 2>/dev/null; then
+    echo "Installing what the tests need: ${missing[*]}" >&2
+    # One unreachable package source fails the update, and may not matter.
+    "${sudo[@]}" apt-get update -qq || true
+    "${sudo[@]}" env DEBIAN_FRONTEND=noninteractive \
+      apt-get install -y -qq --no-install-recommends "${missing[@]}" && return 0
+  fi
+  echo "Some tests need programs that are missing here. On Debian, this installs them:" >&2
+  echo "  sudo apt-get update && sudo apt-get install --no-install-recommends ${missing[*]}" >&2
+  return 1
+}
