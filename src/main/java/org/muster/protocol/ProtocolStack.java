@@ -20,6 +20,7 @@ import org.muster.protocol.dataflow.Dataflow;
 import org.muster.protocol.dataflow.asking.Asking;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
 import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.membership.ContactAddresses;
 import org.muster.protocol.membership.Membership;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.recovery.OwnBatches;
@@ -69,21 +70,30 @@ public final class ProtocolStack {
   /**
    * Starts every part of the protocol.
    *
-   * @param contacts addresses to try when too few of the members that this peer knows reply
+   * @param contacts the addresses of members that this site trusts to know the pact
    */
   public void start(List<String> contacts) {
-    overlay.start();
-    membership.start(() -> contacts.forEach(transport::greet));
+    membership.start(new ContactAddresses(contacts, transport::greet));
     recovery.start();
     answers.start();
   }
 
   /** A recovering site is ready too: it serves others, and its operator must be able to ask it. */
   public boolean isReady() {
-    return membership.isReady()
-        && overlay.isSettled()
-        && recovery.standing() != Standing.CHECKING
-        && answers.isCaughtUp();
+    return readiness() == Readiness.READY;
+  }
+
+  public Readiness readiness() {
+    if (!membership.isBootstrapped()) {
+      return Readiness.AWAITING_CONTACTS;
+    } else if (!membership.isReady()) {
+      return Readiness.AWAITING_MAJORITY;
+    } else if (!overlay.isSettled()) {
+      return Readiness.AWAITING_NEIGHBOURS;
+    } else if (recovery.standing() == Standing.CHECKING) {
+      return Readiness.AWAITING_WITNESSES;
+    }
+    return answers.isCaughtUp() ? Readiness.READY : Readiness.AWAITING_ANSWERS;
   }
 
   /** To be asked once for each question, before it is planned. See {@link Dataflow#turnAway}. */

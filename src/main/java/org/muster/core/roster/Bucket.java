@@ -21,7 +21,7 @@ public final class Bucket {
   public static final int COUNT = 1 << BITS;
 
   private static final Comparator<Dossier> ORDER =
-      (one, other) -> compare(one, other.id, other.site);
+      (one, other) -> compare(one.id, one.site, other.id, other.site);
 
   private final Dossier[] dossiers;
   private final long digest;
@@ -52,6 +52,16 @@ public final class Bucket {
 
   static int indexOf(long id) {
     return (int) (id >>> (Long.SIZE - BITS));
+  }
+
+  /** The place, among a roster's buckets, of the one that would hold the site. */
+  public static int indexOf(String site) {
+    return indexOf(Member.idOf(site));
+  }
+
+  /** Compares two sites by their order in a roster: by ID, and then by name. */
+  public static int compare(String site, String other) {
+    return compare(Member.idOf(site), site, Member.idOf(other), other);
   }
 
   /** Stands for the records. Zero without any. */
@@ -87,6 +97,12 @@ public final class Bucket {
         members.add(dossier.member);
       }
     }
+  }
+
+  Stream<String> sitesAt(String address) {
+    return Arrays.stream(dossiers)
+        .filter(dossier -> dossier.isAt(address))
+        .map(dossier -> dossier.site);
   }
 
   List<Member> membersWithRecords() {
@@ -131,7 +147,7 @@ public final class Bucket {
     int high = dossiers.length - 1;
     while (low <= high) {
       int middle = (low + high) >>> 1;
-      int order = compare(dossiers[middle], id, site);
+      int order = compare(dossiers[middle].id, dossiers[middle].site, id, site);
       if (order == 0) {
         return middle;
       } else if (order < 0) {
@@ -143,8 +159,8 @@ public final class Bucket {
     return -low - 1;
   }
 
-  private static int compare(Dossier dossier, long id, String site) {
-    int order = Long.compareUnsigned(dossier.id, id);
-    return order != 0 ? order : dossier.site.compareTo(site);
+  private static int compare(long id, String site, long otherId, String other) {
+    int order = Long.compareUnsigned(id, otherId);
+    return order != 0 ? order : site.compareTo(other);
   }
 }

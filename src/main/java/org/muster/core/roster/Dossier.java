@@ -104,6 +104,14 @@ final class Dossier {
     return fingerprint != 0;
   }
 
+  /** Whether this is the site's address, or was when it departed. */
+  boolean isAt(String address) {
+    if (move != null) {
+      return move.statement().getMove().getAddress().equals(address);
+    }
+    return details != null && details.getAddress().equals(address);
+  }
+
   long generation() {
     return admission == null ? 0 : admission.rank();
   }

@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MapMaker;
 import com.google.common.collect.Multimaps;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +77,22 @@ public final class Roster {
   /** Whether the site is known to have resigned or been expelled. */
   public boolean hasDeparted(String site) {
     return dossier(site).filter(dossier -> dossier.member == null).isPresent();
+  }
+
+  /** The sites whose last known address this is, departed ones too. It looks at every site. */
+  public List<String> sitesAt(String address) {
+    return buckets.stream().flatMap(bucket -> bucket.sitesAt(address)).toList();
+  }
+
+  /** Whether a site that has departed had this address, and no member has it. */
+  public boolean isAbandoned(String address) {
+    List<String> sites = sitesAt(address);
+    return !sites.isEmpty() && sites.stream().allMatch(this::hasDeparted);
+  }
+
+  /** The key that a site has, or had when it departed. */
+  public Optional<ByteString> lastKeyOf(String site) {
+    return dossier(site).map(dossier -> dossier.details).map(SiteDetails::getPublicKey);
   }
 
   /** A few hundred bytes that stand for the members' names. Cheap: computed once. */

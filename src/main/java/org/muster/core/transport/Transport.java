@@ -1,5 +1,6 @@
 package org.muster.core.transport;
 
+import java.util.function.Consumer;
 import org.muster.core.runtime.Cancellable;
 
 /**
@@ -33,8 +34,10 @@ public interface Transport {
    * Links up with whichever member listens at this host and port, which is then {@link
    * Receiver#heard}. The two ends exchange their own roster records, so this is how a site joins. A
    * failure is not reported.
+   *
+   * @param answered is given the name that the other end has proved
    */
-  default void greet(String address) {}
+  default void greet(String address, Consumer<String> answered) {}
 
   /**
    * Closes the link or gives up dialling, and drops what is queued. The next send dials anew,

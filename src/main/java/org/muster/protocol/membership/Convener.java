@@ -97,11 +97,11 @@ final class Convener {
 
   private Tally sampleOwnCell(Cells cells) {
     List<Member> mates = cells.members(cells.cellOf(summoning.ownId()));
-    int linked =
-        (int) mates.stream().map(Member::site).filter(overlay.liveness()::isLinked).count();
+    int reachable =
+        (int) mates.stream().map(Member::site).filter(overlay.liveness()::isReachable).count();
     return Tally.newBuilder()
-        .setAnswered(linked)
-        .setSilent(mates.size() - linked)
+        .setAnswered(reachable)
+        .setSilent(mates.size() - reachable)
         .setDigest(gossip.digest())
         .build();
   }

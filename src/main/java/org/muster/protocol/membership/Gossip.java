@@ -2,17 +2,15 @@ package org.muster.protocol.membership;
 
 import com.google.common.collect.EvictingQueue;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.muster.core.roster.Bucket;
 import org.muster.core.roster.Directory;
 import org.muster.core.roster.InvalidRecordException;
-import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteRecords;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
@@ -22,8 +20,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes two peers' rosters equal. They compare one digest, then a digest for each bucket, then a
- * fingerprint for each site in the buckets that differ, and send only the records that are news.
+ * Copies what another peer's roster has and this one's lacks. The two compare one digest, then a
+ * digest for each bucket. This peer then pulls the news from the buckets that differ, in {@link
+ * RosterPages pages}.
  */
 final class Gossip {
   private static final Logger LOG = LoggerFactory.getLogger(Gossip.class);
@@ -33,11 +32,11 @@ final class Gossip {
   private static final Procedure<RosterDigest, RosterDigest> HINT =
       new Procedure<>(
           "roster.hint", RosterDigest.parser(), RosterDigest.parser(), Vigilance.PATIENT);
-  private static final Procedure<BucketDigests, Difference> COMPARE =
+  private static final Procedure<BucketDigests, DifferingBuckets> COMPARE =
       new Procedure<>(
-          "roster.compare", BucketDigests.parser(), Difference.parser(), Vigilance.NORMAL);
-  private static final Procedure<Difference, Difference> SWAP =
-      new Procedure<>("roster.swap", Difference.parser(), Difference.parser(), Vigilance.NORMAL);
+          "roster.compare", BucketDigests.parser(), DifferingBuckets.parser(), Vigilance.NORMAL);
+  private static final Procedure<PageRequest, RosterPage> PAGE =
+      new Procedure<>("roster.page", PageRequest.parser(), RosterPage.parser(), Vigilance.NORMAL);
 
   private record Source(String site, Consumer<Boolean> done) {}
 
@@ -53,9 +52,9 @@ final class Gossip {
   Gossip(Overlay overlay, Directory directory) {
     this.overlay = overlay;
     this.directory = directory;
-    overlay.calls().serve(HINT, (hint, responder) -> hinted(responder.caller(), hint.getDigest()));
+    overlay.calls().serve(HINT, (hint, responder) -> answerHint(responder.caller(), hint));
     overlay.calls().serve(COMPARE, this::compare);
-    overlay.calls().serve(SWAP, this::swap);
+    overlay.calls().serve(PAGE, this::servePage);
   }
 
   /** Now and then tells a neighbour this peer's digest. When the two agree, that is all. */
@@ -116,11 +115,31 @@ final class Gossip {
   }
 
   private void hintToNeighbour() {
-    RosterDigest hint = RosterDigest.newBuilder().setDigest(digest()).build();
+    overlay.liveness().anyLinkedNeighbour().ifPresent(site -> hintTo(site, false));
+  }
+
+  private void hintTo(String site, boolean inReturn) {
     overlay
-        .liveness()
-        .anyLinkedNeighbour()
-        .ifPresent(site -> overlay.calls().notice(site, HINT, hint));
+        .calls()
+        .notice(
+            site,
+            HINT,
+            RosterDigest.newBuilder().setDigest(digest()).setInReturn(inReturn).build());
+  }
+
+  /** A sender that lacks something gets a hint in return. */
+  private void answerHint(String site, RosterDigest hint) {
+    if (sources.containsKey(hint.getDigest())) {
+      return;
+    }
+    absorb(
+        site,
+        hint.getDigest(),
+        absorbed -> {
+          if (absorbed && !hint.getInReturn() && hint.getDigest() != directory.get().digest()) {
+            hintTo(site, true);
+          }
+        });
   }
 
   private void fetch(long digest, Queue<Source> queue) {
@@ -129,7 +148,7 @@ final class Gossip {
       queue.forEach(source -> source.done().accept(true));
       return;
     }
-    reconcile(
+    pull(
         queue.element().site(),
         digest,
         worked -> {
@@ -146,85 +165,83 @@ final class Gossip {
         });
   }
 
-  private void reconcile(String site, long wanted, Consumer<Boolean> done) {
+  /** Copies what the site knows, and says whether that included the wanted roster throughout. */
+  private void pull(String site, long wanted, Consumer<Boolean> done) {
     BucketDigests.Builder digests = BucketDigests.newBuilder().setWanted(wanted);
     directory.get().buckets().forEach(bucket -> digests.addDigests(bucket.digest()));
-    Runnable failed = () -> done.accept(false);
     Attempt.call(
         overlay,
         site,
         COMPARE,
         digests.build(),
-        theirs -> {
-          Difference.Builder mine =
-              Difference.newBuilder().setWanted(wanted).addAllRecords(recordsBeyond(theirs));
-          validHoldings(theirs).forEach(holding -> mine.addHoldings(holding(holding.getBucket())));
-          Attempt.call(
-              overlay,
-              site,
-              SWAP,
-              mine.build(),
-              news -> {
-                boolean whole = theirs.getKnowsWanted() && news.getKnowsWanted();
-                learn(site, news.getRecordsList(), genuine -> done.accept(genuine && whole));
-              },
-              failed);
+        differing -> {
+          List<Integer> buckets =
+              IntStream.range(0, Bucket.COUNT)
+                  .filter(differing.getBucketsList()::contains)
+                  .boxed()
+                  .toList();
+          pullPages(
+              site, wanted, buckets, "", whole -> done.accept(whole && differing.getKnowsWanted()));
         },
-        failed);
+        () -> done.accept(false));
   }
 
-  private void compare(BucketDigests theirs, Responder<Difference> responder) {
+  private void pullPages(
+      String site, long wanted, List<Integer> buckets, String afterSite, Consumer<Boolean> done) {
+    if (buckets.isEmpty()) {
+      done.accept(true);
+      return;
+    }
+    PageRequest request = RosterPages.request(directory.get(), buckets, afterSite, wanted);
+    Attempt.call(
+        overlay,
+        site,
+        PAGE,
+        request,
+        page ->
+            learn(
+                site,
+                page.getRecordsList(),
+                genuine -> {
+                  if (genuine && page.getKnowsWanted() && RosterPages.advances(request, page)) {
+                    String last = RosterPages.resumeAfter(page);
+                    pullPages(
+                        site, wanted, RosterPages.bucketsLeft(buckets, request, page), last, done);
+                  } else {
+                    done.accept(false);
+                  }
+                }),
+        () -> done.accept(false));
+  }
+
+  private void compare(BucketDigests theirs, Responder<DifferingBuckets> responder) {
     List<Bucket> buckets = directory.get().buckets();
-    Difference.Builder difference =
-        Difference.newBuilder().setKnowsWanted(includes(theirs.getWanted()));
+    DifferingBuckets.Builder differing =
+        DifferingBuckets.newBuilder().setKnowsWanted(includes(theirs.getWanted()));
     for (int index = 0; index < Math.min(Bucket.COUNT, theirs.getDigestsCount()); index++) {
-      if (buckets.get(index).digest() != theirs.getDigests(index)) {
-        difference.addHoldings(holding(index));
+      long digest = buckets.get(index).digest();
+      if (digest != 0 && digest != theirs.getDigests(index)) {
+        differing.addBuckets(index);
       }
     }
-    responder.reply(difference.build());
+    responder.reply(differing.build());
   }
 
-  private void swap(Difference theirs, Responder<Difference> responder) {
+  private void servePage(PageRequest request, Responder<RosterPage> responder) {
     responder.reply(
-        Difference.newBuilder()
-            .setKnowsWanted(includes(theirs.getWanted()))
-            .addAllRecords(recordsBeyond(theirs))
+        RosterPages.page(directory.get(), request)
+            .setKnowsWanted(includes(request.getWanted()))
             .build());
-    learn(responder.caller(), theirs.getRecordsList(), _ -> {});
   }
 
-  private Difference.Holding holding(int bucket) {
-    return Difference.Holding.newBuilder()
-        .setBucket(bucket)
-        .addAllFingerprints(directory.get().buckets().get(bucket).fingerprints())
-        .build();
-  }
-
-  private List<SiteRecords> recordsBeyond(Difference theirs) {
-    Roster roster = directory.get();
-    List<SiteRecords> records = new ArrayList<>();
-    for (Difference.Holding holding : validHoldings(theirs)) {
-      Bucket bucket = roster.buckets().get(holding.getBucket());
-      records.addAll(bucket.recordsBeyond(new HashSet<>(holding.getFingerprintsList())));
-    }
-    return records;
-  }
-
+  /** Every roster includes the charter's, whose digest is zero. */
   private boolean includes(long digest) {
-    return digest == directory.get().digest() || included.contains(digest);
+    return digest == 0 || digest == directory.get().digest() || included.contains(digest);
   }
 
   private void remember(long digest) {
     if (!included.contains(digest)) {
       included.add(digest);
     }
-  }
-
-  private static List<Difference.Holding> validHoldings(Difference difference) {
-    return difference.getHoldingsList().stream()
-        .filter(holding -> holding.getBucket() >= 0 && holding.getBucket() < Bucket.COUNT)
-        .limit(Bucket.COUNT)
-        .toList();
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.Directory;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteRecords;
@@ -13,9 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One peer's part in keeping the roster. After every start it has a roll call held, which both
- * spreads its own records and brings it all that it missed, or lost with a disk. Only then is it
- * ready.
+ * One peer's part in keeping the roster. After every start, and once its {@link Bootstrap} is over,
+ * it has a roll call held, which both spreads its own records and brings it all that it missed, or
+ * lost with a disk. Only then is it ready.
  */
 public final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
@@ -33,6 +34,7 @@ public final class Membership {
   private final RollCalls rollCalls;
   private final Resignations resignations;
   private final List<Runnable> awaitingReady = new ArrayList<>();
+  private @Nullable Bootstrap bootstrap;
   private long startedAt;
   private volatile boolean caughtUp;
   private volatile Tally lastTally = Tally.getDefaultInstance();
@@ -55,15 +57,38 @@ public final class Membership {
   }
 
   /**
-   * Joins, or catches up.
-   *
-   * @param seekContacts runs when too few members answer, and may bring more into the directory
+   * Joins, or catches up. The overlay only listens until the {@link Bootstrap} has found out who
+   * its neighbours are, and is started then.
    */
-  public void start(Runnable seekContacts) {
+  public void start(ContactAddresses contacts) {
+    overlay.listen();
     directory.onChange(() -> overlay.loop().execute(files::flushSoon));
     startedAt = overlay.loop().now();
-    gossip.start();
-    catchUp(0, seekContacts);
+    Runnable bootstrapped =
+        () -> {
+          overlay.start();
+          gossip.start();
+          catchUp(0, contacts);
+        };
+    bootstrap =
+        new Bootstrap(
+            overlay,
+            gossip,
+            contacts,
+            files.standing().getContactsList(),
+            this::wasEstablished,
+            bootstrapped);
+    bootstrap.start();
+  }
+
+  /** Whether this peer has heard enough from its contacts to trust its roster. */
+  public boolean isBootstrapped() {
+    return bootstrap != null && bootstrap.isFinished();
+  }
+
+  /** Whether the operator should configure other contacts, in case the disk is lost. */
+  public boolean hasOutdatedContacts() {
+    return bootstrap != null && bootstrap.hasOutdatedContacts();
   }
 
   /** Whether this site is a member, known to a majority, and knows what they do. Thread-safe. */
@@ -123,7 +148,7 @@ public final class Membership {
         });
   }
 
-  private void catchUp(int attempt, Runnable seekContacts) {
+  private void catchUp(int attempt, ContactAddresses contacts) {
     if (directory.get().hasDeparted(directory.site())) {
       LOG.warn("{} has resigned or been expelled, and takes no part", directory.site());
       return;
@@ -132,6 +157,7 @@ public final class Membership {
         Standing.newBuilder()
             .setGeneration(directory.get().generationOf(directory.site()))
             .setIntroduction(directory.introduction())
+            .addAllContacts(contacts.addresses())
             .build();
     List<SiteRecords> news =
         standing.equals(files.standing())
@@ -145,18 +171,20 @@ public final class Membership {
             files.keep(standing);
             becomeReady();
           } else {
-            seekContacts.run();
-            retry(attempt, () -> catchUp(attempt + 1, seekContacts));
+            contacts.greetAll();
+            retry(attempt, () -> catchUp(attempt + 1, contacts));
           }
         });
   }
 
   /**
    * A sole founder that has lost its disk knows nobody to ask. It waits for long enough that any
-   * neighbours will have dialled it, before it believes that it is the whole pact.
+   * neighbours will have dialled it, before it believes that it is the whole pact. A newcomer never
+   * believes so, and needs an established member to answer.
    */
   private boolean isCredible(Tally tally) {
-    return tally.getAnswered() > 0 || overlay.loop().now() - startedAt >= SOLITUDE_MILLIS;
+    return tally.getAnswered() > 0
+        || (wasEstablished() && overlay.loop().now() - startedAt >= SOLITUDE_MILLIS);
   }
 
   private void becomeReady() {
@@ -166,11 +194,22 @@ public final class Membership {
   }
 
   private void retry(int attempt, Runnable task) {
-    overlay.loop().schedule(Math.min(LONGEST_RETRY_GAP_MILLIS, attempt * RETRY_STEP_MILLIS), task);
+    overlay.loop().schedule(retryGapMillis(attempt), task);
+  }
+
+  static long retryGapMillis(int attempt) {
+    return Math.min(LONGEST_RETRY_GAP_MILLIS, attempt * RETRY_STEP_MILLIS);
+  }
+
+  /**
+   * Whether this peer has a vote. A founder that has lost its disk must hear its contacts first.
+   */
+  private boolean isEstablished() {
+    return wasEstablished() && isBootstrapped();
   }
 
   /** Whether a majority has ever stored this site's admission. True of founders from the start. */
-  private boolean isEstablished() {
+  private boolean wasEstablished() {
     return files.standing().getGeneration() == directory.get().generationOf(directory.site());
   }
 }

@@ -69,6 +69,14 @@ public final class Liveness {
     return contact != null && contact.linked && !contact.suspected;
   }
 
+  /** Whether the site is thought to be within reach, on a link or through a relay. */
+  public boolean isReachable(String site) {
+    Contact contact = contacts.find(site);
+    return contact != null
+        && !contact.suspected
+        && (contact.linked || contact.route.relay() != null);
+  }
+
   /** Whether the site is linked, and needs no relay. */
   public boolean isLinkedDirectly(String site) {
     Contact contact = contacts.find(site);

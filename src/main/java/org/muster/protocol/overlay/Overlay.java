@@ -29,6 +29,7 @@ public final class Overlay {
   private final Calls calls;
   private @Nullable Roster neighboursRoster;
   private List<String> neighbours = List.of();
+  private boolean listening;
   private boolean settled;
   private long turns;
 
@@ -46,8 +47,17 @@ public final class Overlay {
             new Inheritance(this)::reviewSoon);
   }
 
+  /** Begins to take and make calls, but dials nobody of its own accord. */
+  public void listen() {
+    if (!listening) {
+      listening = true;
+      links().start();
+    }
+  }
+
+  /** Listens, dials this peer's neighbours, and keeps those links open from now on. */
   public void start() {
-    links().start();
+    listen();
     keepAlive();
   }
 
@@ -80,7 +90,7 @@ public final class Overlay {
     settled =
         settled
             || neighbours().stream()
-                .allMatch(site -> liveness().isLinked(site) || liveness().suspects(site));
+                .allMatch(site -> liveness().isReachable(site) || liveness().suspects(site));
     return settled;
   }
 

@@ -40,7 +40,8 @@ public record SiteConfiguration(
       @Comment("Other sites dial the address in the roster, which must lead here.")
           HostAndPort listen,
       @Comment("The most to send each second, over all links.") @Nullable Integer uplinkMegabits,
-      @Comment("Members to try when joining, should the charter's founders have moved.")
+      @Comment(
+              "Members from which to learn the roster, when joining or after a lost disk. Name three.")
           @Nullable List<String> contacts) {
     public Links {
       checkArgument(uplinkMegabits == null || uplinkMegabits > 0, "The uplink must be above 0");

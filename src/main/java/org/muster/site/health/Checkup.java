@@ -96,7 +96,8 @@ public final class Checkup {
   private Vitals.Standing standing() {
     Membership membership = stack.membership();
     return new Vitals.Standing(
-        stack.isReady(),
+        stack.readiness(),
+        membership.hasOutdatedContacts(),
         stack.recovery().standing() == Standing.RECOVERING,
         overlay.roster().members().size(),
         overlay.roster().find(overlay.self()).map(Member::address),

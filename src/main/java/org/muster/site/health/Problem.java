@@ -9,6 +9,8 @@ record Problem(Kind kind, String message) {
     DEPARTED,
     NO_MAJORITY,
     ISOLATED,
+    STARTING,
+    CONTACTS_OUTDATED,
     PORT_UNREACHABLE,
     RECOVERING,
     CLOCK_OFF,

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.muster.protocol.Readiness;
 import org.muster.protocol.membership.Tally;
 import org.muster.site.health.Problem.Kind;
 
@@ -23,11 +24,16 @@ record Vitals(String site, Standing standing, Network network, Storage storage) 
    * @param rollCall the last one held for this peer's start, while it has not reached a majority
    */
   public record Standing(
-      boolean ready,
+      Readiness readiness,
+      boolean contactsOutdated,
       boolean recovering,
       int members,
       Optional<String> address,
-      Optional<Tally> rollCall) {}
+      Optional<Tally> rollCall) {
+    boolean ready() {
+      return readiness == Readiness.READY;
+    }
+  }
 
   /**
    * What the links tell about this site.
@@ -97,6 +103,15 @@ record Vitals(String site, Standing standing, Network network, Storage storage) 
               Kind.NO_MAJORITY,
               "Only %d of %d members that were tried answer, and this site waits for more than half. `muster members` shows who is silent."
                   .formatted(tally.getAnswered(), tally.getAnswered() + tally.getSilent())));
+    } else {
+      whyNotReady().ifPresent(why -> problems.add(new Problem(Kind.STARTING, why)));
+    }
+    if (standing.contactsOutdated() && standing.members() > 1) {
+      problems.add(
+          new Problem(
+              Kind.CONTACTS_OUTDATED,
+              "Too many of the founders and of this site's contacts have left the pact. After a lost"
+                  + " disk it could be misled by them. Name three present members in links.contacts."));
     }
     if (network.portUnreachable()) {
       problems.add(
@@ -113,6 +128,21 @@ record Vitals(String site, Standing standing, Network network, Storage storage) 
               "This machine's clock is %s %s the other members'. Set it by NTP."
                   .formatted(roughly(ahead.abs()), ahead.isNegative() ? "behind" : "ahead of")));
     }
+  }
+
+  private Optional<String> whyNotReady() {
+    return Optional.ofNullable(
+        switch (standing.readiness()) {
+          case AWAITING_CONTACTS ->
+              "This site has no roster of its own yet, and waits for its contacts. If they are gone"
+                  + " for good, name other members in links.contacts.";
+          case AWAITING_MAJORITY -> "This site waits for more than half of the members to answer.";
+          case AWAITING_NEIGHBOURS -> "This site is still linking to its neighbours.";
+          case AWAITING_WITNESSES ->
+              "This site waits for other members to say whether its disk has lost logs.";
+          case AWAITING_ANSWERS -> "This site is fetching its share of the stored answers.";
+          case READY -> null;
+        });
   }
 
   private void addStorageProblems(List<Problem> problems) {

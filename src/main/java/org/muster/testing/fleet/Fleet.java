@@ -96,7 +96,7 @@ public record Fleet(
     PactDesign.Network network = emulatedLinks ? PactDesign.Network.WIDE_AREA : null;
     return new PactDesign(
         Long.toString(seed),
-        new Enrolment(founders, founders),
+        Enrolment.withFewFounders(founders),
         sitesPerProcess,
         true,
         logs,

@@ -14,12 +14,22 @@ public record Enrolment(int sites, int founders) {
   /** How many later sites name each site as a contact. */
   private static final int FAN_OUT = 8;
 
+  /** Up to this size, every site is a contact of every other. */
+  private static final int SMALL_PACT = 8;
+
   public Enrolment {
     checkArgument(sites >= 1, "A pact needs one site at least.");
     checkArgument(founders >= 1 && founders <= sites, "From 1 to %s sites can be founders.", sites);
   }
 
-  boolean isFounder(int number) {
+  /**
+   * As in a real pact: three founders, or fewer where that would be over a quarter of the sites.
+   */
+  public static Enrolment withFewFounders(int sites) {
+    return new Enrolment(sites, Math.clamp(sites / 4, 1, 3));
+  }
+
+  public boolean isFounder(int number) {
     return number < founders;
   }
 
@@ -27,7 +37,7 @@ public record Enrolment(int sites, int founders) {
    * The generation of a site's admission. Roles go to the earliest generations, so the sites that
    * start together share one, and each later site has a higher one.
    */
-  long generationOf(int number) {
+  public long generationOf(int number) {
     return 1 + Math.max(0, number + 1 - sites);
   }
 
@@ -37,6 +47,9 @@ public record Enrolment(int sites, int founders) {
    * again after a lost disk, when the founders may be gone.
    */
   public List<Integer> contactsOf(int number) {
+    if (sites <= SMALL_PACT && founders < sites) {
+      return IntStream.range(0, sites).filter(other -> other != number).boxed().toList();
+    }
     IntStream earlier =
         IntStream.of(number / FAN_OUT, number / FAN_OUT + 1)
             .filter(other -> other < number && !isFounder(number));

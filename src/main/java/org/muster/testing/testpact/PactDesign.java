@@ -42,11 +42,11 @@ public record PactDesign(
     checkArgument(sitesPerProcess >= 1, "A process needs one site at least.");
   }
 
-  /** Empty sites, one to a process, with fresh keys. */
+  /** Empty sites, one to a process, with fresh keys and few founders. */
   public static PactDesign of(int sites) {
     return new PactDesign(
         UUID.randomUUID().toString(),
-        new Enrolment(sites, sites),
+        Enrolment.withFewFounders(sites),
         1,
         false,
         null,

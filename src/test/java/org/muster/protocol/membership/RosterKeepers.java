@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.muster.core.roster.Directory;
 import org.muster.core.roster.SeededPact;
 import org.muster.core.roster.SiteRecords;
@@ -53,11 +54,12 @@ final class RosterKeepers {
     return IntStream.range(from, until).mapToObj(SeededPact::siteName).toList();
   }
 
-  /** Starts a newcomer that has only the charter and its admission. */
-  Keeper join() {
+  /** Starts a newcomer that has only the charter, its admission, and these contacts. */
+  Keeper join(Keeper... contacts) {
     int index = keepers.size();
     Keeper keeper =
-        new Keeper(world.addHost(siteName(index)), List.of(pact.admit(plainDetails(index))));
+        new Keeper(
+            world.addHost(siteName(index)), List.of(pact.admit(plainDetails(index))), contacts);
     keepers.add(keeper);
     return keeper;
   }
@@ -93,10 +95,12 @@ final class RosterKeepers {
   final class Keeper {
     final Host host;
     private final List<SiteRecords> configured;
+    private final List<String> contacts;
     Directory directory;
     Membership membership;
 
-    Keeper(Host host, List<SiteRecords> configured) {
+    Keeper(Host host, List<SiteRecords> configured, Keeper... contacts) {
+      this.contacts = Stream.of(contacts).map(Keeper::address).toList();
       this.host = host;
       this.configured = configured;
       boot();
@@ -106,12 +110,22 @@ final class RosterKeepers {
       return host.site();
     }
 
+    String address() {
+      return site() + ".invalid:7400";
+    }
+
     boolean isReady() {
       return membership.isReady();
     }
 
     boolean knows(Keeper other) {
       return directory.get().find(other.site()).isPresent();
+    }
+
+    void restartWithEmptyDisk() {
+      host.crash();
+      host.disk().wipe();
+      restart();
     }
 
     void restart() {
@@ -131,8 +145,7 @@ final class RosterKeepers {
       } catch (IOException e) {
         throw new UncheckedIOException(requireNonNull(e.getMessage()), e);
       }
-      overlay.start();
-      membership.start(() -> {});
+      membership.start(new ContactAddresses(contacts, host.transport()::greet));
     }
   }
 }

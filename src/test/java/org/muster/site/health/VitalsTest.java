@@ -3,10 +3,12 @@ package org.muster.site.health;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.muster.protocol.Readiness;
 import org.muster.protocol.membership.Tally;
 import org.muster.site.health.Problem.Kind;
 import org.muster.site.health.Vitals.Network;
@@ -16,7 +18,8 @@ import org.muster.site.health.Vitals.Storage;
 class VitalsTest {
   private static final long GIGABYTE = 1L << 30;
 
-  private Standing standing = new Standing(true, false, 4, Optional.of("a:1"), Optional.empty());
+  private Standing standing =
+      new Standing(Readiness.READY, false, false, 4, Optional.of("a:1"), Optional.empty());
   private Network network = new Network(List.of(0L, 20L, -30L), false);
   private Storage storage = storage(Duration.ofMinutes(9), 50);
 
@@ -56,11 +59,21 @@ class VitalsTest {
   @Test
   void aSiteThatCannotJoinIsToldWhy() {
     Tally tally = Tally.newBuilder().setAnswered(1).setSilent(2).build();
-    standing = new Standing(false, false, 4, Optional.of("a:1"), Optional.of(tally));
+    standing =
+        new Standing(
+            Readiness.AWAITING_MAJORITY, false, false, 4, Optional.of("a:1"), Optional.of(tally));
     assertThat(problems()).singleElement().asString().contains("Only 1 of 3");
 
     network = new Network(List.of(), false);
     assertThat(problems()).extracting(Problem::kind).containsExactly(Kind.ISOLATED);
+  }
+
+  @Test
+  void aPeerThatIsNotReadyAlwaysSaysWhy() {
+    for (Readiness readiness : EnumSet.complementOf(EnumSet.of(Readiness.READY))) {
+      standing = new Standing(readiness, false, false, 4, Optional.of("a:1"), Optional.empty());
+      assertThat(problems()).extracting(Problem::kind).containsExactly(Kind.STARTING);
+    }
   }
 
   private static OptionalLong confirmed(Long... clocksAhead) {

@@ -6,6 +6,7 @@ import org.muster.core.identity.Notary;
 import org.muster.core.roster.Directory;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
+import org.muster.core.roster.SiteRecords;
 
 /**
  * Who this peer is, and whom it lets in.
@@ -31,18 +32,34 @@ public record Credentials(Notary notary, Directory directory) {
   /** The member that sent this hello from behind this certificate, if it is one. */
   Optional<Member> identify(Hello hello, ByteString certificate) {
     Optional<Member> member = check(hello, certificate);
-    if (member.isPresent() || roster().hasDeparted(hello.getSite())) {
+    if (member.isPresent()) {
       return member;
     }
-    // It may have been admitted, or have changed its key, more recently than gossip has come here.
+    // Its admission, return or new key may be more recent than the gossip that has come here.
     return directory.introduced(hello.getRecords()) ? check(hello, certificate) : Optional.empty();
   }
 
+  /**
+   * The signed records of a departed site, if this hello is really from that site, and otherwise
+   * nothing. They are how an expelled peer finds out.
+   */
+  ByteString recordsForDeparted(Hello hello, ByteString certificate) {
+    return roster()
+        .lastKeyOf(hello.getSite())
+        .filter(key -> isProved(hello, certificate, key))
+        .flatMap(_ -> roster().recordsOf(hello.getSite()))
+        .map(SiteRecords::toByteString)
+        .orElse(ByteString.EMPTY);
+  }
+
   private Optional<Member> check(Hello hello, ByteString certificate) {
-    ByteString claim = claim(hello.getSite(), certificate);
     return roster()
         .find(hello.getSite())
-        .filter(member -> notary.verify(member.publicKey(), PURPOSE, claim, hello.getProof()));
+        .filter(member -> isProved(hello, certificate, member.publicKey()));
+  }
+
+  private boolean isProved(Hello hello, ByteString certificate, ByteString key) {
+    return notary.verify(key, PURPOSE, claim(hello.getSite(), certificate), hello.getProof());
   }
 
   /** A certificate's encoding states its own length, so the two parts cannot be confused. */

@@ -2,6 +2,7 @@ package org.muster.core.transport.netty;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -77,6 +78,7 @@ final class Greeting extends SimpleChannelInboundHandler<ByteBuf> {
       refused = true;
       greeter.warn(
           channel.remoteAddress() + " turned this peer away: " + printable(hello.getRefusal()));
+      greeter.credentials().directory().introduced(hello.getRecords());
       channel.close();
       return;
     }
@@ -107,22 +109,32 @@ final class Greeting extends SimpleChannelInboundHandler<ByteBuf> {
     if (dialled != null && dialled.site() != null && !site.equals(dialled.site())) {
       return refuse(channel, dialled.site() + " was dialled, but " + printable(site) + " answered");
     }
-    Optional<Member> member = credentials.identify(hello, Tls.certificateOfOtherEnd(channel));
+    ByteString certificate = Tls.certificateOfOtherEnd(channel);
+    Optional<Member> member = credentials.identify(hello, certificate);
     if (member.isPresent()) {
       return member;
     }
-    return refuse(
-        channel,
-        credentials.roster().hasDeparted(site)
-            ? site + " has resigned or been expelled"
-            : printable(site) + " is not a member of this pact, or not with that key");
+    if (credentials.roster().hasDeparted(site)) {
+      ByteString records = credentials.recordsForDeparted(hello, certificate);
+      return refuse(channel, site + " has resigned or been expelled", records);
+    }
+    return refuse(channel, printable(site) + " is not a member of this pact, or not with that key");
   }
 
   private Optional<Member> refuse(Channel channel, String reason) {
+    return refuse(channel, reason, ByteString.EMPTY);
+  }
+
+  private Optional<Member> refuse(Channel channel, String reason, ByteString records) {
     refused = true;
     greeter.warn("Turned " + channel.remoteAddress() + " away: " + reason);
     if (dialled == null) {
-      Hello refusal = Hello.newBuilder().setVersion(Greeter.VERSION).setRefusal(reason).build();
+      Hello refusal =
+          Hello.newBuilder()
+              .setVersion(Greeter.VERSION)
+              .setRefusal(reason)
+              .setRecords(records)
+              .build();
       say(channel, refusal);
     }
     channel.close();

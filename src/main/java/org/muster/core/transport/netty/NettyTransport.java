@@ -116,8 +116,13 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   @Override
-  public void greet(String address) {
-    new Dial(loop, greeter, settings, null, result -> result.ifPresent(this::adopt)).start(address);
+  public void greet(String address, Consumer<String> answered) {
+    Consumer<Greeted> done =
+        greeted -> {
+          adopt(greeted);
+          loop.execute(() -> answered.accept(greeted.member().site()));
+        };
+    new Dial(loop, greeter, settings, null, result -> result.ifPresent(done)).start(address);
   }
 
   public List<LinkReport> links() {

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.muster.core.roster.Roster;
 import org.muster.core.roster.SeededPact;
 import org.muster.core.roster.SiteDetails;
 import org.muster.core.roster.SiteRecords;
@@ -21,6 +22,7 @@ import org.muster.protocol.overlay.Cells;
 import org.muster.testing.simulation.model.Ballast;
 import org.muster.testing.simulation.model.ModelSite;
 import org.muster.testing.simulation.world.World;
+import org.muster.testing.testpact.Enrolment;
 
 /** All the sites that have ever been admitted. */
 public final class Pact {
@@ -30,25 +32,28 @@ public final class Pact {
   private final World world;
   private final PactSize profile;
   private final SeededPact keys;
+  private final Roster firstRoster;
   private final List<Site> sites = new ArrayList<>();
   private final Map<String, Site> sitesByName = new HashMap<>();
   private Consumer<String> log = _ -> {};
 
-  /** The founders start within a few seconds of the world's beginning. */
+  /** The first sites start within a few seconds of the world's beginning. */
   public Pact(World world, PactSize profile) {
     this.world = world;
     this.profile = profile;
-    keys = new SeededPact("simulation", profile.sites(), Pact::details);
+    keys = new SeededPact("simulation", profile.enrolment().founders(), Pact::details);
     world.network().setWeigher(new Ballast());
     RandomGenerator random = world.newRandom();
     for (int number = 0; number < profile.sites(); number++) {
-      world.schedule(random.nextInt(START_SPREAD_MILLIS), add(List.of())::start);
+      world.schedule(random.nextInt(START_SPREAD_MILLIS), add()::start);
     }
+    firstRoster =
+        keys.roster().with(sites.stream().flatMap(site -> site.admission().stream()).toList());
   }
 
   /** Starts a newcomer, which alone knows of its admission. */
   public Site admit() {
-    Site site = add(List.of(keys.admit(details(sites.size()))));
+    Site site = add();
     site.start();
     return site;
   }
@@ -61,6 +66,10 @@ public final class Pact {
     return Collections.unmodifiableList(sites);
   }
 
+  public List<Site> founders() {
+    return sites().subList(0, profile.enrolment().founders());
+  }
+
   public boolean has(String name) {
     return sitesByName.containsKey(name);
   }
@@ -69,7 +78,7 @@ public final class Pact {
     return Objects.requireNonNull(sitesByName.get(name), name);
   }
 
-  /** How many sites every roster must hold. */
+  /** How many of the first sites have not been expelled. Every ready peer knows of those. */
   public int foundersLeft() {
     return (int) sites.stream().limit(profile.sites()).filter(site -> !site.isExpelled()).count();
   }
@@ -80,9 +89,9 @@ public final class Pact {
     return sites.stream().filter(site -> site.answersDisk().read(locator).isPresent());
   }
 
-  /** Of the founders' roster. */
+  /** In the roster of the first sites. */
   public boolean areCellMates(String one, String other) {
-    Cells cells = Cells.of(keys.roster());
+    Cells cells = Cells.of(firstRoster);
     return cells.cellOf(one) == cells.cellOf(other);
   }
 
@@ -127,21 +136,33 @@ public final class Pact {
     log.accept(world.now() + " " + event);
   }
 
+  /** The founders, and the sites that were admitted as the pact started. */
+  Roster firstRoster() {
+    return firstRoster;
+  }
+
   SeededPact keys() {
     return keys;
   }
 
-  private Site add(List<SiteRecords> admission) {
+  private Site add() {
     int number = sites.size();
     String name = SeededPact.siteName(number);
-
+    Enrolment enrolment = profile.enrolment();
+    List<SiteRecords> admission =
+        enrolment.isFounder(number)
+            ? List.of()
+            : List.of(keys.admit(details(number), enrolment.generationOf(number)));
     Site site =
         new Site(
             this,
             world.addHost(name, PactSize.megabits(number)),
             new ModelSite(
                 name, SiteLogs.size(number), profile.scale(), profile.cores(), world::now),
-            admission);
+            admission,
+            enrolment.contactsOf(number).stream()
+                .map(other -> details(other).getAddress())
+                .toList());
     sites.add(site);
     sitesByName.put(name, site);
     return site;

@@ -29,6 +29,7 @@ public final class Site {
   private final Host host;
   private final ModelSite model;
   private final List<SiteRecords> admission;
+  private final List<String> contacts;
   private final SiteHealth health;
   private final SiteHealth running;
   private @Nullable Running process;
@@ -38,7 +39,8 @@ public final class Site {
   private boolean expelled;
   private boolean destroyed;
 
-  Site(Pact pact, Host host, ModelSite model, List<SiteRecords> admission) {
+  Site(Pact pact, Host host, ModelSite model, List<SiteRecords> admission, List<String> contacts) {
+    this.contacts = contacts;
     this.pact = pact;
     this.host = host;
     this.model = model;
@@ -109,6 +111,10 @@ public final class Site {
     return process().stack();
   }
 
+  List<SiteRecords> admission() {
+    return admission;
+  }
+
   boolean isAwake() {
     return host.isUp() && !host.isPaused();
   }
@@ -130,7 +136,7 @@ public final class Site {
       var stack =
           new ProtocolStack(host.loop(), host.transport(), directory, notary, engine, storage);
       process = new Running(directory, engine, stack);
-      stack.start(List.of());
+      stack.start(contacts);
     } catch (IOException e) {
       throw new UncheckedIOException(name() + " cannot start", e);
     }
@@ -183,11 +189,18 @@ public final class Site {
     stack().membership().publish(records, _ -> {});
   }
 
-  /** Stands for the handshake, in which a newcomer shows its admission. */
+  /**
+   * Stands for the handshake, in which a newcomer shows its admission, and a site that has departed
+   * is shown its records.
+   */
   private boolean greetedBy(String site) {
     Directory own = process().directory();
     if (own.get().find(site).isEmpty()) {
-      own.introduced(pact.site(site).process().directory().introduction());
+      Directory theirs = pact.site(site).process().directory();
+      own.introduced(theirs.introduction());
+      if (own.get().hasDeparted(site)) {
+        theirs.learn(own.get().recordsOf(site).stream().toList());
+      }
     }
     return own.get().find(site).isPresent();
   }

@@ -25,7 +25,7 @@ record Run(Setup setup, Consumer<String> log, boolean narrated) {
     return 1000L * setup.seconds().orElse(secondsUnlessSet);
   }
 
-  /** A pact whose founders are all ready. */
+  /** A pact whose sites are all ready. */
   Trial found(int sites, double scale) {
     return found(sites, scale, 1);
   }

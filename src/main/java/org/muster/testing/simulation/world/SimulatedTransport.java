@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Cancellable;
@@ -58,6 +59,26 @@ public final class SimulatedTransport implements Transport {
       new SimulatedDial(link, network).begin();
     }
     return link.send(frame, order, left);
+  }
+
+  /** Leaves no link behind. A host's address is its name, followed by a dot and anything. */
+  @Override
+  public void greet(String address, Consumer<String> answered) {
+    Host remote = network.find(address.substring(0, address.indexOf('.')));
+    if (remote != null) {
+      loop.schedule(
+          2L * network.roundTripMillis(host.site(), remote.site()),
+          () -> {
+            if (network.passes(host, remote)
+                && network.passes(remote, host)
+                && remote.isUp()
+                && !remote.isPaused()
+                && remote.transport().wouldAccept(host.site())
+                && accepts.test(remote.site())) {
+              answered.accept(remote.site());
+            }
+          });
+    }
   }
 
   @Override

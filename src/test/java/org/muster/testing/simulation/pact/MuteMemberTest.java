@@ -134,7 +134,7 @@ class MuteMemberTest {
   }
 
   private static Site ownerOfATrack(Pact pact) {
-    return pact.site(Cells.of(pact.keys().roster()).ranked(0, 0).getFirst().site());
+    return pact.site(Cells.of(pact.firstRoster()).ranked(0, 0).getFirst().site());
   }
 
   private static Pact readyPact(int sites) {
@@ -148,7 +148,7 @@ class MuteMemberTest {
     site.stop(false);
     Host host = site.host();
     host.restart();
-    Directory directory = new Directory(site.name(), pact.keys().roster());
+    Directory directory = new Directory(site.name(), pact.firstRoster());
     new Overlay(site.name(), host.loop(), host.transport(), directory).start();
     pact.world().runFor(10_000);
   }

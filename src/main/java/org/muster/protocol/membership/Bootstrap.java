@@ -1,0 +1,219 @@
+package org.muster.protocol.membership;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.muster.core.roster.Member;
+import org.muster.core.roster.Roster;
+import org.muster.protocol.overlay.Overlay;
+
+/**
+ * Gets a starting peer a roster that it can trust, before it holds a roll call among that roster.
+ *
+ * <p>A new or wiped peer knows only the charter, and the founders in it may have been expelled
+ * since. They would pass for the whole pact. The peer's only other evidence is its
+ * <em>contacts</em>, the addresses that its operator has configured. So it copies their rosters
+ * first, and goes on when the established members that it has heard outnumber the contacts that it
+ * has not. Any admitted member may stand in for a silent contact, so that a site can outlive its
+ * contacts. A founder counts only if it is a contact.
+ *
+ * <p>Contacts that the peer's own disk or the charter already accounts for are not waited for,
+ * since the roll call counts them. An ordinary restart therefore skips all this.
+ */
+final class Bootstrap {
+  /** How long every contact is awaited before the others may outvote it. */
+  private static final long GRACE_MILLIS = 2_000;
+
+  /**
+   * Founders are asked last, because every site of a pact that is starting knows them. While some
+   * contact answers, they are left alone for this long.
+   */
+  private static final long FOUNDERS_SPARED_MILLIS = 30_000;
+
+  /** How many members are asked at a time, beyond the number that would be enough. */
+  private static final int SPARE_CALLS = 2;
+
+  private final Overlay overlay;
+  private final Gossip gossip;
+  private final ContactAddresses contacts;
+  private final List<String> awaited;
+  private final BooleanSupplier selfIsEstablished;
+  private final Runnable done;
+  private final long startedAt;
+  private final Map<String, String> siteAtAddress = new HashMap<>();
+  private final Set<String> beingAsked = new HashSet<>();
+
+  /** Sites that have answered, whether or not they have finished joining themselves. */
+  private final Set<String> heard = new HashSet<>();
+
+  /** The established among them, whose rosters this peer has copied. */
+  private final Set<String> copied = new HashSet<>();
+
+  private boolean finished;
+
+  /**
+   * @param accountedFor the contacts that this peer had when it was last ready
+   */
+  Bootstrap(
+      Overlay overlay,
+      Gossip gossip,
+      ContactAddresses contacts,
+      List<String> accountedFor,
+      BooleanSupplier selfIsEstablished,
+      Runnable done) {
+    this.overlay = overlay;
+    this.gossip = gossip;
+    this.contacts = contacts;
+    this.selfIsEstablished = selfIsEstablished;
+    this.done = done;
+    this.startedAt = overlay.loop().now();
+    this.awaited =
+        contacts.addresses().stream()
+            .filter(address -> !accountedFor.contains(address))
+            .filter(address -> overlay.roster().sitesAt(address).isEmpty())
+            .toList();
+  }
+
+  void start() {
+    tryAgain(1);
+  }
+
+  boolean isFinished() {
+    return finished;
+  }
+
+  boolean hasOutdatedContacts() {
+    return contacts.areOutdated(overlay.roster());
+  }
+
+  private void tryAgain(int attempt) {
+    finishIfDue();
+    if (finished) {
+      return;
+    }
+    for (String address : contacts.addresses()) {
+      String site = siteAtAddress.get(address);
+      if (site != null) {
+        ask(site);
+      } else {
+        contacts.greeter().greet(address, answerer -> greeted(address, answerer));
+      }
+    }
+    if (elapsedMillis() >= GRACE_MILLIS) {
+      standIns().forEach(this::ask);
+    }
+    overlay.loop().schedule(Membership.retryGapMillis(attempt), () -> tryAgain(attempt + 1));
+  }
+
+  private void greeted(String address, String site) {
+    siteAtAddress.put(address, site);
+    ask(site);
+  }
+
+  /** Some members that have not been heard: linked ones first, and otherwise at random. */
+  private List<String> standIns() {
+    boolean foundersToo = heard.isEmpty() || elapsedMillis() >= FOUNDERS_SPARED_MILLIS;
+    List<String> sites =
+        new ArrayList<>(
+            overlay.roster().members().stream()
+                .map(Member::site)
+                .filter(site -> !site.equals(overlay.self()) && !copied.contains(site))
+                .filter(site -> foundersToo || isAdmitted(site))
+                .filter(site -> !overlay.liveness().suspects(site))
+                .toList());
+    Collections.shuffle(sites, overlay.loop().random());
+    sites.sort(
+        Comparator.<String, Boolean>comparing(heard::contains)
+            .thenComparing(site -> !isAdmitted(site))
+            .thenComparing(site -> !overlay.liveness().isLinked(site)));
+    return sites.stream().limit(silentContacts().count() + 1 + SPARE_CALLS).toList();
+  }
+
+  private void ask(String site) {
+    if (finished || copied.contains(site) || !beingAsked.add(site)) {
+      return;
+    }
+    Attempt.call(
+        overlay,
+        site,
+        Delegate.CALL_MEMBER,
+        Summons.getDefaultInstance(),
+        reply -> {
+          if (reply.getEstablishedCount() == 0) {
+            noteAnswer(site, false);
+          } else {
+            gossip.absorb(
+                site,
+                reply.getDigest(),
+                whole -> {
+                  if (whole) {
+                    noteAnswer(site, true);
+                  } else {
+                    noteSilence(site);
+                  }
+                });
+          }
+        },
+        () -> noteSilence(site));
+  }
+
+  private void noteAnswer(String site, boolean established) {
+    beingAsked.remove(site);
+    heard.add(site);
+    if (established) {
+      copied.add(site);
+    }
+    finishIfDue();
+  }
+
+  private void noteSilence(String site) {
+    beingAsked.remove(site);
+    heard.remove(site);
+    siteAtAddress.values().removeIf(site::equals);
+  }
+
+  private void finishIfDue() {
+    if (!finished && (awaited.isEmpty() || hasHeardEnough())) {
+      finished = true;
+      done.run();
+    }
+  }
+
+  private boolean hasHeardEnough() {
+    long silent = silentContacts().count();
+    long votes = copied.stream().filter(this::hasVote).count();
+    if (silent == 0) {
+      // When a pact first starts, its founders' contacts are all newcomers.
+      return votes > 0 || selfIsEstablished.getAsBoolean();
+    }
+    return votes > silent && elapsedMillis() >= GRACE_MILLIS;
+  }
+
+  /** A contact is not awaited once signed records show that it has departed. */
+  private Stream<String> silentContacts() {
+    Roster roster = overlay.roster();
+    return awaited.stream()
+        .filter(address -> !heard.contains(siteAtAddress.get(address)))
+        .filter(address -> !roster.isAbandoned(address));
+  }
+
+  private boolean hasVote(String site) {
+    return !overlay.roster().hasDeparted(site)
+        && (isAdmitted(site) || siteAtAddress.containsValue(site));
+  }
+
+  private boolean isAdmitted(String site) {
+    return overlay.roster().generationOf(site) > 0;
+  }
+
+  private long elapsedMillis() {
+    return overlay.loop().now() - startedAt;
+  }
+}
