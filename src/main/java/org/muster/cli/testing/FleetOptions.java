@@ -24,7 +24,7 @@ final class FleetOptions {
           "laptop (the default), wide, deep or attack. It gives the other options' defaults.")
   private Profile profile;
 
-  @Option(names = "--sites", description = "How many sites found the pact.")
+  @Option(names = "--sites", description = "How many sites the pact starts with.")
   private @Nullable Integer sites;
 
   @Option(names = "--per-process", description = "How many sites share a process.")

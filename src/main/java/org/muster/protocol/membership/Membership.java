@@ -153,14 +153,9 @@ public final class Membership {
       LOG.warn("{} has resigned or been expelled, and takes no part", directory.site());
       return;
     }
-    Standing standing =
-        Standing.newBuilder()
-            .setGeneration(directory.get().generationOf(directory.site()))
-            .setIntroduction(directory.introduction())
-            .addAllContacts(contacts.addresses())
-            .build();
+    Standing standing = standingOf(directory);
     List<SiteRecords> news =
-        standing.equals(files.standing())
+        standing.getIntroduction().equals(files.standing().getIntroduction())
             ? List.of()
             : directory.get().recordsOf(directory.site()).stream().toList();
     rollCalls.request(
@@ -168,7 +163,7 @@ public final class Membership {
         tally -> {
           tally.ifPresent(counted -> lastTally = counted);
           if (tally.filter(Quorum::isReached).filter(this::isCredible).isPresent()) {
-            files.keep(standing);
+            files.keep(standing.toBuilder().addAllContacts(contacts.addresses()).build());
             becomeReady();
           } else {
             contacts.greetAll();
@@ -185,6 +180,13 @@ public final class Membership {
   private boolean isCredible(Tally tally) {
     return tally.getAnswered() > 0
         || (wasEstablished() && overlay.loop().now() - startedAt >= SOLITUDE_MILLIS);
+  }
+
+  static Standing standingOf(Directory directory) {
+    return Standing.newBuilder()
+        .setGeneration(directory.get().generationOf(directory.site()))
+        .setIntroduction(directory.introduction())
+        .build();
   }
 
   private void becomeReady() {

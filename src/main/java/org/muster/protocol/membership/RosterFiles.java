@@ -55,6 +55,15 @@ final class RosterFiles {
     this.directory = directory;
   }
 
+  /** For an empty disk. Blocks. */
+  static void writeWhole(Disk disk, Directory directory, Standing standing) throws IOException {
+    CheckedFiles checked = new CheckedFiles(disk, directory.site());
+    for (int index = 0; index < Bucket.COUNT; index++) {
+      checked.write(BUCKET + index, directory.get().buckets().get(index).encoded());
+    }
+    checked.write(STANDING, standing.toByteString());
+  }
+
   /** Blocks. */
   void load() throws IOException {
     List<String> names = checked.disk().names();
@@ -63,8 +72,9 @@ final class RosterFiles {
         loadBucket(index);
       }
     }
-    storedRecent = recall(RECENT);
-    storedStanding = Standing.parseFrom(checked.read(STANDING).orElse(ByteString.EMPTY));
+    storedRecent = read(RECENT);
+    recall(storedRecent);
+    storedStanding = Standing.parseFrom(read(STANDING));
     standing = storedStanding;
   }
 
@@ -96,18 +106,23 @@ final class RosterFiles {
   }
 
   private void loadBucket(int index) throws IOException {
-    ByteString content = recall(BUCKET + index);
+    ByteString content = read(BUCKET + index);
+    if (!directory.get().buckets().get(index).encoded().equals(content)) {
+      recall(content);
+    }
     Bucket bucket = directory.get().buckets().get(index);
     if (bucket.encoded().equals(content)) {
       filed.set(index, bucket.fingerprints());
     }
   }
 
-  private ByteString recall(String name) throws IOException {
-    ByteString content = checked.read(name).orElse(ByteString.EMPTY);
+  private ByteString read(String name) throws IOException {
+    return checked.read(name).orElse(ByteString.EMPTY);
+  }
+
+  private void recall(ByteString content) throws IOException {
     try {
       directory.recall(RecordSet.parseFrom(content).getSitesList());
-      return content;
     } catch (InvalidRecordException e) {
       throw new IOException(
           "The stored roster does not fit the charter (%s): give each pact a state folder of its own."

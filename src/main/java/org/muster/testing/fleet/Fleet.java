@@ -16,9 +16,10 @@ import org.muster.testing.testpact.Founding;
 import org.muster.testing.testpact.PactDesign;
 
 /**
- * Where the sites of a pact run. Processes are dealt to the hosts in turn. The founders come first;
+ * Where the sites of a pact run. Processes are dealt to the hosts in turn. Those that the pact starts with come first;
  * later processes join while the pact runs.
  *
+ * @param founders how many sites the pact starts with. The charter names only a few of them
  * @param emulatedLinks whether round trips take 30 to 250 ms, and a fifth of the links are thin
  */
 public record Fleet(

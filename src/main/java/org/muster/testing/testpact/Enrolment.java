@@ -14,6 +14,8 @@ public record Enrolment(int sites, int founders) {
   /** How many later sites name each site as a contact. */
   private static final int FAN_OUT = 8;
 
+  private static final int MOST_JOINING_AT_ONCE = 128;
+
   /** Up to this size, every site is a contact of every other. */
   private static final int SMALL_PACT = 8;
 
@@ -27,6 +29,15 @@ public record Enrolment(int sites, int founders) {
    */
   public static Enrolment withFewFounders(int sites) {
     return new Enrolment(sites, Math.clamp(sites / 4, 1, 3));
+  }
+
+  /**
+   * Whether the site starts with the roster of the first sites on its disk, as in a pact that grew
+   * earlier. In a small pact the sites really join instead. For thousands to join at once, every
+   * record would have to be sent to every site, which is gigabytes.
+   */
+  public boolean hasJoinedEarlier(int number) {
+    return number < sites && sites - founders > MOST_JOINING_AT_ONCE;
   }
 
   public boolean isFounder(int number) {

@@ -1,5 +1,6 @@
 package org.muster.testing.testpact;
 
+import com.google.common.base.Suppliers;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.net.URI;
@@ -8,10 +9,17 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.roster.Directory;
+import org.muster.core.roster.Roster;
 import org.muster.core.roster.SeededPact;
 import org.muster.core.roster.SiteDetails;
+import org.muster.core.roster.SiteRecords;
+import org.muster.core.runtime.files.FileDisk;
 import org.muster.data.synthetic.LogDesign;
+import org.muster.protocol.membership.StoredRoster;
 import org.muster.site.access.Tokens;
 import org.muster.site.configuration.ConfigurationFile;
 import org.muster.site.configuration.SiteConfiguration;
@@ -38,6 +46,7 @@ public final class Founding {
   private final IntFunction<Endpoints> endpoints;
   private final IntFunction<List<Integer>> contacts;
   private final SeededPact pact;
+  private final Supplier<Roster> firstRoster = Suppliers.memoize(this::admitFirstSites);
 
   /** Both functions take a site's number, and {@code contacts} gives the numbers of others. */
   public Founding(
@@ -60,6 +69,7 @@ public final class Founding {
   public List<PactSite> writeProcess(Path pactFolder, List<Integer> numbers) throws IOException {
     Path root = pactFolder.toAbsolutePath();
     Path folder = root.resolve("processes").resolve(SeededPact.siteName(numbers.getFirst()));
+    boolean isNew = !Files.exists(folder);
     Files.createDirectories(folder);
     Files.write(folder.resolve("charter"), pact.charter().toByteArray());
     List<String> command = PeerCommandLine.of(folder, numbers.size(), design);
@@ -71,6 +81,11 @@ public final class Founding {
       ConfigurationFile.write(
           folder.resolve(details.getSite() + ".toml"),
           configuration(number, writeIdentity(folder, number), state, pidFile));
+      if (isNew && design.enrolment().hasJoinedEarlier(number)) {
+        StoredRoster.write(
+            new FileDisk(state.resolve("roster")),
+            new Directory(details.getSite(), firstRoster.get()));
+      }
       Endpoints at = endpoints.apply(number);
       sites.add(
           new PactSite(
@@ -100,6 +115,18 @@ public final class Founding {
         .build();
   }
 
+  private SiteRecords admit(int number) {
+    return pact.admit(details(number), design.enrolment().generationOf(number));
+  }
+
+  private Roster admitFirstSites() {
+    return pact.roster()
+        .with(
+            IntStream.range(design.enrolment().founders(), design.sites())
+                .mapToObj(this::admit)
+                .toList());
+  }
+
   private Identity writeIdentity(Path folder, int number) throws IOException {
     String site = SeededPact.siteName(number);
     Path key = folder.resolve(site + ".key");
@@ -108,8 +135,7 @@ public final class Founding {
     Path admission = null;
     if (!design.enrolment().isFounder(number)) {
       admission = folder.resolve(site + ".admission");
-      long generation = design.enrolment().generationOf(number);
-      Files.write(admission, pact.admit(details(number), generation).toByteArray());
+      Files.write(admission, admit(number).toByteArray());
     }
     return new Identity(key, folder.resolve("charter"), admission);
   }

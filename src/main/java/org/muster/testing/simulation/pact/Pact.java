@@ -45,7 +45,10 @@ public final class Pact {
     world.network().setWeigher(new Ballast());
     RandomGenerator random = world.newRandom();
     for (int number = 0; number < profile.sites(); number++) {
-      world.schedule(random.nextInt(START_SPREAD_MILLIS), add()::start);
+      Site site = add();
+      world.schedule(
+          random.nextInt(START_SPREAD_MILLIS),
+          profile.enrolment().hasJoinedEarlier(number) ? site::startAsEarlierMember : site::start);
     }
     firstRoster =
         keys.roster().with(sites.stream().flatMap(site -> site.admission().stream()).toList());

@@ -9,9 +9,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.Directory;
+import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.ProtocolStack;
+import org.muster.protocol.membership.StoredRoster;
 import org.muster.testing.simulation.model.ModelEngine;
 import org.muster.testing.simulation.model.ModelNotary;
 import org.muster.testing.simulation.model.ModelSite;
@@ -120,11 +122,25 @@ public final class Site {
   }
 
   void start() {
+    start(pact.keys().roster());
+  }
+
+  /** The first start of a site whose disk has the roster already. Sharing it saves parsing it. */
+  void startAsEarlierMember() {
+    try {
+      StoredRoster.write(rosterDisk(), new Directory(name(), pact.firstRoster()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    start(pact.firstRoster());
+  }
+
+  private void start(Roster known) {
     if (destroyed) {
       return;
     }
     host.restart();
-    Directory directory = new Directory(name(), pact.keys().roster());
+    Directory directory = new Directory(name(), known);
     directory.learn(admission);
     host.transport().restrict(site -> directory.get().find(site).isPresent(), this::greetedBy);
     ModelEngine engine = new ModelEngine(model, host.loop());
@@ -132,7 +148,7 @@ public final class Site {
     try {
       var storage =
           new ProtocolStack.Storage(
-              host.disk().folder("roster"), answersDisk(), host.disk().folder("recovery"), model);
+              rosterDisk(), answersDisk(), host.disk().folder("recovery"), model);
       var stack =
           new ProtocolStack(host.loop(), host.transport(), directory, notary, engine, storage);
       process = new Running(directory, engine, stack);
@@ -203,6 +219,10 @@ public final class Site {
       }
     }
     return own.get().find(site).isPresent();
+  }
+
+  private SimulatedDisk rosterDisk() {
+    return host.disk().folder("roster");
   }
 
   private void pollReadiness() {

@@ -1,5 +1,6 @@
 package org.muster.core.transport.netty;
 
+import org.muster.core.roster.Records;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -247,6 +248,35 @@ class NettyTransportTest {
     assertThat(next(newcomer.heard)).isEqualTo(name(0));
     assertThat(member.directory.get().find(name(20))).isPresent();
     member.reach(newcomer);
+  }
+
+  @Test
+  void anExpelledPeerIsShownItsExpulsionAndAnImpostorIsNot() throws Exception {
+    Endpoint member = network.start(0);
+    member.directory.learn(List.of(network.pact.expel(name(1)), network.pact.expel(name(2))));
+    Endpoint expelled = network.start(1);
+    Endpoint impostor =
+        network.start(2, network.pact.key(name(3)), Tls.create(SslProvider.JDK), UnaryOperator.identity());
+
+    for (Endpoint refused : List.of(expelled, impostor)) {
+      refused.send(name(0), frame(1, 1), 0);
+      next(refused.breaks);
+    }
+
+    assertThat(expelled.directory.get().hasDeparted(name(1))).isTrue();
+    assertThat(impostor.directory.get().hasDeparted(name(2))).isFalse();
+  }
+
+  @Test
+  void aSiteThatResignedReturnsWithANewAdmission() throws Exception {
+    Endpoint member = network.start(0);
+    Records records = new Records(network.pact.charter());
+    member.directory.learn(
+        List.of(Records.alone(records.resignation(name(1), 0, network.pact.key(name(1))))));
+    Endpoint returning = network.start(1);
+    returning.directory.learn(List.of(network.pact.admit(network.details(1))));
+
+    returning.reach(member);
   }
 
   @Test

@@ -1,0 +1,57 @@
+package org.muster.testing.simulation.pact;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.muster.testing.simulation.world.World;
+
+/** Whole peers, in a pact with three founders, from their start until they are ready. */
+class BecomingReadyTest {
+  private final World world = new World(1);
+
+  @Test
+  void aPeerThatReachesANeighbourOnlyThroughARelayBecomesReady() {
+    Pact pact = readyPact(16);
+    Faults faults = new Faults(pact);
+    for (Site site : pact.sites().subList(0, 6)) {
+      faults.cutPair(site, pact.site(site.stack().overlay().neighbours().getLast()));
+      faults.strike(site, Faults.Outage.CRASH).cancel();
+
+      assertThat(world.runUntil(20_000, site.stack()::isReady)).as(site.name()).isTrue();
+      faults.repairAll();
+    }
+  }
+
+  @Test
+  void mostSitesJoinWithoutEverCallingAFounderFirst() {
+    Pact pact = new Pact(world, new PactSize(120, 0.01, 1));
+    List<String> founders = pact.founders().stream().map(Site::name).toList();
+    Set<String> callers = new HashSet<>();
+    world
+        .network()
+        .observe(
+            (from, to, frame) -> {
+              if (frame.hasRequest()
+                  && founders.contains(to)
+                  && !pact.site(from).stack().membership().isBootstrapped()) {
+                callers.add(from);
+              }
+            });
+
+    assertThat(world.runUntil(20_000, () -> isReady(pact))).isTrue();
+    assertThat(callers).hasSizeLessThan(30);
+  }
+
+  private Pact readyPact(int sites) {
+    Pact pact = new Pact(world, new PactSize(sites, 0.01, 1));
+    assertThat(world.runUntil(30_000, () -> isReady(pact))).isTrue();
+    return pact;
+  }
+
+  private static boolean isReady(Pact pact) {
+    return pact.sites().stream().allMatch(site -> site.running().isGood());
+  }
+}
