@@ -17,7 +17,7 @@ class Faults:
 
     def kinds(self):
         return [self.kill, self.leave, self.pause, self.partition, self.tangle, self.starve,
-                self.wipe, self.roll_back_past_a_join, self.kill_all]
+                self.wipe, self.roll_back_past_a_join, self.join_without_founders, self.kill_all]
 
     def inject_all(self, after_each=lambda: None):
         faults = self.kinds()
@@ -147,12 +147,19 @@ class Faults:
         with self.clients.writers_held(site), self.stopped([site]):
             self.pact.copy_disk(site)
             self.recorder.note("disk copied", site=site)
+        self.join()
+        self.lose_disk(site)
+
+    def join_without_founders(self):
+        with self.stopped(self.pact.founders):
+            self.join()
+
+    def join(self):
         self.recorder.note("joining")
         newcomer = self.pact.add()
         self.recorder.note("member", site=newcomer, kind=self.pact.sites[newcomer]["kind"])
         self.clients.open_site(newcomer)
         time.sleep(3)
-        self.lose_disk(site)
 
     def lose_disk(self, site):
         self.await_status(self.pact.sites)

@@ -17,10 +17,14 @@ class Pact:
     def __init__(self, folder):
         self.folder = folder
         self.sites = {}
+        self.founders = []
         self.firewall_table = f"muster_check_{os.getpid()}"
 
     def up(self, size, *options):
-        self._cluster("up", "--sites", str(size), "--empty", "--address-per-site", *options)
+        """As in a real pact, the charter names few of the sites."""
+        founders = max(1, size // 4)
+        self._cluster("up", "--sites", str(size), "--founders", str(founders), "--empty", "--address-per-site", *options)
+        self.founders = sorted(self.sites)[:founders]
 
     def add(self):
         self._cluster("add")

@@ -18,6 +18,7 @@ import org.muster.testing.chaos.ChurnDrill;
 import org.muster.testing.chaos.Drill;
 import org.muster.testing.chaos.FanInDrill;
 import org.muster.testing.chaos.Finding;
+import org.muster.testing.chaos.FoundersDrill;
 import org.muster.testing.chaos.OverloadDrill;
 import org.muster.testing.chaos.SkewDrill;
 import org.muster.testing.chaos.SoakDrill;
@@ -54,6 +55,7 @@ public final class ChaosCommand implements Callable<Integer> {
     FANIN(16, 1, 0.1),
     SKEW(160, 20, 0.01),
     BLACKOUT(20, 1, 0.01),
+    FOUNDERS(24, 1, 0.01),
     SOAK(12, 1, 0.01),
     OVERLOAD(12, 1, 0.2);
 
@@ -79,6 +81,7 @@ public final class ChaosCommand implements Callable<Integer> {
         "fanin: the root or a custodian struck at each step.",
         "skew: a join whose hot keys must be shared out.",
         "blackout: every peer killed at once.",
+        "founders: sites join and restart while every founder is dead.",
         "soak: a steady load with churn, while no peer may grow. Give it --seconds 3600.",
         "overload: three times the load that it can serve."
       })
@@ -155,6 +158,7 @@ public final class ChaosCommand implements Callable<Integer> {
       case FANIN -> FanInDrill.atEveryStep();
       case SKEW -> new SkewDrill();
       case BLACKOUT -> new BlackoutDrill(length, analysts);
+      case FOUNDERS -> new FoundersDrill(length, analysts);
       case SOAK -> new SoakDrill(requireNonNullElse(churnPercent, 40.0), length, folder);
       case OVERLOAD -> new OverloadDrill(length, spec.commandLine().getErr());
     };

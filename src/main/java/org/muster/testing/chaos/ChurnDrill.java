@@ -47,12 +47,20 @@ public record ChurnDrill(Churn churn, int analysts) implements Drill {
       faults = faults.stream().filter(fault -> fault.kind() != Kind.CUT).toList();
       findings.add(new Finding("Cuts, which need nftables and root", false, 0, List.of()));
     }
+    findings.addAll(
+        askDuring(faults, Duration.ofMillis(churn.lengthMillis()), analysts, pact, clients));
+    return findings;
+  }
+
+  /** Injects the faults under load, and checks that the sites which they spared were counted. */
+  static List<Finding> askDuring(
+      List<Fault> faults, Duration length, int analysts, LocalFleet pact, Clients clients)
+      throws IOException, InterruptedException {
     Health health = new Health(pact.fleet(), faults, RESTART_MILLIS);
     clients.feed(health.members(Long.MAX_VALUE));
     pact.inject(faults);
-    clients.traffic().backToBack(analysts, Duration.ofMillis(churn.lengthMillis()));
+    clients.traffic().backToBack(analysts, length);
     pact.awaitCalm();
-    findings.addAll(new HistoryChecker(clients.history()).underFaults(health));
-    return findings;
+    return new HistoryChecker(clients.history()).underFaults(health);
   }
 }

@@ -16,8 +16,8 @@ import org.muster.testing.testpact.Founding;
 import org.muster.testing.testpact.PactDesign;
 
 /**
- * Where the sites of a pact run. Processes are dealt to the hosts in turn. Those that the pact starts with come first;
- * later processes join while the pact runs.
+ * Where the sites of a pact run. Processes are dealt to the hosts in turn. Those that the pact
+ * starts with come first; later processes join while the pact runs.
  *
  * @param founders how many sites the pact starts with. The charter names only a few of them
  * @param emulatedLinks whether round trips take 30 to 250 ms, and a fifth of the links are thin
@@ -33,6 +33,10 @@ public record Fleet(
     checkArgument(!hosts.isEmpty(), "Name at least one host.");
     checkArgument(
         founders > 0 && sitesPerProcess > 0, "A pact needs sites, and so does a process.");
+  }
+
+  public Enrolment enrolment() {
+    return Enrolment.withFewFounders(founders);
   }
 
   public int foundingProcesses() {
@@ -96,14 +100,7 @@ public record Fleet(
   public PactDesign design(@Nullable LogDesign logs, List<String> javaOptions) {
     PactDesign.Network network = emulatedLinks ? PactDesign.Network.WIDE_AREA : null;
     return new PactDesign(
-        Long.toString(seed),
-        Enrolment.withFewFounders(founders),
-        sitesPerProcess,
-        true,
-        logs,
-        network,
-        javaOptions,
-        false);
+        Long.toString(seed), enrolment(), sitesPerProcess, true, logs, network, javaOptions, false);
   }
 
   Founding.Endpoints endpoints(int site) {

@@ -122,7 +122,11 @@ class BootstrapTest {
     pact = RosterKeepers.founded(2, 3);
     pact.useHellos();
     var departed =
-        IntStream.range(100, 12_100).parallel().mapToObj(SeededPact::siteName).map(pact.pact::expel).toList();
+        IntStream.range(100, 12_100)
+            .parallel()
+            .mapToObj(SeededPact::siteName)
+            .map(pact.pact::expel)
+            .toList();
     pact.all().forEach(keeper -> keeper.directory.learn(departed));
     int[] largest = {0};
     pact.world
@@ -154,14 +158,16 @@ class BootstrapTest {
     for (Keeper founder : founders) {
       boolean stored =
           pact.world.<Boolean>await(
-              30_000, done -> members.getLast().membership.publish(pact.pact.expel(founder.site()), done));
+              30_000,
+              done -> members.getLast().membership.publish(pact.pact.expel(founder.site()), done));
       assertThat(stored).isTrue();
       founder.host.crash();
       founder.host.disk().wipe();
     }
     pact.world.runFor(10_000);
     founders.forEach(Keeper::restart);
-    assertThat(pact.world.runUntil(30_000, () -> founders.stream().allMatch(Keeper::isReady))).isTrue();
+    assertThat(pact.world.runUntil(30_000, () -> founders.stream().allMatch(Keeper::isReady)))
+        .isTrue();
   }
 
   private void assertJoinsInTime(Keeper keeper) {

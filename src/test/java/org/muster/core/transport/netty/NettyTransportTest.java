@@ -1,6 +1,5 @@
 package org.muster.core.transport.netty;
 
-import org.muster.core.roster.Records;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -21,6 +20,7 @@ import java.util.Random;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.muster.core.roster.Records;
 import org.muster.core.transport.Frame;
 import org.muster.core.transport.Transport;
 import org.muster.core.transport.netty.Endpoint.Arrival;
@@ -256,7 +256,8 @@ class NettyTransportTest {
     member.directory.learn(List.of(network.pact.expel(name(1)), network.pact.expel(name(2))));
     Endpoint expelled = network.start(1);
     Endpoint impostor =
-        network.start(2, network.pact.key(name(3)), Tls.create(SslProvider.JDK), UnaryOperator.identity());
+        network.start(
+            2, network.pact.key(name(3)), Tls.create(SslProvider.JDK), UnaryOperator.identity());
 
     for (Endpoint refused : List.of(expelled, impostor)) {
       refused.send(name(0), frame(1, 1), 0);

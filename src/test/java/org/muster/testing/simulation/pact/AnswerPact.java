@@ -8,6 +8,7 @@ import org.muster.core.query.Terms;
 import org.muster.testing.simulation.model.Shape;
 import org.muster.testing.simulation.promises.Progress;
 import org.muster.testing.simulation.world.World;
+import org.muster.testing.testpact.Enrolment;
 
 /** A simulated pact for tests of where answers are kept. */
 final class AnswerPact {
@@ -21,7 +22,7 @@ final class AnswerPact {
   final Progress progress;
 
   AnswerPact(int founders) {
-    pact = new Pact(world, new PactSize(founders, 0.001, 1));
+    pact = new Pact(world, new PactSize(new Enrolment(founders, founders), 0.001, 1));
     faults = new Faults(pact);
     progress = new Progress(pact, clients);
     progress.awaitReady();
