@@ -9,6 +9,7 @@ import org.muster.core.plan.Call;
 import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Network;
+import org.muster.core.plan.Type;
 
 /**
  * Works out an expression's {@link Lineage}, and declines one that uses a column more finely than
@@ -93,7 +94,9 @@ final class ExpressionTracer {
     }
     if (call.getOperator() == Operator.IP_IN && arguments.size() == 2) {
       Network network = arguments.get(1).getLiteral().getNetwork();
-      return arguments.get(1).getLiteral().hasNetwork()
+      // The engine reads the prefix length only from a CIDR.
+      return arguments.get(1).getType().getKind() == Type.Kind.CIDR
+          && arguments.get(1).getLiteral().hasNetwork()
           && network.getBits() <= subnets.bitsFor(network.getAddress().size() == 4 ? 4 : 6);
     }
     return call.getOperator() == Operator.FAMILY;
