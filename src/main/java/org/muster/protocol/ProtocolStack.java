@@ -73,8 +73,8 @@ public final class ProtocolStack {
    * @param contacts the addresses of members that this site trusts to know the pact
    */
   public void start(List<String> contacts) {
-    membership.start(new ContactAddresses(contacts, transport::greet));
     recovery.start();
+    membership.start(new ContactAddresses(contacts, transport::greet), recovery::check);
     answers.start();
     membership.whenReady(answers::catchUp);
   }

@@ -76,7 +76,8 @@ final class SiteInitCommand implements Callable<Integer> {
   @Option(
       names = "--contact",
       paramLabel = ADDRESS,
-      description = "Any member, should the founders be gone.")
+      description =
+          "A present member, from which to learn the roster. Name three. A founder needs none.")
   private List<String> contacts = new ArrayList<>();
 
   @Option(

@@ -46,8 +46,8 @@ public final class StatusCommand implements Callable<Integer> {
           health.path("members").asInt(),
           health.path("links").asInt());
       health.path("problems").forEach(one -> out.println("- " + one.path("message").asText()));
-      if (health.path("problems").isEmpty()) {
-        out.println(ready ? "Nothing is wrong." : "It is catching up with the other members.");
+      if (ready && health.path("problems").isEmpty()) {
+        out.println("Nothing is wrong.");
       }
     }
     return ready ? ExitCode.OK : ExitCode.SOFTWARE;

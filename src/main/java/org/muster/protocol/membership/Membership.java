@@ -59,8 +59,11 @@ public final class Membership {
   /**
    * Joins, or catches up. The overlay only listens until the {@link Bootstrap} has found out who
    * its neighbours are, and is started then.
+   *
+   * @param whenBootstrapped runs then too. It is for work that picks members from the roster, which
+   *     would otherwise fall on the founders alone
    */
-  public void start(ContactAddresses contacts) {
+  public void start(ContactAddresses contacts, Runnable whenBootstrapped) {
     overlay.listen();
     directory.onChange(() -> overlay.loop().execute(files::flushSoon));
     startedAt = overlay.loop().now();
@@ -69,6 +72,7 @@ public final class Membership {
           overlay.start();
           gossip.start();
           catchUp(0, contacts);
+          whenBootstrapped.run();
         };
     bootstrap =
         new Bootstrap(

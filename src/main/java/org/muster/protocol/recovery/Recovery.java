@@ -71,9 +71,9 @@ public final class Recovery {
             this::compare);
   }
 
+  /** Begins to serve as a witness for other sites. */
   public void start() {
     witness.start();
-    check();
   }
 
   /** May be called from any thread. */
@@ -120,7 +120,10 @@ public final class Recovery {
         });
   }
 
-  private void check() {
+  /**
+   * Asks this site's witnesses whether its disk has lost logs, until enough of them have replied.
+   */
+  public void check() {
     if (checked) {
       return;
     }

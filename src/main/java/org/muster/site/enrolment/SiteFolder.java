@@ -1,6 +1,7 @@
 package org.muster.site.enrolment;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,6 +31,7 @@ public final class SiteFolder {
   private final Path nextKeyFile;
   private final Path recordsFile;
   private final Path detailsFile;
+  private final List<String> contacts;
 
   /** The founders and this site. */
   private final Roster roster;
@@ -51,6 +53,7 @@ public final class SiteFolder {
     nextKeyFile = keyFile.resolveSibling(keyFile.getFileName() + ".next");
     recordsFile = identity.admission();
     detailsFile = detailsBeside(configurationFile, site);
+    contacts = requireNonNullElse(configuration.links().contacts(), List.of());
     Roster founding = Papers.charter(identity.charter());
     roster =
         Files.exists(recordsFile) ? founding.with(List.of(Papers.records(recordsFile))) : founding;
@@ -83,6 +86,11 @@ public final class SiteFolder {
     if (!admission.getSite().equals(site)) {
       throw new IOException("That record is about " + admission.getSite() + ", not " + site + ".");
     }
+    if (contacts.isEmpty() && !isFounder()) {
+      throw new IOException(
+          "Ask the stewards for the addresses of three present members, and name them in"
+              + " links.contacts first. The founders in the charter may have been expelled since.");
+    }
     Roster admitted = roster.with(List.of(admission));
     Member member = memberOf(admitted);
     if (Files.exists(nextKeyFile) && holdsKeyOf(nextKeyFile, member)) {
@@ -113,6 +121,10 @@ public final class SiteFolder {
     memberOf(roster);
     return withAdmission(
         records.resignation(site, roster.generationOf(site), SigningKey.read(keyFile)));
+  }
+
+  private boolean isFounder() {
+    return roster.charter().getFoundersList().stream().anyMatch(one -> one.getSite().equals(site));
   }
 
   private SiteRecords withAdmission(SignedRecord record) {

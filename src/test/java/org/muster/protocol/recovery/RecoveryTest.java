@@ -371,6 +371,7 @@ class RecoveryTest {
       }
       overlay.start();
       recovery.start();
+      recovery.check();
     }
 
     private Mark markAt(int sequence) {

@@ -49,13 +49,7 @@ class JoiningIT {
 
   @Test
   void oneContactIsEnoughAndAClosedPortIsReported() throws Exception {
-    Charter charter =
-        Charter.newBuilder()
-            .setVersion(CharterRules.VERSION)
-            .setSignaturesNeeded(1)
-            .addStewards(Steward.newBuilder().setName("ada").setPublicKey(steward.publicKey()))
-            .addFounders(create(0, address(7900), List.of()))
-            .build();
+    Charter charter = charterOf(create(0, address(7900), List.of()));
     // The charter's only address is dead: the founder has moved to where it really listens.
     enrol(0, charter).move(address(7400), 0);
     create(1, address(7401), List.of(address(7400)));
@@ -80,6 +74,24 @@ class JoiningIT {
                     "POST", "/v1/roster", BodyPublishers.ofByteArray(forged.toByteArray())))
         .hasMessageContaining("0 of the 1 stewards' signatures");
     assertThat(founder.status().members()).isEqualTo(3);
+  }
+
+  @Test
+  void onlyAFounderMayDoWithoutContacts() throws Exception {
+    Charter charter = charterOf(create(0, address(7400), List.of()));
+    create(1, address(7401), List.of());
+
+    admit(0, charter);
+    assertThatThrownBy(() -> admit(1, charter)).hasMessageContaining("links.contacts");
+  }
+
+  private Charter charterOf(SiteDetails founder) {
+    return Charter.newBuilder()
+        .setVersion(CharterRules.VERSION)
+        .setSignaturesNeeded(1)
+        .addStewards(Steward.newBuilder().setName("ada").setPublicKey(steward.publicKey()))
+        .addFounders(founder)
+        .build();
   }
 
   /** Site n listens on port 7400 + n, whatever address it declares. */

@@ -27,8 +27,6 @@ class ChaosIT {
 
   @Test
   void promisesHoldThroughFanInCollapseChurnAndABlackout() throws Exception {
-    Fleet fleet = new Fleet(1, Hosts.loopback(40), 10, 1, true);
-    LogDesign scenario = new LogDesign(1, 0.01, System.currentTimeMillis(), 15);
     List<Drill> drills =
         List.of(
             new FanInDrill(
@@ -37,7 +35,17 @@ class ChaosIT {
                     new Blow(Kind.STALL, Role.CUSTODIAN, Step.SPREAD))),
             ChurnDrill.rough(200, Duration.ofSeconds(15), 4),
             new BlackoutDrill(Duration.ofSeconds(4), 4));
+    assertPromisesHold(drills);
+  }
 
+  @Test
+  void promisesHoldWhileEveryFounderIsDead() throws Exception {
+    assertPromisesHold(List.of(new FoundersDrill(Duration.ofSeconds(24), 4)));
+  }
+
+  private void assertPromisesHold(List<Drill> drills) throws Exception {
+    Fleet fleet = new Fleet(1, Hosts.loopback(40), 10, 1, true);
+    LogDesign scenario = new LogDesign(1, 0.01, System.currentTimeMillis(), 15);
     List<Finding> findings;
     try (LocalFleet pact = new LocalFleet(fleet, fleet.design(null, List.of()), Optional.empty())) {
       findings =
