@@ -57,7 +57,7 @@ public final class Dataflow {
             new Stragglers(overlay),
             new Counters(),
             new HashSet<>());
-    this.roots = new Roots(context, archive);
+    this.roots = new Roots(context, archive, knowsItsCell);
     this.custodies = new Custodies(context, knowsItsCell);
     this.contributor = new Contributor(context);
     Calls calls = overlay.calls();

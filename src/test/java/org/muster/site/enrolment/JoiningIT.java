@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.net.URI;
@@ -11,13 +12,18 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.muster.client.Answer.Covered;
 import org.muster.client.MusterClient;
+import org.muster.client.MusterClient.Member;
+import org.muster.client.PeerException;
+import org.muster.client.Question;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.roster.Charter;
 import org.muster.core.roster.CharterRules;
@@ -83,6 +89,53 @@ class JoiningIT {
 
     admit(0, charter);
     assertThatThrownBy(() -> admit(1, charter)).hasMessageContaining("links.contacts");
+  }
+
+  @Test
+  void anExpelledSoleFounderWithAnEmptyDiskDoesNotCaptureANewcomer() throws Exception {
+    Charter charter = charterOf(create(0, address(7400), List.of()));
+    enrol(0, charter);
+    MusterClient founder = start(0);
+    List<MusterClient> members = new ArrayList<>();
+    for (int number = 1; number <= 5; number++) {
+      create(number, address(7400 + number), List.of(address(7400)));
+      admit(number, charter);
+      members.add(start(number));
+    }
+    MusterClient member = members.getFirst();
+
+    SiteRecords expulsion =
+        Records.alone(Records.sign(new Records(charter).expulsion("site0", ""), steward));
+    member.call("POST", "/v1/roster", BodyPublishers.ofByteArray(expulsion.toByteArray()));
+    await().atMost(PATIENCE).until(() -> problems(founder).contains("departed"));
+    assertThat(founder.status().ready()).isFalse();
+
+    // With an empty disk and no contacts, it takes itself for the whole pact.
+    processes.getFirst().destroyForcibly().waitFor();
+    MoreFiles.deleteRecursively(folder(0).resolve("state"));
+    start(0);
+    create(6, address(7406), List.of(address(7401), address(7402)));
+    admit(6, charter);
+    MusterClient newcomer = start(6);
+    String csv = "ts,src_ip,dst_ip,proto,packets,bytes\n" + Instant.now() + ",::1,::2,6,1,100";
+    newcomer.ingest("flows", BodyPublishers.ofString(csv), "first");
+
+    assertThat(newcomer.members()).extracting(Member::site).hasSize(6).doesNotContain("site0");
+    // A minute covers every periodic exchange between peers.
+    for (int seconds = 0; seconds < 60; seconds += 10) {
+      Thread.sleep(Duration.ofSeconds(10));
+      assertThat(coveredSites(founder)).doesNotContain("site6");
+    }
+    assertThat(coveredSites(member)).contains("site6");
+  }
+
+  private static List<String> coveredSites(MusterClient asked) throws IOException {
+    Question question = Question.of("SELECT count(*) FROM flows").withMinCoverage(0.1).withDeadline(Duration.ofSeconds(5));
+    try {
+      return asked.ask(question).manifest().covered().stream().map(Covered::site).toList();
+    } catch (PeerException notAnswered) {
+      return List.of();
+    }
   }
 
   private Charter charterOf(SiteDetails founder) {

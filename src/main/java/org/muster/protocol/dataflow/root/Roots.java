@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
@@ -36,13 +37,15 @@ public final class Roots {
 
   private final Context context;
   private final Archive archive;
+  private final BooleanSupplier caughtUp;
   private final Map<Long, Root> rootsByKey = new HashMap<>();
 
   /** By signature. If a reply is lost, running the query again would often be too late. */
   private final SoftTable<ByteString, Outcome> outcomes;
 
-  public Roots(Context context, Archive archive) {
+  public Roots(Context context, Archive archive, BooleanSupplier caughtUp) {
     this.context = context;
+    this.caughtUp = caughtUp;
     this.archive = archive;
     this.outcomes = new SoftTable<>(context.loop(), _ -> {});
   }
@@ -83,6 +86,10 @@ public final class Roots {
       responder.reply(known);
     } else if (rootsByKey.containsKey(query.getKey())) {
       responder.putOff();
+    } else if (!caughtUp.getAsBoolean() && !query.getAskingSite().equals(context.overlay().self())) {
+      // After a lost disk its roster may lack most members, whom its refusal would not name.
+      // The asking peer is the last resort, so it cannot pass its own query on.
+      responder.reply(Root.RESIGNATION);
     } else if (request.getMayResign()
         && context.admission().isItselfTooFarBehind(request.getRemainingMillis())) {
       responder.reply(Root.RESIGNATION);

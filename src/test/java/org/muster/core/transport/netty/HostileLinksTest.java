@@ -88,7 +88,11 @@ class HostileLinksTest {
       peer.directory.learn(List.of(network.pact.expel(INSIDER)));
       assertThat(member.isClosedByPeer()).isTrue();
     }
-    assertThat(refusal(raw -> raw.hello(INSIDER, network.pact.key(INSIDER)))).contains("expelled");
+    Hello ownExpulsion =
+        Hello.newBuilder().setRecords(network.pact.expel(INSIDER).toByteString()).build();
+    assertThat(refusal(raw -> raw.hello(INSIDER, network.pact.key(INSIDER)), ownExpulsion))
+        .contains("expelled");
+    assertThat(refusal(raw -> raw.hello(INSIDER, strangersKey))).contains("expelled");
   }
 
   @Test
@@ -205,11 +209,15 @@ class HostileLinksTest {
   }
 
   private String refusal(Function<RawPeer, Hello.Builder> hello) throws Exception {
+    return refusal(hello, Hello.getDefaultInstance());
+  }
+
+  /** Besides a version and a reason, the reply must hold exactly what is {@code disclosed}. */
+  private String refusal(Function<RawPeer, Hello.Builder> hello, Hello disclosed) throws Exception {
     try (RawPeer raw = new RawPeer(port)) {
       Hello reply = raw.say(hello.apply(raw));
       assertThat(raw.isClosedByPeer()).isTrue();
-      assertThat(reply.toBuilder().clearVersion().clearRefusal().build())
-          .isEqualTo(Hello.getDefaultInstance());
+      assertThat(reply.toBuilder().clearVersion().clearRefusal().build()).isEqualTo(disclosed);
       return reply.getRefusal();
     }
   }

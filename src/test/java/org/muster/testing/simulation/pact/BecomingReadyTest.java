@@ -29,13 +29,17 @@ class BecomingReadyTest {
   void mostSitesJoinWithoutEverCallingAFounderFirst() {
     Pact pact = new Pact(world, new PactSize(120, 0.01, 1));
     List<String> founders = pact.founders().stream().map(Site::name).toList();
+    Set<String> calledByAFounder = new HashSet<>();
     Set<String> callers = new HashSet<>();
     world
         .network()
         .observe(
             (from, to, frame) -> {
-              if (frame.hasRequest()
+              if (frame.hasRequest() && founders.contains(from)) {
+                calledByAFounder.add(to);
+              } else if (frame.hasRequest()
                   && founders.contains(to)
+                  && !calledByAFounder.contains(from)
                   && !pact.site(from).stack().membership().isBootstrapped()) {
                 callers.add(from);
               }

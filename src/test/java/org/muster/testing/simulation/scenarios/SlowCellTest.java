@@ -14,6 +14,7 @@ import org.muster.testing.simulation.pact.FramePurposes;
 import org.muster.testing.simulation.pact.PactSize;
 import org.muster.testing.simulation.pact.Reply;
 import org.muster.testing.simulation.pact.Site;
+import org.muster.testing.testpact.Enrolment;
 
 /** One cell waits for a stalled site, in a question that needs only a few reducers. */
 class SlowCellTest {
@@ -21,7 +22,7 @@ class SlowCellTest {
   private static final int CELLS = 16;
   private static final int QUESTIONS = 12;
 
-  private final Trial trial = new Trial(1, new PactSize(SITES, 0.01, 1), _ -> {});
+  private final Trial trial = new Trial(1, new PactSize(new Enrolment(SITES, SITES), 0.01, 1), _ -> {});
 
   @Test
   void theRoundBeginsWithoutItAndGivesItNoPartition() {
