@@ -49,7 +49,7 @@ public record Enrolment(int sites, int founders) {
    * start together share one, and each later site has a higher one.
    */
   public long generationOf(int number) {
-    return 1 + Math.max(0, number + 1 - sites);
+    return 1L + Math.max(0, number + 1 - sites);
   }
 
   /**

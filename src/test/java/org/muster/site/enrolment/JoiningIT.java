@@ -130,7 +130,10 @@ class JoiningIT {
   }
 
   private static List<String> coveredSites(MusterClient asked) throws IOException {
-    Question question = Question.of("SELECT count(*) FROM flows").withMinCoverage(0.1).withDeadline(Duration.ofSeconds(5));
+    Question question =
+        Question.of("SELECT count(*) FROM flows")
+            .withMinCoverage(0.1)
+            .withDeadline(Duration.ofSeconds(5));
     try {
       return asked.ask(question).manifest().covered().stream().map(Covered::site).toList();
     } catch (PeerException notAnswered) {

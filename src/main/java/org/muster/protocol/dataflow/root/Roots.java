@@ -86,7 +86,8 @@ public final class Roots {
       responder.reply(known);
     } else if (rootsByKey.containsKey(query.getKey())) {
       responder.putOff();
-    } else if (!caughtUp.getAsBoolean() && !query.getAskingSite().equals(context.overlay().self())) {
+    } else if (!caughtUp.getAsBoolean()
+        && !query.getAskingSite().equals(context.overlay().self())) {
       // After a lost disk its roster may lack most members, whom its refusal would not name.
       // The asking peer is the last resort, so it cannot pass its own query on.
       responder.reply(Root.RESIGNATION);

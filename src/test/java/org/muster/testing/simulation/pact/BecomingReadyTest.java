@@ -2,10 +2,14 @@ package org.muster.testing.simulation.pact;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.muster.core.query.Terms;
+import org.muster.testing.simulation.model.Shape;
+import org.muster.testing.simulation.world.SimulatedDisk;
 import org.muster.testing.simulation.world.World;
 
 /** Whole peers, in a pact with three founders, from their start until they are ready. */
@@ -47,6 +51,33 @@ class BecomingReadyTest {
 
     assertThat(world.runUntil(20_000, () -> isReady(pact))).isTrue();
     assertThat(callers).hasSizeLessThan(30);
+  }
+
+  @Test
+  void aPeerThatHasLostItsRosterLeadsNoQueryOfOthers() {
+    Pact pact = readyPact(16);
+    Faults faults = new Faults(pact);
+    pact.founders().forEach(faults::destroy);
+    SimulatedClients clients = new SimulatedClients(world);
+    Terms unmeetable = Terms.newBuilder().setMinCoverage(1).setDeadlineMillis(600).build();
+    List<Site> admitted = pact.sites().subList(3, 16);
+    List<Reply> replies = new ArrayList<>();
+
+    for (Site wiped : admitted) {
+      faults.loseDisk(wiped, SimulatedDisk.Backup.EMPTY).cancel();
+      admitted.stream()
+          .filter(asker -> !asker.equals(wiped))
+          .forEach(asker -> clients.ask(asker, Shape.HISTOGRAM, unmeetable, replies::add));
+      assertThat(world.runUntil(60_000, wiped.stack()::isReady)).isTrue();
+      world.runFor(5_000);
+    }
+
+    assertThat(replies)
+        .filteredOn(Reply.Refused.class::isInstance)
+        .hasSizeGreaterThan(100)
+        .extracting(reply -> ((Reply.Refused) reply).refusal())
+        .extracting(refusal -> refusal.getReached() + refusal.getMissingCount())
+        .containsOnly(16);
   }
 
   private Pact readyPact(int sites) {

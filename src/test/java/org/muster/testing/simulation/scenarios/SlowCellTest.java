@@ -22,7 +22,8 @@ class SlowCellTest {
   private static final int CELLS = 16;
   private static final int QUESTIONS = 12;
 
-  private final Trial trial = new Trial(1, new PactSize(new Enrolment(SITES, SITES), 0.01, 1), _ -> {});
+  private final Trial trial =
+      new Trial(1, new PactSize(new Enrolment(SITES, SITES), 0.01, 1), _ -> {});
 
   @Test
   void theRoundBeginsWithoutItAndGivesItNoPartition() {
