@@ -42,6 +42,7 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [healing.md](healing.md): spreading the end of a partition, in eight forms
 - [links.md](links.md): TLS, framing and pacing
 - [roster.md](roster.md), [roll-calls.md](roll-calls.md): membership with no operator
+- [few-founders.md](few-founders.md): joining a pact that has outlived its founders, and what all-founder tests had hidden
 - [witnesses.md](witnesses.md): noticing that a disk has gone back in time
 
 **SQL and rows**

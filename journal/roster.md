@@ -7,8 +7,8 @@ later record may replace. If a record's validity depended on what a peer had see
 
 So the unit is one site's records together, at most one of each kind, and they are judged against the
 charter alone. Two such sets merge by keeping the higher admission, with only the move and the
-resignation that belong to it, and any expulsion. Order cannot matter, and the roster does not grow
-with history.
+resignation that belong to it, and any expulsion. Order cannot matter, and one site's records do not grow
+with its history. The roster itself does grow, by every site that has left: see [few-founders.md](few-founders.md).
 
 We considered letting a site sign its own next key. A thief could do the same, and a lost key needs
 stewards anyway, so there is only one way: a new admission. That also lets a resigned site return.

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * The records that still matter about one site. Immutable.
  *
  * <p>{@link #merge} keeps the highest of each kind under a total order, so it is commutative,
- * associative and idempotent. That is why rosters converge, and why they do not grow with history.
+ * associative and idempotent. That is why rosters converge, and why one site's records stay
+ * few. A site that has departed keeps its dossier for ever.
  */
 final class Dossier {
   /** A record and what it says. */
