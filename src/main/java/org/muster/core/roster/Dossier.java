@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * The records that still matter about one site. Immutable.
  *
  * <p>{@link #merge} keeps the highest of each kind under a total order, so it is commutative,
- * associative and idempotent. That is why rosters converge, and why one site's records stay
- * few. A site that has departed keeps its dossier for ever.
+ * associative and idempotent. That is why rosters converge, and why one site's records stay few. A
+ * site that has departed keeps its dossier for ever.
  */
 final class Dossier {
   /** A record and what it says. */

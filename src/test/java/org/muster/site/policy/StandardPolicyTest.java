@@ -1,18 +1,15 @@
 package org.muster.site.policy;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Plan;
-import org.muster.core.query.Batch;
+import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Query;
 import org.muster.data.engine.LocalPact;
@@ -24,32 +21,38 @@ import org.muster.data.synthetic.LogDesign;
 /** The default limits, against the rows that one site of full size really sends. */
 class StandardPolicyTest {
   @Test
-  void theCookbookGetsThroughButForItsOneJoinOfSingleFlows(@TempDir Path folder) throws Exception {
+  void theWholeCookbookCanBeAskedFiveTimesAnHour(@TempDir Path folder) throws Exception {
     Instant now = Instant.now();
-    List<String> declined = new ArrayList<>();
+    Map<Resource, Long> spent = new EnumMap<>(Resource.class);
     try (LocalPact site = new LocalPact(folder, 1)) {
       Feeder.start(site.store(0), new LogDesign(1, 1, now.toEpochMilli(), 15), "site-0000").close();
       Planner planner = new Planner();
       for (String sql : Cookbook.questions()) {
         Plan plan = planner.plan(sql, now);
-        Contribution sent = site.contribute(0, Query.newBuilder().setPlan(plan).build());
+        Query.Builder query = Query.newBuilder().setPlan(plan);
+        query.getTermsBuilder().setAnnouncedRows(AnnouncedRows.guess(plan));
+        Contribution sent = site.contribute(0, query.build());
         assertThat(sent.hasRows()).as(sql).isTrue();
-        Map<Integer, Lineage> outputs = PlanTracer.outputs(plan, Policy.STANDARD);
-        Map<Resource, Long> rows = new EnumMap<>(Resource.class);
-        for (Batch batch : sent.getRows().getBundle().getBatchesList()) {
-          rows.merge(
-              requireNonNull(outputs.get(batch.getExchange())).detail(),
-              batch.getRows(),
-              Long::sum);
-        }
-        if (rows.entrySet().stream()
-            .anyMatch(
-                taken -> taken.getValue() > Policy.STANDARD.allowance(taken.getKey()).perQuery())) {
-          declined.add(sql);
-        }
+        Bundle bundle = sent.getRows().getBundle();
+        Disclosure disclosure = new Disclosure(query.build());
+        Map<Resource, Long> cost = disclosure.ofReleasing(bundle);
+        cost.put(Resource.TRANSIT_BYTES, (long) bundle.getSerializedSize());
+        disclosure
+            .ofRunning()
+            .forEach((resource, amount) -> cost.merge(resource, amount, Long::sum));
+        cost.forEach(
+            (resource, amount) -> {
+              assertThat(amount)
+                  .as("%s of %s", resource, sql)
+                  .isLessThanOrEqualTo(Policy.STANDARD.allowance(resource).perQuery());
+              spent.merge(resource, amount, Long::sum);
+            });
       }
     }
-    // It pairs single flows across sites, so half of the log would leave, with exact times.
-    assertThat(declined).singleElement().asString().contains("stepping_stone");
+    spent.forEach(
+        (resource, amount) ->
+            assertThat(5 * amount)
+                .as(resource.key())
+                .isLessThanOrEqualTo(Policy.STANDARD.allowance(resource).perHour()));
   }
 }

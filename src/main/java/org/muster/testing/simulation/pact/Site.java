@@ -13,6 +13,7 @@ import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.ProtocolStack;
+import org.muster.protocol.answers.AnswerLimits;
 import org.muster.protocol.membership.StoredRoster;
 import org.muster.testing.simulation.model.ModelEngine;
 import org.muster.testing.simulation.model.ModelNotary;
@@ -36,6 +37,7 @@ public final class Site {
   private final SiteHealth running;
   private @Nullable Running process;
   private Cancellable downtime;
+  private AnswerLimits answerLimits = AnswerLimits.DEFAULT;
   private long firstReadyAt = NEVER;
   private long diskHarmedAt = -1;
   private boolean expelled;
@@ -148,7 +150,7 @@ public final class Site {
     try {
       var storage =
           new ProtocolStack.Storage(
-              rosterDisk(), answersDisk(), host.disk().folder("recovery"), model);
+              rosterDisk(), answersDisk(), host.disk().folder("recovery"), model, answerLimits);
       var stack =
           new ProtocolStack(host.loop(), host.transport(), directory, notary, engine, storage);
       process = new Running(directory, engine, stack);
@@ -178,6 +180,11 @@ public final class Site {
       host.resume();
       absence.cancel();
     };
+  }
+
+  /** Takes effect at the next start. */
+  void limitAnswers(AnswerLimits limits) {
+    answerLimits = limits;
   }
 
   SimulatedDisk answersDisk() {

@@ -14,7 +14,6 @@ import org.muster.testing.simulation.pact.FramePurposes;
 import org.muster.testing.simulation.pact.PactSize;
 import org.muster.testing.simulation.pact.Reply;
 import org.muster.testing.simulation.pact.Site;
-import org.muster.testing.testpact.Enrolment;
 
 /** One cell waits for a stalled site, in a question that needs only a few reducers. */
 class SlowCellTest {
@@ -22,8 +21,7 @@ class SlowCellTest {
   private static final int CELLS = 16;
   private static final int QUESTIONS = 12;
 
-  private final Trial trial =
-      new Trial(1, new PactSize(new Enrolment(SITES, SITES), 0.01, 1), _ -> {});
+  private final Trial trial = new Trial(1, new PactSize(SITES, 0.01, 1), _ -> {});
 
   @Test
   void theRoundBeginsWithoutItAndGivesItNoPartition() {
@@ -38,7 +36,10 @@ class SlowCellTest {
   private void askBesideAStall() {
     Site asker = trial.anyServing();
     Site stalled = trial.anyServing();
-    while (trial.pact.areCellMates(asker.name(), stalled.name())) {
+    // A stalled aggregator is replaced, and then its cell waits for nobody. LostCustodianTest has
+    // that.
+    while (trial.pact.areCellMates(asker.name(), stalled.name())
+        || trial.pact.isFast(stalled.name())) {
       stalled = trial.anyServing();
     }
     Set<String> reducers = new LinkedHashSet<>();
