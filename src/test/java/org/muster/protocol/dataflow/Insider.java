@@ -55,7 +55,7 @@ final class Insider implements AutoCloseable {
     notary = SigningKey.read(site.identity().key()).notary();
     Charter charter = Charter.parseFrom(Files.readAllBytes(site.identity().charter()));
     Directory directory = new Directory(site.site(), Roster.founding(charter));
-    directory.learn(admissionsUnder(folder.getParent()));
+    directory.learn(admissionsUnder(folder.resolve("..")));
     transport =
         NettyTransport.listen(
             loop,
