@@ -13,6 +13,7 @@ import java.util.List;
 import org.muster.cli.asking.FetchCommand;
 import org.muster.cli.asking.ProfileCommand;
 import org.muster.cli.asking.QueryCommand;
+import org.muster.cli.asking.ResolveCommand;
 import org.muster.cli.asking.ShellCommand;
 import org.muster.cli.asking.VerifyCommand;
 import org.muster.cli.enrolling.PactCommand;
@@ -64,6 +65,7 @@ public final class Main {
           ShellCommand.class,
           QueryCommand.class,
           FetchCommand.class,
+          ResolveCommand.class,
           ImportCommand.class,
           VerifyCommand.class,
           ReplayCommand.class,

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.InjectableValues;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +19,17 @@ public record Answer(
     String asOf,
     List<Column> columns,
     List<List<JsonNode>> rows,
+    List<Warning> warnings,
     Manifest manifest,
     @JacksonInject("json") String json) {
+  /** Answers from older releases have no warnings. */
+  public Answer {
+    warnings = Objects.requireNonNullElse(warnings, List.of());
+  }
+
+  /** Something that a reader of the rows should know. */
+  public record Warning(String code, String message) {}
+
   /** The type is named as in PostgreSQL. */
   public record Column(String name, String type) {}
 
@@ -32,7 +42,8 @@ public record Answer(
       String snapshot,
       long sequence,
       @Nullable String newestRecord,
-      @Nullable String retainedFrom) {}
+      @Nullable String retainedFrom,
+      boolean masked) {}
 
   /** A site that is not counted, and why. */
   public record Missing(String site, String reason) {}

@@ -21,7 +21,7 @@ public final class CoverageText {
 
   private CoverageText() {}
 
-  /** The line that goes with every answer, and under it who is missing, by reason. */
+  /** The line that goes with every answer, and under it who is missing and any warnings. */
   public static String summary(Answer answer) {
     Manifest manifest = answer.manifest();
     return String.format(
@@ -30,7 +30,10 @@ public final class CoverageText {
             share(manifest.covered().size(), manifest.members()),
             manifest.missing().size(),
             answer.id())
-        + missing(manifest.missing());
+        + missing(manifest.missing())
+        + answer.warnings().stream()
+            .map(warning -> TextTable.harmless("warning: " + warning.message()) + "\n")
+            .collect(joining());
   }
 
   /** Rounded down, so that only the whole reads as 100%. */
@@ -65,7 +68,7 @@ public final class CoverageText {
       rows.add(
           List.of(
               site.site(),
-              "covered",
+              site.masked() ? "covered, masked" : "covered",
               Long.toString(site.sequence()),
               Objects.requireNonNullElse(site.newestRecord(), ""),
               site.snapshot()));

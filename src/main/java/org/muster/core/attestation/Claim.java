@@ -97,7 +97,9 @@ public record Claim(String purpose, ByteString digest) {
     put(hasher, snapshot.getSnapshot());
     hasher.putLong(snapshot.getSequence());
     hasher.putBoolean(snapshot.hasNewestRecordMillis()).putLong(snapshot.getNewestRecordMillis());
-    hasher.putBoolean(snapshot.hasRetainedFromMillis()).putLong(snapshot.getRetainedFromMillis());
+    // Two flags share a byte, so that answers from before masking existed still verify.
+    int flags = (snapshot.hasRetainedFromMillis() ? 1 : 0) | (snapshot.getMasked() ? 2 : 0);
+    hasher.putByte((byte) flags).putLong(snapshot.getRetainedFromMillis());
   }
 
   private static void put(Hasher hasher, String text) {

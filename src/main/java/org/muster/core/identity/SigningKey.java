@@ -80,6 +80,11 @@ public final class SigningKey {
     return publicKey;
   }
 
+  /** A secret for another purpose, which lasts as long as this key and does not reveal it. */
+  public byte[] derivedSecret(String purpose) {
+    return Hashing.hmacSha256(secret).hashString(purpose, UTF_8).asBytes();
+  }
+
   /** For TLS. */
   KeyPair keyPair() {
     try {

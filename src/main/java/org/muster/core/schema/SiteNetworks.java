@@ -1,6 +1,7 @@
 package org.muster.core.schema;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -17,6 +18,11 @@ public final class SiteNetworks {
         outermost.put(network.address(), network);
       }
     }
+  }
+
+  /** The same networks in order, without those that lie within another. */
+  public List<IpNetwork> outermost() {
+    return List.copyOf(outermost.values());
   }
 
   /** Null if the site has named no networks. */

@@ -1,5 +1,6 @@
 package org.muster.data.engine;
 
+import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -7,6 +8,7 @@ import java.sql.Statement;
 import java.util.Collections;
 import java.util.Set;
 import java.util.WeakHashMap;
+import org.muster.core.masking.Pseudonyms;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.CoveredSite;
@@ -23,6 +25,8 @@ import org.muster.data.store.Snapshot;
 /** Runs stage 0 on a pinned snapshot of this site's store. For the workers' threads. */
 final class Contributions {
   private static final String SNAPSHOT_GONE = "This site no longer holds that snapshot.";
+  private static final String NO_LONGER_MASKED =
+      "This site masked its hosts in that answer. Restore its networks and policy to replay it.";
 
   private final SiteStore store;
   private final SiteProfile profile;
@@ -44,7 +48,9 @@ final class Contributions {
       if (isStale(snapshot.covered(), query)) {
         return absent(MissingSite.Reason.STALE);
       }
-      return Contribution.newBuilder().setRows(rows(snapshot, computation)).build();
+      return Contribution.newBuilder()
+          .setRows(rows(snapshot, computation, profile.pseudonyms(), memory))
+          .build();
     }
   }
 
@@ -52,17 +58,35 @@ final class Contributions {
       throws SQLException, IOException {
     try (Snapshot snapshot =
         store.pin(earlier).orElseThrow(() -> new QueryException(SNAPSHOT_GONE))) {
-      return rows(snapshot, computation);
+      if (earlier.getMasked() == profile.pseudonyms().masks()) {
+        return rows(snapshot, computation, profile.pseudonyms(), memory);
+      }
+      if (earlier.getMasked()) {
+        throw new QueryException(NO_LONGER_MASKED);
+      }
+      // The site began to mask after that answer, so the rows in memory are of no use.
+      return rows(snapshot, computation, Pseudonyms.NONE, new Memory(0, Ticker.systemTicker()));
     }
   }
 
-  private Contribution.Rows rows(Snapshot snapshot, Computation computation) throws SQLException {
+  private Contribution.Rows rows(
+      Snapshot snapshot, Computation computation, Pseudonyms pseudonyms, Memory kept)
+      throws SQLException {
     equip(snapshot.connection());
     Bundle bundle =
         computation.contribute(
             new SiteData(
-                profile.site(), profile.kind(), profile.region(), store, snapshot, memory));
-    return Contribution.Rows.newBuilder().setSnapshot(snapshot.covered()).setBundle(bundle).build();
+                profile.site(),
+                profile.kind(),
+                profile.region(),
+                pseudonyms,
+                store,
+                snapshot,
+                kept));
+    return Contribution.Rows.newBuilder()
+        .setSnapshot(snapshot.covered().toBuilder().setMasked(pseudonyms.masks()))
+        .setBundle(bundle)
+        .build();
   }
 
   private synchronized void equip(Connection connection) throws SQLException {

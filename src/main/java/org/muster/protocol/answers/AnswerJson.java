@@ -41,6 +41,14 @@ final class AnswerJson {
       json.writeEndArray();
       json.writeFieldName("rows");
       json.writeRawValue(rows.toStringUtf8());
+      json.writeArrayFieldStart("warnings");
+      for (AnswerWarnings.Warning warning : AnswerWarnings.of(query.getPlan(), manifest)) {
+        json.writeStartObject();
+        json.writeStringField("code", warning.code());
+        json.writeStringField("message", warning.message());
+        json.writeEndObject();
+      }
+      json.writeEndArray();
       json.writeFieldName("manifest");
       write(manifest, json);
       json.writeEndObject();
@@ -65,6 +73,9 @@ final class AnswerJson {
       json.writeStringField(
           "retained_from",
           site.hasRetainedFromMillis() ? Timestamps.format(site.getRetainedFromMillis()) : null);
+      if (site.getMasked()) {
+        json.writeBooleanField("masked", true);
+      }
       json.writeEndObject();
     }
     json.writeEndArray();

@@ -75,6 +75,11 @@ public final class ConfigurationFile {
             .map(JsonMappingException.Reference::getFieldName)
             .filter(Objects::nonNull)
             .collect(joining("."));
+    if (setting.equals("policy.own_networks") || setting.equals("policy.own_subnets")) {
+      return setting
+          + " has been replaced by masking. List those networks in the top-level setting networks,"
+          + " set policy.mask = true, and remove own_networks and own_subnets";
+    }
     if (misfit instanceof UnrecognizedPropertyException unknown) {
       return "there is no setting " + setting + "; these exist: " + unknown.getKnownPropertyIds();
     }

@@ -15,7 +15,8 @@ public record SiteConfiguration(
     @Comment("This site's name in the pact.") String site,
     @Comment("All that the peer stores. Keep this file and the key outside it.") Path stateDir,
     @Comment("Where the process writes its ID.") @Nullable Path pidFile,
-    @Comment("This site's own networks, as in [\"192.0.2.0/24\"]. They give rows a direction.")
+    @Comment(
+            "This site's own, as in [\"192.0.2.0/24\"]. They give rows a direction, and are masked.")
         @Nullable List<IpNetwork> networks,
     @Comment("Who this site is.") Identity identity,
     @Comment("Traffic with the other sites.") Links links,
@@ -80,9 +81,8 @@ public record SiteConfiguration(
           @Nullable Boolean unlimited,
       @Comment("As in { \"firewall.rule\" = \"never\", \"flows.dst_ip\" = \"/24 /48\" }.")
           @Nullable Map<String, String> columns,
-      @Comment("Addresses in these networks leave only as subnets.")
-          @Nullable List<String> ownNetworks,
-      @Comment("How fine those subnets may be. Default: \"/24 /48\".") @Nullable String ownSubnets,
+      @Comment("Whether hosts in `networks` are shown as pseudonyms. Default: unless unlimited.")
+          @Nullable Boolean mask,
       @Comment("Any of summary_rows, pair_rows, record_rows, bytes and work_millis.")
           @Nullable Map<String, Long> perQuery,
       @Comment("The same for each asking site in an hour, as in { record_rows = 500 }.")
@@ -91,8 +91,8 @@ public record SiteConfiguration(
           @Nullable Integer memoryMegabytes,
       @Comment("How much of the audit log is kept. Default: 2048.")
           @Nullable Integer auditMegabytes) {
-    public static final Rules STANDARD = new Rules(null, null, null, null, null, null, null, null);
-    public static final Rules UNLIMITED = new Rules(true, null, null, null, null, null, null, null);
+    public static final Rules STANDARD = new Rules(null, null, null, null, null, null, null);
+    public static final Rules UNLIMITED = new Rules(true, null, null, null, null, null, null);
 
     public Rules {
       checkArgument(

@@ -30,6 +30,7 @@ import org.muster.site.access.Callers;
 import org.muster.site.access.ClientTls;
 import org.muster.site.access.TokenFile;
 import org.muster.site.api.Pages;
+import org.muster.site.api.PseudonymCalls;
 import org.muster.site.api.QueryCalls;
 import org.muster.site.api.Routes;
 import org.muster.site.api.SiteCalls;
@@ -68,7 +69,8 @@ final class Peer implements Closeable {
     try {
       SiteIdentity identity = SiteIdentity.read(configuration, commons);
       SiteProfile profile =
-          new SiteProfile(configuration.site(), identity.kind(), identity.region());
+          new SiteProfile(
+              configuration.site(), identity.kind(), identity.region(), identity.pseudonyms());
       engine = new DuckDbEngine(loop, commons.workers, store, profile);
       Bookkeeper books = SiteRules.openBooks(configuration, loop);
       closer.register(books::close);
@@ -87,7 +89,9 @@ final class Peer implements Closeable {
       logs.keepTidy(checkup::confirmedTime);
 
       Callers callers = new Callers(configuration.api().tokenSha256(), TokenFile.of(configuration));
-      serveHttp(new Routes(callers), stack, transport, checkup);
+      Routes routes = new Routes(callers);
+      PseudonymCalls.addTo(routes, identity.pseudonyms());
+      serveHttp(routes, stack, transport, checkup);
       serveSql(callers);
     } catch (IOException failure) {
       closer.close();

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.muster.core.identity.Notary;
 import org.muster.core.identity.SigningKey;
+import org.muster.core.masking.Pseudonyms;
 import org.muster.core.roster.Directory;
 import org.muster.core.roster.InvalidRecordException;
 import org.muster.core.roster.Member;
@@ -14,7 +15,8 @@ import org.muster.core.roster.SiteRecords;
 import org.muster.site.configuration.SiteConfiguration;
 
 /** Who a site is, and whom it knows before it has read its disk or heard from anyone. */
-record SiteIdentity(Notary notary, Directory directory, String kind, String region) {
+record SiteIdentity(
+    Notary notary, Directory directory, String kind, String region, Pseudonyms pseudonyms) {
   static SiteIdentity read(SiteConfiguration configuration, Commons commons) throws IOException {
     SiteConfiguration.Identity files = configuration.identity();
     String site = configuration.site();
@@ -35,7 +37,12 @@ record SiteIdentity(Notary notary, Directory directory, String kind, String regi
     if (!member.publicKey().equals(key.publicKey())) {
       throw new IOException(files.key() + " is not the key with which " + site + " was admitted.");
     }
-    return new SiteIdentity(key.notary(), directory, member.kind(), member.region());
+    return new SiteIdentity(
+        key.notary(),
+        directory,
+        member.kind(),
+        member.region(),
+        SiteRules.pseudonyms(configuration, key));
   }
 
   private static void admit(Directory directory, Path admission) throws IOException {

@@ -1,20 +1,19 @@
 package org.muster.site.peer;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
+import org.muster.core.identity.SigningKey;
+import org.muster.core.masking.Pseudonyms;
 import org.muster.core.runtime.Loop;
 import org.muster.core.runtime.files.FileDisk;
-import org.muster.core.schema.IpNetwork;
 import org.muster.data.store.StoreLimits;
 import org.muster.site.audit.AuditFiles;
 import org.muster.site.configuration.SiteConfiguration;
 import org.muster.site.configuration.SiteConfiguration.Rules;
 import org.muster.site.policy.Bookkeeper;
-import org.muster.site.policy.Grain;
-import org.muster.site.policy.OwnHosts;
 import org.muster.site.policy.Policy;
 import org.muster.site.policy.Policy.Allowance;
 import org.muster.site.policy.Resource;
@@ -42,10 +41,9 @@ final class SiteRules {
         long perQuery = policy.allowance(resource).perQuery();
         policy = policy.with(resource, new Allowance(perQuery, limit.getValue()));
       }
-      return policy.with(ownHosts(rules));
+      return policy;
     } catch (IllegalArgumentException mistake) {
-      throw new IOException(
-          "In the policy of " + site.site() + ", " + mistake.getMessage() + ".", mistake);
+      throw inPolicy(site, mistake);
     }
   }
 
@@ -61,13 +59,25 @@ final class SiteRules {
     return new Bookkeeper(loop, new FileDisk(files.folder()), files, megabytes << 20);
   }
 
-  private static OwnHosts ownHosts(Rules rules) {
-    List<String> networks = requireNonNullElse(rules.ownNetworks(), List.of());
-    return new OwnHosts(
-        networks.stream().map(IpNetwork::parse).toList(),
-        rules.ownSubnets() != null
-            ? Grain.Subnets.parse(rules.ownSubnets())
-            : OwnHosts.NONE.finest());
+  /** They are keyed by the site's private key, which is kept outside its state folder. */
+  static Pseudonyms pseudonyms(SiteConfiguration site, SigningKey key) throws IOException {
+    Rules rules = rules(site);
+    if (!requireNonNullElse(rules.mask(), !Boolean.TRUE.equals(rules.unlimited()))) {
+      return Pseudonyms.NONE;
+    }
+    try {
+      checkArgument(
+          rules.mask() == null || !site.ownNetworks().isEmpty(),
+          "mask = true needs the setting networks");
+      return new Pseudonyms(key.derivedSecret("pseudonyms"), site.ownNetworks());
+    } catch (IllegalArgumentException mistake) {
+      throw inPolicy(site, mistake);
+    }
+  }
+
+  private static IOException inPolicy(SiteConfiguration site, IllegalArgumentException mistake) {
+    return new IOException(
+        "In the policy of " + site.site() + ", " + mistake.getMessage() + ".", mistake);
   }
 
   private static Rules rules(SiteConfiguration site) {

@@ -7,7 +7,6 @@ import java.util.EnumMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Batch;
@@ -90,15 +89,7 @@ final class Examination implements Cancellable {
   private void computed(Contribution contribution) {
     watch.cancel();
     switch (contribution.getKindCase()) {
-      case ROWS -> {
-        if (policy.ownHosts().networks().isEmpty()) {
-          release(contribution);
-        } else {
-          loop.offload(
-              () -> objectionToAddresses(contribution),
-              objection -> objection.ifPresentOrElse(this::decline, () -> release(contribution)));
-        }
-      }
+      case ROWS -> release(contribution);
       case FAILURE -> {
         end(Outcome.FAILED, contribution.getFailure(), null);
         done.accept(policy.quotesData() ? contribution : censored(contribution.getFailure()));
@@ -107,15 +98,6 @@ final class Examination implements Cancellable {
         end(Outcome.ABSENT, contribution.getAbsent().name(), null);
         done.accept(contribution);
       }
-    }
-  }
-
-  private Optional<Declined> objectionToAddresses(Contribution contribution) {
-    try {
-      policy.ownHosts().checkRows(query.getPlan(), contribution.getRows().getBundle());
-      return Optional.empty();
-    } catch (Declined no) {
-      return Optional.of(no);
     }
   }
 

@@ -35,10 +35,7 @@ final class ExpressionTracer {
   Lineage trace(Expression expression, List<Lineage> input) throws Declined {
     return switch (expression.getKindCase()) {
       case COLUMN -> column(input, expression.getColumn());
-      case LITERAL -> {
-        policy.ownHosts().checkLiteral(expression.getLiteral());
-        yield Lineage.CONSTANT;
-      }
+      case LITERAL -> Lineage.CONSTANT;
       case CALL -> call(expression, input);
       case KIND_NOT_SET -> throw new Declined("the plan is malformed");
     };
@@ -67,8 +64,7 @@ final class ExpressionTracer {
       boolean blurred = column != null && bucketMicros(call, place) >= MINUTE_MICROS;
       result = result.and(blurred ? argument.without(Lineage.MOMENT) : argument);
     }
-    policy.ownHosts().checkCall(expression, result.has(Lineage.ADDRESS));
-    return OwnHosts.keepsAddress(call.getOperator()) ? result : result.without(Lineage.ADDRESS);
+    return result;
   }
 
   private static boolean isCoarseEnough(Call call, int place, Grain finest) {

@@ -1,7 +1,6 @@
 package org.muster.site.policy;
 
 import org.jspecify.annotations.Nullable;
-import org.muster.core.plan.Type;
 
 /**
  * What one column of a plan can give away.
@@ -25,9 +24,6 @@ record Lineage(@Nullable StoredColumn plain, long sources, int traits) {
   /** A value that tells one record from its like, so that two answers could be joined on it. */
   static final int FINGERPRINT = 16;
 
-  /** The value is itself an address or a network, whatever type the plan claims for it. */
-  static final int ADDRESS = 32;
-
   static Lineage of(StoredColumn column) {
     int traits =
         switch (column.name()) {
@@ -42,8 +38,7 @@ record Lineage(@Nullable StoredColumn plain, long sources, int traits) {
               FINGERPRINT;
           default -> 0;
         };
-    boolean address = column.kind() == Type.Kind.INET || column.kind() == Type.Kind.CIDR;
-    return new Lineage(column, column.bit(), address ? traits | ADDRESS : traits);
+    return new Lineage(column, column.bit(), traits);
   }
 
   /** Of a value that is computed from this one and the other. */
@@ -53,7 +48,7 @@ record Lineage(@Nullable StoredColumn plain, long sources, int traits) {
 
   /** Of this same value, once it is known to go with the other. */
   Lineage tiedTo(Lineage other) {
-    return new Lineage(plain, sources | other.sources, traits | (other.traits & ~ADDRESS));
+    return new Lineage(plain, sources | other.sources, traits | other.traits);
   }
 
   Lineage without(int lostTraits) {
@@ -79,7 +74,7 @@ record Lineage(@Nullable StoredColumn plain, long sources, int traits) {
 
   /** Whether it tells nothing of a log record's ends, time or size. */
   boolean isAnonymous() {
-    return (traits & ~ADDRESS) == 0;
+    return traits == 0;
   }
 
   boolean has(int anyOf) {

@@ -13,7 +13,6 @@ import org.muster.core.plan.Call;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Join;
-import org.muster.core.plan.Literal;
 import org.muster.core.plan.Measure;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Project;
@@ -64,7 +63,6 @@ final class PlanTracer {
     Declined.unless(columns.size() == exchange.getTypesCount(), MALFORMED);
     Lineage row = Lineage.CONSTANT;
     for (int position = 0; position < columns.size(); position++) {
-      policy.ownHosts().checkType(columns.get(position), exchange.getTypes(position));
       row = row.and(expressions.use(columns.get(position)));
     }
     return row;
@@ -114,12 +112,7 @@ final class PlanTracer {
     return new ArrayList<>(shared.get(number));
   }
 
-  private List<Lineage> values(Values values) throws Declined {
-    for (Values.Row row : values.getRowsList()) {
-      for (Literal value : row.getValuesList()) {
-        policy.ownHosts().checkLiteral(value);
-      }
-    }
+  private static List<Lineage> values(Values values) {
     return new ArrayList<>(Collections.nCopies(values.getTypesCount(), Lineage.CONSTANT));
   }
 
@@ -153,10 +146,6 @@ final class PlanTracer {
       boolean counted = measure.getFunction() == Measure.Function.COUNT && argument.plain() != null;
       result = result.and(counted ? argument.without(argument.traits()) : argument);
     }
-    if (measure.getFunction() == Measure.Function.COUNT) {
-      result = result.without(Lineage.ADDRESS);
-    }
-    policy.ownHosts().checkType(result, measure.getType());
     return measure.hasFilter()
         ? result.and(expressions.use(column(input, measure.getFilter())))
         : result;
@@ -236,11 +225,10 @@ final class PlanTracer {
       for (int key : call.getPartitionByList()) {
         result = result.and(expressions.use(column(input, key)));
       }
-      result = result.without(Lineage.ADDRESS).and(measure(call.getMeasure(), input));
+      result = result.and(measure(call.getMeasure(), input));
       for (Expression argument : call.getArgumentsList()) {
         result = result.and(expressions.use(expressions.trace(argument, input)));
       }
-      policy.ownHosts().checkType(result, call.getType());
       columns.add(result.and(new Lineage(null, 0, Lineage.FINGERPRINT)));
     }
     return columns;

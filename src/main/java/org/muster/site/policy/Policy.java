@@ -19,7 +19,6 @@ import java.util.Map;
 public record Policy(
     ImmutableMap<Resource, Allowance> allowances,
     ImmutableMap<StoredColumn, Grain> columns,
-    OwnHosts ownHosts,
     boolean quotesData) {
 
   /**
@@ -39,17 +38,13 @@ public record Policy(
   /** Lets aggregate questions through, and stops anyone from paging out the raw logs. */
   public static final Policy STANDARD =
       new Policy(
-          Maps.toMap(EnumSet.allOf(Resource.class), Resource::standard),
-          ImmutableMap.of(),
-          OwnHosts.NONE,
-          false);
+          Maps.toMap(EnumSet.allOf(Resource.class), Resource::standard), ImmutableMap.of(), false);
 
   /** For test pacts. Replays are still refused, and the audit log is still kept. */
   public static final Policy UNLIMITED =
       new Policy(
           Maps.toMap(EnumSet.allOf(Resource.class), _ -> Allowance.UNLIMITED),
           ImmutableMap.of(),
-          OwnHosts.NONE,
           true);
 
   public Allowance allowance(Resource resource) {
@@ -57,18 +52,14 @@ public record Policy(
   }
 
   public Policy with(Resource resource, Allowance allowance) {
-    return new Policy(with(allowances, resource, allowance), columns, ownHosts, quotesData);
+    return new Policy(with(allowances, resource, allowance), columns, quotesData);
   }
 
   /** As in {@code with("flows.dst_ip", "/24 /48")}. Throws {@link IllegalArgumentException}. */
   public Policy with(String column, String grain) {
     StoredColumn stored = StoredColumn.parse(column);
     Grain finest = Grain.parse(grain, stored.kind());
-    return new Policy(allowances, with(columns, stored, finest), ownHosts, quotesData);
-  }
-
-  public Policy with(OwnHosts hosts) {
-    return new Policy(allowances, columns, hosts, quotesData);
+    return new Policy(allowances, with(columns, stored, finest), quotesData);
   }
 
   private static <K, V> ImmutableMap<K, V> with(Map<K, V> map, K key, V value) {

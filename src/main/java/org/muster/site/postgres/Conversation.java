@@ -202,6 +202,9 @@ final class Conversation {
         if (result.notice().isPresent()) {
           output.notice(result.notice().get());
         }
+        for (String warning : result.warnings()) {
+          output.warning(warning);
+        }
       }
       return result;
     }

@@ -77,7 +77,8 @@ public record SignedAnswer(String id, Subject subject, Manifest manifest, ByteSt
         CoveredSite.newBuilder()
             .setSite(json.required("site").asText())
             .setSnapshot(ByteString.fromHex(json.required("snapshot").asText()))
-            .setSequence(json.required("sequence").asLong());
+            .setSequence(json.required("sequence").asLong())
+            .setMasked(json.path("masked").asBoolean());
     if (json.hasNonNull("newest_record")) {
       site.setNewestRecordMillis(Timestamps.parse(json.path("newest_record").asText()));
     }

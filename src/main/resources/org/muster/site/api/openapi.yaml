@@ -302,6 +302,24 @@ paths:
               schema: {$ref: "#/components/schemas/Answer"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/pseudonyms/{address}:
+    get:
+      summary: Resolve one of this site's own hosts, given its address or its pseudonym.
+      parameters:
+        - {name: address, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The host. Anything that is not a masked host of this site gets 404.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [address, pseudonym]
+                properties:
+                  address: {type: string}
+                  pseudonym: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+
 components:
   securitySchemes:
     token: {type: http, scheme: bearer, description: A token of this peer's site.}
@@ -373,6 +391,14 @@ components:
         asked_by: {type: string}
         columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
         rows: {type: array, maxItems: 100000, items: {type: array}}
+        warnings:
+          type: array
+          items:
+            type: object
+            required: [code, message]
+            properties:
+              code: {type: string, description: So far only `masked`.}
+              message: {type: string}
         manifest:
           type: object
           description: Every member is in exactly one of the lists.
@@ -390,6 +416,7 @@ components:
                   sequence: {type: integer}
                   newest_record: {type: [string, "null"], format: date-time}
                   retained_from: {type: [string, "null"], format: date-time}
+                  masked: {type: boolean, description: Present if the site showed its own hosts as pseudonyms.}
             missing: {$ref: "#/components/schemas/Missing"}
             seals: {type: array, items: {type: object}, description: Custodians' signatures.}
             root: {type: object, description: The root's signature. See `muster verify`.}

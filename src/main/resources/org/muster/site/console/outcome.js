@@ -38,6 +38,7 @@ export function showAnswer(answer, timing = "") {
       `${count(answer.rows.length)} ${answer.rows.length === 1 ? "row" : "rows"}${timing}, exact over those sites as of ${answer.as_of}. Answer `,
       element("a", { id: "answer-link", href: link }, element("code", {}, answer.id)),
     ),
+    ...(answer.warnings ?? []).map(({ message }) => element("p", { className: "warning" }, element("b", {}, "Warning: "), message)),
   );
   drawMap([...covered, ...missing].map(({ site }) => site));
   fillMap(new Set(covered.map(({ site }) => site)), missing);
@@ -63,7 +64,7 @@ function manifestTable({ covered, missing }) {
     ["site", "state", "sequence", "newest record", "retained from", "snapshot"],
     [
       ...missing.map(({ site, reason }) => [site, `MISSING: ${reason}`, "", "", "", ""]),
-      ...covered.map((site) => [site.site, "covered", site.sequence, site.newest_record, site.retained_from, site.snapshot]),
+      ...covered.map((site) => [site.site, site.masked ? "covered, masked" : "covered", site.sequence, site.newest_record, site.retained_from, site.snapshot]),
     ],
   );
 }

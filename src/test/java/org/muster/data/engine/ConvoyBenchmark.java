@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
+import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
@@ -90,7 +91,8 @@ public final class ConvoyBenchmark {
           }
           Bundle bundle =
               new Computation(plan, workspace)
-                  .contribute(new SiteData(name, "isp", "eu", store, snapshot, memory));
+                  .contribute(
+                      new SiteData(name, "isp", "eu", Pseudonyms.NONE, store, snapshot, memory));
           if (bundle.getSerializedSize() > Calls.CONTROL_BYTES) {
             contributions.add(
                 bundle.getBatchesList().stream().map(batch -> cargo(plan, batch)).toList());

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
+import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
@@ -167,7 +168,8 @@ public final class EngineBenchmark {
       try (Snapshot snapshot = stores.get(site).pin()) {
         bundle =
             computation.contribute(
-                new SiteData(name(site), "isp", "eu", stores.get(site), snapshot, memory));
+                new SiteData(
+                    name(site), "isp", "eu", Pseudonyms.NONE, stores.get(site), snapshot, memory));
       }
       double millis = (cpuNanos() - start) / 1e6;
       add(Figure.SITE_MS, millis / stores.size());

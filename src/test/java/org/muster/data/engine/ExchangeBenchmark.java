@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
+import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
@@ -173,7 +174,14 @@ public final class ExchangeBenchmark {
         Memory memory = new Memory(1 << 30, Ticker.systemTicker());
         try (Snapshot snapshot = store.pin()) {
           SiteData site =
-              new SiteData("site-%04d".formatted(number), "isp", "eu", store, snapshot, memory);
+              new SiteData(
+                  "site-%04d".formatted(number),
+                  "isp",
+                  "eu",
+                  Pseudonyms.NONE,
+                  store,
+                  snapshot,
+                  memory);
           for (SyntheticQuestion question : QUESTIONS) {
             new Computation(plan(question, hour), own).contribute(site).writeDelimitedTo(out);
             own.tidy();

@@ -48,7 +48,7 @@ public final class LocalPact implements AutoCloseable {
         memoryBytes);
   }
 
-  private LocalPact(Path directory, List<SiteProfile> sites, long memoryBytes) throws IOException {
+  LocalPact(Path directory, List<SiteProfile> sites, long memoryBytes) throws IOException {
     workers =
         new Workers(
             2,

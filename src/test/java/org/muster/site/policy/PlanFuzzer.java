@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.muster.core.plan.Plan;
-import org.muster.core.schema.IpNetwork;
 import org.muster.data.engine.LocalPact;
 import org.muster.data.engine.rows.QueryException;
 import org.muster.testing.fuzz.Edits;
@@ -28,10 +27,7 @@ import org.muster.testing.fuzz.Edits;
  */
 public final class PlanFuzzer {
   private static final Policy STRICT =
-      Policy.STANDARD
-          .with("flows.dst_ip", "/24 /48")
-          .with("firewall.ts", "1m")
-          .with(new OwnHosts(List.of(IpNetwork.parse("10.0.0.0/8")), OwnHosts.NONE.finest()));
+      Policy.STANDARD.with("flows.dst_ip", "/24 /48").with("firewall.ts", "1m");
 
   private static final List<ByteString> SOUND =
       SampleQuestions.all().stream().map(sql -> SampleQuestions.plan(sql).toByteString()).toList();

@@ -54,7 +54,6 @@ class SiteRulesIT {
         configuration(hospital),
         "unlimited = true",
         """
-        own_networks = ["10.0.0.0/8"]
         columns = { "flows.src_port" = "never" }
         per_query = { summary_rows = 100 }
         """);
@@ -76,8 +75,8 @@ class SiteRulesIT {
     assertThat(subnets.manifest().missing()).isEmpty();
 
     Answer hosts = ask("SELECT count(DISTINCT dst_ip), count(*) FROM flows WHERE proto = 6");
-    assertThat(hosts.manifest().missing()).containsExactly(declined(hospital));
-    assertThat(hosts.rows().toString()).isEqualTo("[[10, " + 2 * FLOWS + "]]");
+    assertThat(hosts.manifest().missing()).isEmpty();
+    assertThat(hosts.rows().toString()).isEqualTo("[[10, " + 3 * FLOWS + "]]");
     assertThat(ask("SELECT count(*) FROM flows WHERE src_port = 53").manifest().missing())
         .containsExactly(declined(hospital));
     assertThat(ask("SELECT bytes, count(*) FROM flows GROUP BY 1").manifest().missing())
@@ -95,7 +94,6 @@ class SiteRulesIT {
                     .contains(
                         "operator at " + open.site(),
                         "1 summary_rows from [flows.dst_ip]",
-                        "declined: it would release this site's own host 10.1.2.",
                         "declined: flows.src_port may be used never",
                         "summary_rows, and may have 100",
                         "SELECT DISTINCT ts, src_ip, dst_ip"));

@@ -6,12 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.site.policy.SampleQuestions.plan;
 
 import java.util.Comparator;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.muster.core.schema.IpNetwork;
 
 class TracerTest {
   private static final Policy COARSE =
@@ -20,14 +18,10 @@ class TracerTest {
           .with("flows.ts", "5m")
           .with("firewall.rule", "never");
 
-  private static final Policy OWN_HOSTS =
-      Policy.STANDARD.with(
-          new OwnHosts(List.of(IpNetwork.parse("10.0.0.0/8")), OwnHosts.NONE.finest()));
-
   @Test
-  void theAttackLoadTakesOnlySummariesAndNamesNoOwnHost() throws Declined {
+  void theAttackLoadTakesOnlySummaries() throws Declined {
     for (String sql : SampleQuestions.ATTACK_LOAD) {
-      assertThat(finest(sql, OWN_HOSTS)).as(sql).isEqualTo(Resource.SUMMARY_ROWS);
+      assertThat(finest(sql, Policy.STANDARD)).as(sql).isEqualTo(Resource.SUMMARY_ROWS);
     }
   }
 
@@ -82,18 +76,6 @@ class TracerTest {
       })
   void andInNoOtherWay(String sql) {
     assertThatThrownBy(() -> finest(sql, COARSE)).hasMessageContaining("may be used");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SELECT count(*) FROM flows WHERE src_ip = '10.1.2.3'",
-        "SELECT count(*) FROM flows WHERE dst_ip <<= '10.1.2.128/25'",
-        "SELECT site, max(host(dst_ip)) FROM flows GROUP BY 1",
-        "SELECT count(*) FROM flows WHERE CAST(dst_ip AS text) LIKE '10.1.2.3%'"
-      })
-  void anOwnHostCanBeNeitherNamedNorDisguised(String sql) {
-    assertThatThrownBy(() -> finest(sql, OWN_HOSTS)).hasMessageContaining("this site's own");
   }
 
   private static Resource finest(String sql, Policy policy) throws Declined {

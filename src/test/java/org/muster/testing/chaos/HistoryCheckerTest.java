@@ -123,14 +123,23 @@ class HistoryCheckerTest {
             covered.stream()
                 .map(
                     site ->
-                        new Answer.Covered(SeededPact.siteName(site), "snapshot", 3, null, null))
+                        new Answer.Covered(
+                            SeededPact.siteName(site), "snapshot", 3, null, null, false))
                 .toList(),
             missing.stream()
                 .map(site -> new Answer.Missing(SeededPact.siteName(site), "late"))
                 .toList());
     Outcome.Answered answer =
         Outcome.Answered.of(
-            new Answer("id", QUESTION.sql(), AS_OF.toString(), List.of(), rows, manifest, "{}"));
+            new Answer(
+                "id",
+                QUESTION.sql(),
+                AS_OF.toString(),
+                List.of(),
+                rows,
+                List.of(),
+                manifest,
+                "{}"));
     history.add(new Inquiry(QUESTION, AskingTerms.USUAL, 0, 1_000, 2_000, answer), "{}");
     return answer;
   }

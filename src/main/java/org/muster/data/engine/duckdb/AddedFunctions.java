@@ -17,11 +17,16 @@ import org.duckdb.DuckDBWritableVector;
 import org.muster.data.engine.rows.Field;
 import org.muster.data.engine.rows.Rows;
 import org.muster.data.engine.rows.Vector;
+import org.muster.data.engine.rows.operators.Masking;
 
 /**
  * The functions by which our statements take rows in and give them out, and {@link ValueFunctions}.
  */
 public final class AddedFunctions {
+  /** An address has the first three. */
+  private static final List<Field> NETWORK_FIELDS =
+      List.of(Field.UTINYINT, Field.UBIGINT, Field.UBIGINT, Field.UTINYINT);
+
   private AddedFunctions() {}
 
   /** Once for each database. */
@@ -46,7 +51,44 @@ public final class AddedFunctions {
       siteName.withVolatile().withVectorizedFunction(AddedFunctions::siteName).register(connection);
       listed.withVolatile().withVectorizedFunction(AddedFunctions::listed).register(connection);
     }
+    // These are called only in a site's own database, where their results never change.
+    try (var address = scalar("masked_address", UBIGINT, INTEGER, UTINYINT, UBIGINT, UBIGINT);
+        var network =
+            scalar("masked_network", UBIGINT, INTEGER, UTINYINT, UBIGINT, UBIGINT, UTINYINT);
+        var text = scalar("masked_text", VARCHAR, VARCHAR)) {
+      address.withVectorizedFunction(AddedFunctions::maskedPart).register(connection);
+      network.withVectorizedFunction(AddedFunctions::maskedPart).register(connection);
+      text.withVectorizedFunction(AddedFunctions::maskedText).register(connection);
+    }
     ValueFunctions.register(connection);
+  }
+
+  /** Takes the number of the part that is wanted, and then all the parts of the stored value. */
+  private static void maskedPart(DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
+    if (arguments.rowCount() > 0) {
+      List<Field> fields = NETWORK_FIELDS.subList(0, (int) arguments.columnCount() - 1);
+      Vector part = masked(read(arguments, 1, fields)).get(arguments.vector(0).getInt(0));
+      Vector wide = new Vector(Field.UBIGINT);
+      wide.append(part, 0, part.size());
+      VectorMemory.write(wide, 0, wide.size(), result, 0);
+    }
+  }
+
+  private static void maskedText(DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
+    Vector texts = masked(read(arguments, 0, List.of(Field.VARCHAR))).getFirst();
+    VectorMemory.write(texts, 0, texts.size(), result, 0);
+  }
+
+  private static List<Vector> masked(Rows stored) {
+    return Masking.show(stored.vectors(), Execution.current().pseudonyms());
+  }
+
+  private static Rows read(DuckDBDataChunkReader arguments, int first, List<Field> fields) {
+    Rows rows = Rows.empty(fields);
+    for (int field = 0; field < fields.size(); field++) {
+      VectorMemory.read(arguments.vector(first + field), rows.vector(field));
+    }
+    return rows;
   }
 
   private static void emit(DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
@@ -69,10 +111,7 @@ public final class AddedFunctions {
 
   private static void listed(DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
     if (arguments.rowCount() > 0) {
-      Rows addresses = Rows.empty(List.of(Field.UTINYINT, Field.UBIGINT, Field.UBIGINT));
-      for (int part = 0; part < addresses.vectors().size(); part++) {
-        VectorMemory.read(arguments.vector(1 + part), addresses.vector(part));
-      }
+      Rows addresses = read(arguments, 1, NETWORK_FIELDS.subList(0, 3));
       Vector held = Execution.current().networkSet(arguments.vector(0).getInt(0)).holds(addresses);
       VectorMemory.write(held, 0, held.size(), result, 0);
     }

@@ -5,9 +5,11 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.duckdb.DuckDBReadableVector;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.masking.Pseudonyms;
 import org.muster.core.runtime.Interruption;
 import org.muster.data.engine.rows.Field;
 import org.muster.data.engine.rows.QueryException;
@@ -51,6 +53,7 @@ public final class Execution {
   private final List<NetworkSet> networkSets;
   private final List<Output> outputs = new ArrayList<>();
   private final List<Output> outputByPosition = new ArrayList<>();
+  private @Nullable Pseudonyms pseudonyms;
   private @Nullable RuntimeException thrownInFunction;
 
   /** The site's name is empty after the first stage. */
@@ -58,6 +61,12 @@ public final class Execution {
     this.site = site;
     this.networkSets = networkSets;
     this.inputs = inputs;
+  }
+
+  /** For a statement that calls the masking functions. */
+  public Execution masking(Pseudonyms sitePseudonyms) {
+    pseudonyms = sitePseudonyms;
+    return this;
   }
 
   /** Outputs are added in the statement's order. */
@@ -143,6 +152,10 @@ public final class Execution {
 
   String site() {
     return site;
+  }
+
+  Pseudonyms pseudonyms() {
+    return Objects.requireNonNull(pseudonyms);
   }
 
   NetworkSet networkSet(int number) {

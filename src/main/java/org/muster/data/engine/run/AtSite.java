@@ -47,8 +47,10 @@ record AtSite(SiteData site, Workspace workspace) implements Place {
       throws SQLException {
     String sql =
         inputs.statement(
-            shared, targets, new HomeSite(site.kind(), site.region(), site.snapshot()::relation));
-    Execution execution = inputs.execution(site.name(), targets);
+            shared,
+            targets,
+            new HomeSite(site.kind(), site.region(), site.pseudonyms(), site.snapshot()::relation));
+    Execution execution = inputs.execution(site.name(), targets).masking(site.pseudonyms());
     if (Iterables.all(
         Iterables.concat(shared, Iterables.transform(targets, Target::relation)),
         relation ->

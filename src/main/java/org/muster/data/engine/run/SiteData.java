@@ -1,9 +1,19 @@
 package org.muster.data.engine.run;
 
+import org.muster.core.masking.Pseudonyms;
 import org.muster.data.engine.memory.Memory;
 import org.muster.data.store.SiteStore;
 import org.muster.data.store.Snapshot;
 
-/** Where stage 0 runs: a site, one snapshot of its store, and what it keeps in memory. */
+/**
+ * Where stage 0 runs: a site, one snapshot of its store, and what it keeps in memory. All that the
+ * memory holds of a store must have been masked with the same pseudonyms.
+ */
 public record SiteData(
-    String name, String kind, String region, SiteStore store, Snapshot snapshot, Memory memory) {}
+    String name,
+    String kind,
+    String region,
+    Pseudonyms pseudonyms,
+    SiteStore store,
+    Snapshot snapshot,
+    Memory memory) {}

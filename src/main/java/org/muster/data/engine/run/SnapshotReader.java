@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Scan;
@@ -17,11 +18,15 @@ import org.muster.data.engine.rows.Field;
 import org.muster.data.engine.rows.RowSink;
 import org.muster.data.engine.rows.Rows;
 import org.muster.data.engine.rows.Vector;
+import org.muster.data.engine.rows.operators.Masking;
 import org.muster.data.engine.sql.HomeSite;
 import org.muster.data.store.HeldBatch;
 import org.muster.data.store.Snapshot;
 
-/** Reads one table of a site's snapshot, for the copy in memory. */
+/**
+ * Reads one table of a site's snapshot, for the copy in memory. The rows are masked here, once, so
+ * the queries that read the copy pay nothing for it and cannot get round it.
+ */
 record SnapshotReader(SiteData site, Table table) implements TableCopy.Reader {
   private static final int TIME_FIELD = 0;
 
@@ -56,7 +61,7 @@ record SnapshotReader(SiteData site, Table table) implements TableCopy.Reader {
       }
     }
     if (rows.size() > 0) {
-      sink.accept(rows);
+      masked(sink).accept(rows);
     }
   }
 
@@ -82,12 +87,19 @@ record SnapshotReader(SiteData site, Table table) implements TableCopy.Reader {
     Scan.Builder scan = Scan.newBuilder().setTable(table);
     IntStream.rangeClosed(1, types.size()).forEach(scan::addColumns);
     List<Target> targets =
-        List.of(new Target(Relation.newBuilder().setScan(scan).build(), types, sink));
+        List.of(new Target(Relation.newBuilder().setScan(scan).build(), types, masked(sink)));
     Inputs none = new Inputs();
     String sql =
-        none.statement(List.of(), targets, new HomeSite(site.kind(), site.region(), _ -> rows));
+        none.statement(
+            List.of(),
+            targets,
+            new HomeSite(site.kind(), site.region(), Pseudonyms.NONE, _ -> rows));
     Execution execution = none.execution(site.name(), targets);
     snapshot.read(connection -> execution.run(connection, sql));
+  }
+
+  private RowSink masked(RowSink sink) {
+    return Masking.before(sink, Schema.ingestedColumns(table), site.pseudonyms());
   }
 
   private List<Type> types() {

@@ -9,6 +9,7 @@ import java.util.OptionalInt;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Column;
+import org.muster.core.plan.Expression;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Scan;
 import org.muster.core.plan.Table;
@@ -34,7 +35,8 @@ final class Leaves {
     return new Value(Value.typeOf(Type.Kind.TEXT), "site_name()");
   }
 
-  Select scan(Scan scan) {
+  /** The conditions are those of filters just above the scan, which the caller must apply. */
+  Select scan(Scan scan, List<Expression> conditions) {
     checkPlan(scan.getTable() != Table.UNRECOGNIZED, "no such table");
     if (scan.getTable() == Table.SITES) {
       List<Value> row = List.of(siteName(), text(home().kind()), text(home().region()));
@@ -45,7 +47,13 @@ final class Leaves {
         Schema.ingestedColumns(scan.getTable()).stream().map(Column::getType).toList();
     Select stored = names.alias(home().relation().apply(scan.getTable()), types);
     Select all = stored.with(Joins.concat(List.of(siteName()), stored.columns()));
-    return all.with(all.columns(scan.getColumnsList()));
+    Select wanted = all.with(all.columns(scan.getColumnsList()));
+    if (!home().pseudonyms().masks()) {
+      return wanted;
+    }
+    List<Column> columns =
+        scan.getColumnsList().stream().map(Schema.columns(scan.getTable())::get).toList();
+    return new MaskedScan(columns, home().pseudonyms(), this).over(wanted, conditions);
   }
 
   OptionalInt networkSet(Relation relation) {

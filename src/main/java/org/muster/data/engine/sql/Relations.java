@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.muster.core.plan.Aggregate;
+import org.muster.core.plan.Expression;
 import org.muster.core.plan.Join;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Sort;
@@ -30,10 +32,15 @@ final class Relations {
   }
 
   Select render(Relation relation) {
+    return render(relation, List.of());
+  }
+
+  /** The conditions are those of the filters just above the relation. A scan may use them early. */
+  private Select render(Relation relation, List<Expression> conditions) {
     Interruption.check();
 
     return switch (relation.getKindCase()) {
-      case SCAN -> leaves.scan(relation.getScan());
+      case SCAN -> leaves.scan(relation.getScan(), conditions);
       case RECEIVE -> leaves.receive(relation.getReceive());
       case SHARED -> {
         checkPlan(
@@ -43,9 +50,10 @@ final class Relations {
       }
       case VALUES -> values(relation.getValues());
       case FILTER -> {
-        Select input = plain(relation.getFilter().getInput());
-        yield input.where(
-            Operators.render(relation.getFilter().getCondition(), input.columns(), leaves).sql());
+        Expression condition = relation.getFilter().getCondition();
+        List<Expression> all = Stream.concat(conditions.stream(), Stream.of(condition)).toList();
+        Select input = names.plain(render(relation.getFilter().getInput(), all));
+        yield input.where(Operators.render(condition, input.columns(), leaves).sql());
       }
       case PROJECT -> {
         Select input = plain(relation.getProject().getInput());

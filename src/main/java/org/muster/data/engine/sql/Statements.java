@@ -5,6 +5,7 @@ import static org.muster.data.engine.rows.QueryException.checkPlan;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Type;
 import org.muster.data.engine.rows.Field;
@@ -22,7 +23,7 @@ public final class Statements {
   /** The types of a relation's columns. */
   public static List<Type> typesOf(Relation relation, List<Relation> shared, List<Input> inputs) {
     Names names = new Names();
-    Leaves leaves = new Leaves(names, inputs, new HomeSite("", "", _ -> "unread"));
+    Leaves leaves = new Leaves(names, inputs, new HomeSite("", "", Pseudonyms.NONE, _ -> "unread"));
     return Names.typesOf(new Relations(names, leaves, shared).render(relation).columns());
   }
 

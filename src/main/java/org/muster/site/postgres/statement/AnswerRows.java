@@ -40,7 +40,9 @@ final class AnswerRows {
               values.addAll(moreValues);
               return values;
             });
-    return Result.select(fields, rows).withNotice(coverage(answer));
+    return Result.select(fields, rows)
+        .withNotice(coverage(answer))
+        .withWarnings(answer.warnings().stream().map(Answer.Warning::message).toList());
   }
 
   static String coverage(Answer answer) {

@@ -89,10 +89,11 @@ final class CatalogueContents {
               site.snapshot(),
               site.sequence(),
               site.newestRecord(),
-              site.retainedFrom()));
+              site.retainedFrom(),
+              site.masked()));
     }
     for (Answer.Missing site : answer.manifest().missing()) {
-      rows.add(row(site.site(), false, site.reason(), null, null, null, null));
+      rows.add(row(site.site(), false, site.reason(), null, null, null, null, null));
     }
     return rows.toString();
   }

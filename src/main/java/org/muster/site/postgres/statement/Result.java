@@ -16,17 +16,22 @@ public record Result(
     String command,
     List<ResultColumn> fields,
     List<List<@Nullable String>> rows,
-    Optional<String> notice) {
+    Optional<String> notice,
+    List<String> warnings) {
   static Result of(String command) {
-    return new Result(command, List.of(), List.of(), Optional.empty());
+    return new Result(command, List.of(), List.of(), Optional.empty(), List.of());
   }
 
   static Result select(List<ResultColumn> fields, List<List<@Nullable String>> rows) {
-    return new Result("SELECT", fields, rows, Optional.empty());
+    return new Result("SELECT", fields, rows, Optional.empty(), List.of());
   }
 
   Result withNotice(String notice) {
-    return new Result(command, fields, rows, Optional.of(notice));
+    return new Result(command, fields, rows, Optional.of(notice), warnings);
+  }
+
+  Result withWarnings(List<String> others) {
+    return new Result(command, fields, rows, notice, others);
   }
 
   public String tag(int rowsSent) {

@@ -138,7 +138,7 @@ final class SessionCommands {
   private static Result shown(List<List<@Nullable String>> rows, String... columns) {
     List<ResultColumn> fields =
         Stream.of(columns).map(name -> new ResultColumn(name, ValueType.TEXT)).toList();
-    return new Result("SHOW", fields, rows, Optional.empty());
+    return new Result("SHOW", fields, rows, Optional.empty(), List.of());
   }
 
   private static String joined(SqlText statement, int from, int until) {

@@ -117,6 +117,10 @@ public final class Outgoing {
     send('C', text(ByteStreams.newDataOutput(), tag));
   }
 
+  public void warning(String message) throws IOException {
+    send('N', end(report("WARNING", "01000", message)));
+  }
+
   public void notice(String message) throws IOException {
     send('N', end(report("NOTICE", "00000", message)));
   }

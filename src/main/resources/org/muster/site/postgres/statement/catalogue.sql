@@ -6,7 +6,7 @@ SET preserve_identifier_case = false;
 
 CREATE TABLE muster_manifest (
   site TEXT, covered BOOLEAN, reason TEXT, snapshot TEXT, sequence BIGINT,
-  newest_record TIMESTAMP, retained_from TIMESTAMP);
+  newest_record TIMESTAMP, retained_from TIMESTAMP, masked BOOLEAN);
 
 CREATE TYPE regclass AS TEXT;
 CREATE TYPE regtype AS TEXT;

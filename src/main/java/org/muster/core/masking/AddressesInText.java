@@ -1,0 +1,78 @@
+package org.muster.core.masking;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.net.InetAddresses;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.muster.core.schema.IpAddress;
+
+/**
+ * Finds addresses in free text, such as the name of a firewall rule. An address may start anywhere,
+ * as in {@code host10.1.2.3:22} or {@code src:2001:db8::1}, so every position is tried.
+ */
+final class AddressesInText {
+  /** Names of rules and objects often have underscores or hyphens for the dots. */
+  private static final Pattern IPV4 =
+      Pattern.compile("(?<!\\d)(\\d{1,3})([._-])(\\d{1,3})\\2(\\d{1,3})\\2(\\d{1,3})(?!\\d)");
+
+  private static final int[] OCTET_GROUPS = {1, 3, 4, 5};
+  private static final Pattern IPV6_CANDIDATE =
+      Pattern.compile("\\p{XDigit}{0,4}:\\p{XDigit}{0,4}:[\\p{XDigit}:.]{0,40}");
+  private static final CharMatcher SEPARATOR = CharMatcher.anyOf(":.");
+
+  private record Found(IpAddress replacement, int end) {}
+
+  private AddressesInText() {}
+
+  /** The text, with each address for which the function gives another one replaced by that. */
+  static String replace(String text, Function<IpAddress, Optional<IpAddress>> replacement) {
+    // IPv6 first, since one of its forms ends in an IPv4 address.
+    String partly = replace(text, IPV6_CANDIDATE, match -> ipv6(match, replacement));
+    return replace(partly, IPV4, match -> ipv4(match, replacement));
+  }
+
+  private static String replace(
+      String text, Pattern pattern, Function<Matcher, Optional<Found>> reader) {
+    StringBuilder result = new StringBuilder();
+    Matcher match = pattern.matcher(text);
+    int copied = 0;
+    for (int from = 0; match.find(from); from = Math.max(copied, match.start() + 1)) {
+      Optional<Found> found = reader.apply(match);
+      if (found.isPresent()) {
+        result.append(text, copied, match.start()).append(found.get().replacement);
+        copied = found.get().end;
+      }
+    }
+    return copied == 0 ? text : result.append(text, copied, text.length()).toString();
+  }
+
+  private static Optional<Found> ipv4(
+      Matcher match, Function<IpAddress, Optional<IpAddress>> replacement) {
+    int bits = 0;
+    for (int group : OCTET_GROUPS) {
+      int octet = Integer.parseInt(match.group(group));
+      if (octet > 255) {
+        return Optional.empty();
+      }
+      bits = bits << 8 | octet;
+    }
+    return replacement.apply(IpAddress.ipv4(bits)).map(other -> new Found(other, match.end()));
+  }
+
+  /** The longest beginning of the candidate that is an address. A port may follow it. */
+  private static Optional<Found> ipv6(
+      Matcher match, Function<IpAddress, Optional<IpAddress>> replacement) {
+    String candidate = match.group();
+    for (int length = candidate.length(); length > 1; length--) {
+      String beginning = candidate.substring(0, length);
+      if ((length == candidate.length() || SEPARATOR.matches(candidate.charAt(length)))
+          && InetAddresses.isInetAddress(beginning)) {
+        int end = match.start() + length;
+        return replacement.apply(IpAddress.parse(beginning)).map(other -> new Found(other, end));
+      }
+    }
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,247 @@
+package org.muster.core.masking;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Column;
+import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.IpNetwork;
+import org.muster.core.schema.SiteNetworks;
+
+/**
+ * What one site shows in place of its own hosts.
+ *
+ * <p>Each of the site's own networks is given a {@link Block} of the same size, at a secret place
+ * in {@link #RANGE}. A block depends only on the secret and on its network, so adding a network
+ * leaves the others' pseudonyms as they were. Every other address is shown as it is, unless it lies
+ * in the range itself, as a forged packet's may. Such an address could pass for a pseudonym, so it
+ * is hashed into one more block, the <em>opaque</em> one, from which nothing can be turned back.
+ *
+ * <p>Thread-safe.
+ */
+public final class Pseudonyms {
+  /** Reserved by the IETF, so no real host has an address in it. */
+  public static final IpNetwork RANGE = IpNetwork.parse("e000::/4");
+
+  /** Shows everything as it is. */
+  public static final Pseudonyms NONE = new Pseudonyms(new byte[1], List.of());
+
+  /** As large as {@code fc00::/7}, the largest network that a site could call its own. */
+  private static final int MOST_HOST_BITS = 121;
+
+  private static final int MOST_PLACEMENT_ATTEMPTS = 1_000;
+  private static final int CACHE_SIZE = 1 << 16;
+
+  /** Columns of text whose values come from a fixed list, or from the site's identity. */
+  private static final Set<String> NEVER_FREE_TEXT =
+      Set.of("site", "kind", "region", "action", "direction");
+
+  private record Cached(int family, long high, long low, IpAddress pseudonym) {}
+
+  private final HashFunction keyed;
+  private final IpNetwork opaque;
+
+  /** In the order of their own networks, which do not overlap. */
+  private final Block[] blocks;
+
+  /**
+   * The latest host in each slot. A permutation takes a microsecond, and a site's logs name the
+   * same hosts again and again. Threads may race here, since an entry is immutable.
+   */
+  private final @Nullable Cached[] cache;
+
+  /** Throws {@link IllegalArgumentException} if the networks are too large to fit in the range. */
+  public Pseudonyms(byte[] secret, List<IpNetwork> ownNetworks) {
+    keyed = Hashing.hmacSha256(secret);
+    List<IpNetwork> taken = new ArrayList<>();
+    List<Block> placed = new ArrayList<>();
+    List<IpNetwork> largestFirst = new ArrayList<>(withMappedForms(ownNetworks));
+    largestFirst.sort(Comparator.comparingInt(Pseudonyms::hostBits).reversed());
+    for (IpNetwork own : largestFirst) {
+      ByteBuffer key = ByteBuffer.wrap(keyed.hashString("hosts of " + own, UTF_8).asBytes());
+      IpNetwork shown = place(own.toString(), hostBits(own), taken);
+      placed.add(new Block(own, shown, Hashing.sipHash24(key.getLong(), key.getLong())));
+    }
+    opaque = place("the opaque block", Long.SIZE, taken);
+    blocks = placed.stream().sorted(Comparator.comparing(Block::own)).toArray(Block[]::new);
+    cache = new Cached[blocks.length == 0 ? 0 : CACHE_SIZE];
+  }
+
+  /** Whether a column of the common schema can hold an address, and so is shown masked. */
+  public static boolean appliesTo(Column column) {
+    return switch (column.getType().getKind()) {
+      case INET, CIDR -> true;
+      case TEXT -> !NEVER_FREE_TEXT.contains(column.getName());
+      default -> false;
+    };
+  }
+
+  /** False for a site that shows everything as it is. */
+  public boolean masks() {
+    return blocks.length > 0;
+  }
+
+  /**
+   * What is shown in place of an address, given as the parts of an {@link IpAddress}. Null if it is
+   * shown as it is. This is called for every row, so in the usual cases it makes no object.
+   */
+  public @Nullable IpAddress replacement(int family, long high, long low) {
+    Block block = blockOf(family, high, low);
+    if (block == null) {
+      return masks() && holds(RANGE, family, high, low)
+          ? opaqueFor(new IpAddress(family, high, low).toString())
+          : null;
+    }
+    int hash = Long.hashCode(31 * high + low);
+    int slot = (hash ^ hash >>> 16) & (CACHE_SIZE - 1);
+    Cached cached = cache[slot];
+    if (cached == null || cached.low != low || cached.high != high || cached.family != family) {
+      cached = new Cached(family, high, low, block.pseudonymOf(new IpAddress(family, high, low)));
+      cache[slot] = cached;
+    }
+    return cached.pseudonym;
+  }
+
+  /**
+   * How a network is shown. One own host becomes its pseudonym, and a whole own network its block.
+   * Any other part of an own network is scattered by the permutation, so it becomes an opaque
+   * address that matches no host. A network that is wider than an own one tells nothing of a host,
+   * and stays as it is.
+   */
+  public IpNetwork show(IpNetwork network) {
+    IpAddress first = network.address();
+    Block block = blockOf(first.family(), first.high(), first.low());
+    IpNetwork around = block == null ? RANGE : block.own();
+    if (!masks() || !around.contains(first) || network.bits() < around.bits()) {
+      return network;
+    }
+    if (block != null && network.equals(around)) {
+      return block.shown();
+    }
+    IpAddress host =
+        hostBits(network) == 0 ? replacement(first.family(), first.high(), first.low()) : null;
+    IpAddress shown = host == null ? opaqueFor(network.toString()) : host;
+    return new IpNetwork(shown, shown.width());
+  }
+
+  /** The text, with a pseudonym for each own address that is written in it. */
+  public String show(String text) {
+    return AddressesInText.replace(text, this::pseudonymOf);
+  }
+
+  /** Empty unless the address is one of the site's own. */
+  public Optional<IpAddress> pseudonymOf(IpAddress address) {
+    return Optional.ofNullable(blockOf(address.family(), address.high(), address.low()))
+        .map(block -> block.pseudonymOf(address));
+  }
+
+  /** Empty unless the address is the pseudonym of one of this site's hosts. */
+  public Optional<IpAddress> hostOf(IpAddress pseudonym) {
+    for (Block block : blocks) {
+      if (block.shown().contains(pseudonym)) {
+        return Optional.of(block.hostOf(pseudonym));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Whether this address stands for something that cannot be worked out from it. */
+  public boolean isOpaque(IpAddress shown) {
+    return masks() && opaque.contains(shown);
+  }
+
+  /** Whether every address in the network is shown as it is, and no other is shown inside it. */
+  public boolean leavesAlone(IpNetwork network) {
+    for (Block block : blocks) {
+      if (overlap(network, block.own()) || overlap(network, RANGE)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private @Nullable Block blockOf(int family, long high, long low) {
+    int from = 0;
+    int to = blocks.length;
+    while (from < to) {
+      int middle = (from + to) >>> 1;
+      IpNetwork own = blocks[middle].own();
+      if (holds(own, family, high, low)) {
+        return blocks[middle];
+      } else if (isBefore(own.address(), family, high, low)) {
+        from = middle + 1;
+      } else {
+        to = middle;
+      }
+    }
+    return null;
+  }
+
+  private static boolean holds(IpNetwork network, int family, long high, long low) {
+    IpAddress first = network.address();
+    int sharedBits =
+        first.high() != high
+            ? Long.numberOfLeadingZeros(first.high() ^ high)
+            : Long.SIZE + Long.numberOfLeadingZeros(first.low() ^ low);
+    return first.family() == family && 128 - sharedBits <= hostBits(network);
+  }
+
+  private static boolean isBefore(IpAddress address, int family, long high, long low) {
+    if (address.family() != family) {
+      return address.family() < family;
+    }
+    return address.high() != high
+        ? Long.compareUnsigned(address.high(), high) < 0
+        : Long.compareUnsigned(address.low(), low) < 0;
+  }
+
+  private IpAddress opaqueFor(String text) {
+    return IpAddress.ipv6(opaque.address().high(), keyed.hashString(text, UTF_8).asLong());
+  }
+
+  /**
+   * Picks a block that overlaps none that is taken. Only its first 64 bits are drawn, so that a
+   * small network's pseudonyms are short to write and cheap to send.
+   */
+  private IpNetwork place(String name, int hostBits, List<IpNetwork> taken) {
+    checkArgument(hostBits <= MOST_HOST_BITS, "%s is too large to be masked", name);
+    for (int attempt = 0; attempt < MOST_PLACEMENT_ATTEMPTS; attempt++) {
+      long drawn = keyed.hashString("place " + attempt + " of " + name, UTF_8).asLong();
+      IpAddress inside = IpAddress.ipv6(RANGE.address().high() | drawn >>> RANGE.bits(), 0);
+      IpNetwork block = IpNetwork.holding(inside, inside.width() - hostBits);
+      if (taken.stream().noneMatch(other -> overlap(block, other))) {
+        taken.add(block);
+        return block;
+      }
+    }
+    throw new IllegalArgumentException("the networks together are too large to be masked");
+  }
+
+  /** Some sensors log an IPv4 host in its IPv6-mapped form, which gives it away just as well. */
+  private static List<IpNetwork> withMappedForms(List<IpNetwork> networks) {
+    List<IpNetwork> all = new ArrayList<>(networks);
+    for (IpNetwork network : networks) {
+      if (network.address().family() == 4) {
+        all.add(new IpNetwork(IpAddress.parse("::ffff:" + network.address()), 96 + network.bits()));
+      }
+    }
+    return new SiteNetworks(all).outermost();
+  }
+
+  private static boolean overlap(IpNetwork one, IpNetwork other) {
+    return one.contains(other.address()) || other.contains(one.address());
+  }
+
+  private static int hostBits(IpNetwork network) {
+    return network.address().width() - network.bits();
+  }
+}

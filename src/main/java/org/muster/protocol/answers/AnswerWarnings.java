@@ -1,0 +1,57 @@
+package org.muster.protocol.answers;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.muster.core.masking.Pseudonyms;
+import org.muster.core.plan.Column;
+import org.muster.core.plan.Exchange;
+import org.muster.core.plan.Plan;
+import org.muster.core.plan.Relation;
+import org.muster.core.plan.RelationTrees;
+import org.muster.core.plan.Table;
+import org.muster.core.query.CoveredSite;
+import org.muster.core.query.Manifest;
+import org.muster.core.schema.Schema;
+
+/** What a reader should know about an answer, besides its manifest. */
+final class AnswerWarnings {
+  /** The code is for programs, and the message for people. */
+  record Warning(String code, String message) {}
+
+  private AnswerWarnings() {}
+
+  /**
+   * Warns of masking if a covered site masks its hosts and the plan reads a column that is masked.
+   * Nobody but that site knows whether a given address is its own, so any such use may be affected.
+   */
+  static List<Warning> of(Plan plan, Manifest manifest) {
+    long masking = manifest.getCoveredList().stream().filter(CoveredSite::getMasked).count();
+    Stream<Relation> relations =
+        Stream.concat(
+            plan.getExchangesList().stream().map(Exchange::getSource),
+            plan.getStagesList().stream().flatMap(stage -> stage.getSharedList().stream()));
+    if (masking == 0 || relations.noneMatch(AnswerWarnings::readsMaskedColumn)) {
+      return List.of();
+    }
+    String who = masking == 1 ? "1 covered site shows its" : masking + " covered sites show their";
+    return List.of(
+        new Warning(
+            "masked",
+            who
+                + " own hosts as pseudonyms in "
+                + Pseudonyms.RANGE
+                + ". A pseudonym does not match the host's real address in a filter, a network,"
+                + " or another site's records."));
+  }
+
+  private static boolean readsMaskedColumn(Relation relation) {
+    if (!relation.hasScan() || relation.getScan().getTable() == Table.UNRECOGNIZED) {
+      return RelationTrees.inputs(relation).stream().anyMatch(AnswerWarnings::readsMaskedColumn);
+    }
+    List<Column> columns = Schema.columns(relation.getScan().getTable());
+    return relation.getScan().getColumnsList().stream()
+        .filter(position -> position >= 0 && position < columns.size())
+        .map(columns::get)
+        .anyMatch(Pseudonyms::appliesTo);
+  }
+}
