@@ -52,7 +52,8 @@ final class SiteInitCommand implements Callable<Integer> {
   @Option(
       names = {"--networks", "--network"},
       paramLabel = "CIDR",
-      description = "The site's own networks, with commas between. Asked for if left out.")
+      description =
+          "The site's own, whose hosts are masked, with commas between. Asked for if left out.")
   private List<String> networks = new ArrayList<>();
 
   @Option(
@@ -118,8 +119,8 @@ final class SiteInitCommand implements Callable<Integer> {
       spec.commandLine()
           .getOut()
           .println(
-              "No networks were given, so rows will have a direction only where a log states it."
-                  + " Set `networks` in muster.toml.");
+              "No networks were given, so this site's own hosts will not be masked, and rows will"
+                  + " have a direction only where a log states it. Set `networks` in muster.toml.");
     }
     return ExitCode.OK;
   }
@@ -137,7 +138,8 @@ final class SiteInitCommand implements Callable<Integer> {
     while (true) {
       String typed =
           console.readLine(
-              "This site's own networks, public and private, as in 192.0.2.0/24, 10.0.0.0/8: ");
+              "Hosts in this site's own networks are shown to the pact as pseudonyms.%n"
+                  + "List them all, public and private, as in 192.0.2.0/24, 10.0.0.0/8: ");
       try {
         return typed == null ? List.of() : parseNetworks(typed);
       } catch (IllegalArgumentException malformed) {

@@ -22,18 +22,25 @@ import org.slf4j.LoggerFactory;
 /**
  * A pool of threads in which long jobs cannot hold up short ones: a multilevel feedback queue.
  *
- * <p>There are three lanes, for short, medium and long jobs. Each has its own threads and its own
- * queue, and every job starts in the first. A job that has used more processor time than its lane
- * allows moves to the next lane, which frees its place. If the next lane has room, the job simply
- * goes on running. Otherwise it is stopped, and starts again when its turn comes there, because a
- * DuckDB statement cannot be paused. So a job never waits for longer than its lane's limit for each
- * job ahead of it, and the number of jobs that hold memory is bounded.
+ * <p>There are four lanes, for short, medium, long and very long jobs. Each has its own threads and
+ * its own queue, and every job starts in the first. A job that has used more processor time than
+ * its lane allows moves to the next lane, which frees its place. If the next lane has room, the job
+ * simply goes on running. Otherwise it is stopped, and starts again when its turn comes there,
+ * because a DuckDB statement cannot be paused. So a job never waits for longer than its lane's
+ * limit for each job ahead of it, and the number of jobs that hold memory is bounded.
+ *
+ * <p>All lanes have the same priority in the kernel. With a lower one, a large merge would get
+ * almost no processor time on a machine that is busy with other work.
  *
  * <p>Thread-safe.
  */
 public final class Lanes implements AutoCloseable {
   private static final Duration SHORT_LIMIT = Duration.ofMillis(200);
   private static final Duration MEDIUM_LIMIT = Duration.ofSeconds(2);
+
+  /** Half of the default deadline. A job that needs more belongs to a patient question. */
+  private static final Duration LONG_LIMIT = Duration.ofSeconds(10);
+
   private static final Duration NO_LIMIT = Duration.ofNanos(Long.MAX_VALUE);
   private static final Duration SUPERVISION_PERIOD = Duration.ofMillis(25);
 
@@ -98,7 +105,6 @@ public final class Lanes implements AutoCloseable {
   /** One attempt at a job. It is made on the thread that runs it. */
   private static final class Run {
     final Job job;
-    final ThreadPriority priority;
     final Interruption interruption = new Interruption();
     final long threadId = Thread.currentThread().threadId();
     final long processorNanosAtStart = THREAD_TIMES.getCurrentThreadCpuTime();
@@ -108,10 +114,9 @@ public final class Lanes implements AutoCloseable {
     /** The lane in which the job is to start again, once this attempt has stopped. */
     @Nullable Lane restartIn;
 
-    Run(Job job, Lane lane, ThreadPriority priority) {
+    Run(Job job, Lane lane) {
       this.job = job;
       this.lane = lane;
-      this.priority = priority;
     }
 
     boolean mustStop() {
@@ -138,13 +143,13 @@ public final class Lanes implements AutoCloseable {
    * Threads start only when they are needed.
    *
    * @param places how many short jobs may run at once; the other lanes' sizes follow from it
-   * @param niceness the threads' priority as Linux counts it, from 0 (normal) to 19 (lowest). Long
-   *     jobs always get the lowest
+   * @param niceness how far the threads' priority is below the process's, as Linux counts it
    */
   public Lanes(String name, int places, int maxWaiting, int niceness) {
-    Lane last = new Lane(Math.max(1, places / 2), NO_LIMIT, null);
-    Lane medium = new Lane(places, MEDIUM_LIMIT, last);
-    this.lanes = List.of(new Lane(places, SHORT_LIMIT, medium), medium, last);
+    Lane fourth = new Lane(Math.max(1, places / 4), NO_LIMIT, null);
+    Lane third = new Lane(Math.max(1, places / 2), LONG_LIMIT, fourth);
+    Lane second = new Lane(places, MEDIUM_LIMIT, third);
+    this.lanes = List.of(new Lane(places, SHORT_LIMIT, second), second, third, fourth);
     this.maxWaiting = maxWaiting;
     this.niceness = niceness;
     threadBuilder = Thread.ofPlatform().name(name + "-", 0).daemon().stackSize(STACK_BYTES);
@@ -163,8 +168,8 @@ public final class Lanes implements AutoCloseable {
   /** About how long the waiting jobs will take. Long jobs delay nobody else, and do not count. */
   synchronized long backlogMillis() {
     double nanos = 0;
-    for (Lane lane : lanes) {
-      nanos += lane.next == null ? 0 : lane.waiting.size() * lane.typicalNanos / lane.places;
+    for (Lane lane : lanes.subList(0, 2)) {
+      nanos += lane.waiting.size() * lane.typicalNanos / lane.places;
     }
     return TimeUnit.NANOSECONDS.toMillis((long) nanos);
   }
@@ -211,9 +216,8 @@ public final class Lanes implements AutoCloseable {
   }
 
   private void serve() {
-    ThreadPriority priority = new ThreadPriority();
-    priority.lowerTo(niceness);
-    for (Run run = take(priority); run != null; run = take(priority)) {
+    ThreadPriority.lowerBy(niceness);
+    for (Run run = take(); run != null; run = take()) {
       boolean stopped = false;
       try {
         run.interruption.run(run.job.work::run);
@@ -228,21 +232,18 @@ public final class Lanes implements AutoCloseable {
   }
 
   /** Waits for a job. Null if the thread is to end. */
-  private synchronized @Nullable Run take(ThreadPriority priority) {
-    // A thread may not raise its priority again, so one that has run a long job is replaced.
-    if (!priority.isLowest()) {
-      try {
-        while (!closed) {
-          for (Lane lane : lanes) {
-            if (lane.startable() > 0) {
-              return start(lane, priority);
-            }
+  private synchronized @Nullable Run take() {
+    try {
+      while (!closed) {
+        for (Lane lane : lanes) {
+          if (lane.startable() > 0) {
+            return start(lane);
           }
-          wait();
         }
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
+        wait();
       }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
     idleThreads--;
     threads.remove(Thread.currentThread());
@@ -250,8 +251,8 @@ public final class Lanes implements AutoCloseable {
     return null;
   }
 
-  private Run start(Lane lane, ThreadPriority priority) {
-    Run run = new Run(lane.waiting.removeFirst(), lane, priority);
+  private Run start(Lane lane) {
+    Run run = new Run(lane.waiting.removeFirst(), lane);
     enter(run, lane);
     idleThreads--;
     if (supervisorParked) {
@@ -274,9 +275,6 @@ public final class Lanes implements AutoCloseable {
     run.lane = lane;
     run.enteredLaneAtNanos = System.nanoTime();
     lane.running.add(run);
-    if (lane.next == null) {
-      run.priority.lowerTo(ThreadPriority.LOWEST);
-    }
   }
 
   private static void leaveLane(Run run) {

@@ -33,12 +33,10 @@ final class PlanTracer {
 
   private static final String MALFORMED = "the plan is malformed";
 
-  private final Policy policy;
   private final ExpressionTracer expressions;
   private final List<List<Lineage>> shared = new ArrayList<>();
 
   private PlanTracer(Policy policy) {
-    this.policy = policy;
     this.expressions = new ExpressionTracer(policy);
   }
 

@@ -72,7 +72,7 @@ class PseudonymsTest {
   void aPseudonymDependsOnlyOnTheSecretAndTheHostsNetwork() {
     assertThat(shown(pseudonyms("secret", "10.1.0.0/16"), IpAddress.parse("10.1.2.3")))
         .isEqualTo(shown("10.1.2.3"))
-        .hasToString("GOLDEN");
+        .hasToString("e5ed:87b3:3a53:b4d0::2e36");
   }
 
   @ParameterizedTest

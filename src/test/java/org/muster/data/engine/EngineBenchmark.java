@@ -47,8 +47,9 @@ import org.muster.data.synthetic.SyntheticQuestion;
  * Seven questions come in each second of a simulated clock, while the sites go on ingesting.
  *
  * <p>Arguments: scale, sites, questions, megabytes of rows on the heap (0 leaves all to DuckDB).
- * With 47 sites, the later stages get about as many rows and batches as one reducer of a pact of
- * 3,000 does.
+ * With {@code -Dmask=true} the sites mask their own hosts, and with {@code -DtwoWay=true} those
+ * hosts are sources as well as destinations. With 47 sites, the later stages get about as many rows
+ * and batches as one reducer of a pact of 3,000 does.
  */
 @SuppressWarnings("EnumOrdinal") // Indexes an array of totals.
 public final class EngineBenchmark {
@@ -71,6 +72,7 @@ public final class EngineBenchmark {
 
   private final LogDesign scenario;
   private final List<SiteStore> stores;
+  private final List<Pseudonyms> pseudonyms;
   private final Memory memory;
   private final Workspace workspace;
   private final Map<QuestionKind, double[]> totals = new EnumMap<>(QuestionKind.class);
@@ -78,13 +80,20 @@ public final class EngineBenchmark {
 
   private EngineBenchmark(LogDesign scenario, int sites, long memoryBytes, Path directory) {
     this.scenario = scenario;
+    pseudonyms = IntStream.range(0, sites).mapToObj(this::pseudonymsOf).toList();
     memory = new Memory(memoryBytes, Ticker.systemTicker());
     workspace = new Workspace(directory.resolve("spill"), new Semaphore((int) (memoryBytes >> 10)));
     stores = IntStream.range(0, sites).parallel().mapToObj(site -> load(site, directory)).toList();
   }
 
   public static void main(String[] arguments) throws Exception {
-    LogDesign scenario = new LogDesign(1, Double.parseDouble(arguments[0]), ORIGIN_MILLIS, 20);
+    LogDesign scenario =
+        new LogDesign(
+            1,
+            Double.parseDouble(arguments[0]),
+            ORIGIN_MILLIS,
+            20,
+            Boolean.getBoolean("twoWay") ? new LogDesign.TwoWay(0, 0) : null);
     Path directory = Files.createTempDirectory("engine-benchmark");
     try {
       new EngineBenchmark(
@@ -96,6 +105,13 @@ public final class EngineBenchmark {
     } finally {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
+  }
+
+  private Pseudonyms pseudonymsOf(int site) {
+    return Boolean.getBoolean("mask")
+        ? new Pseudonyms(
+            name(site).getBytes(StandardCharsets.UTF_8), scenario.site(site).networks())
+        : Pseudonyms.NONE;
   }
 
   private SiteStore load(int site, Path directory) {
@@ -169,7 +185,13 @@ public final class EngineBenchmark {
         bundle =
             computation.contribute(
                 new SiteData(
-                    name(site), "isp", "eu", Pseudonyms.NONE, stores.get(site), snapshot, memory));
+                    name(site),
+                    "isp",
+                    "eu",
+                    pseudonyms.get(site),
+                    stores.get(site),
+                    snapshot,
+                    memory));
       }
       double millis = (cpuNanos() - start) / 1e6;
       add(Figure.SITE_MS, millis / stores.size());

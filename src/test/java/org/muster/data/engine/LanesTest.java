@@ -3,6 +3,12 @@ package org.muster.data.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -55,7 +61,7 @@ class LanesTest {
       longJobs.forEach(job -> job.released = true);
       longJobs.forEach(job -> assertThat(job.ended).succeedsWithin(PATIENCE).isEqualTo(true));
       assertThat(longJobs.getFirst().starts).as("a job that found room").hasValue(1);
-      assertThat(mostRunning).hasValueLessThanOrEqualTo(3);
+      assertThat(mostRunning).hasValueLessThanOrEqualTo(4);
     }
   }
 
@@ -70,6 +76,45 @@ class LanesTest {
 
       await().atMost(PATIENCE).during(Duration.ofMillis(200)).until(() -> running.get() == 0);
       assertThat(longJobs).noneMatch(job -> job.ended.isDone());
+    }
+  }
+
+  @Test
+  void aHeavyJobPassesAnEndlessOneAndKeepsItsPriority() {
+    try (Lanes lanes = new Lanes("test", 1, 100, 0)) {
+      lanes.submit(0, 0, new Spin());
+      CompletableFuture<String> niceness = new CompletableFuture<>();
+      lanes.submit(
+          1,
+          0,
+          new Lanes.Work() {
+            @Override
+            public void run() {
+              ThreadMXBean times = ManagementFactory.getThreadMXBean();
+              long end = times.getCurrentThreadCpuTime() + Duration.ofSeconds(3).toNanos();
+              while (times.getCurrentThreadCpuTime() < end) {
+                Interruption.check();
+              }
+              niceness.complete(niceness());
+            }
+
+            @Override
+            public void shed() {
+              niceness.cancel(false);
+            }
+          });
+
+      assertThat(niceness).succeedsWithin(PATIENCE).isEqualTo(niceness());
+    }
+  }
+
+  /** Of the calling thread. Empty on a system other than Linux. */
+  private static String niceness() {
+    try {
+      String status = Files.readString(Path.of("/proc/thread-self/stat"));
+      return Splitter.on(' ').splitToList(status.substring(status.lastIndexOf(')'))).get(17);
+    } catch (IOException notLinux) {
+      return "";
     }
   }
 
