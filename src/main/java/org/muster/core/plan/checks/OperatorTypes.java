@@ -3,6 +3,7 @@ package org.muster.core.plan.checks;
 import static com.google.common.collect.Sets.immutableEnumSet;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +27,7 @@ final class OperatorTypes {
   static final ImmutableSet<Kind> WHOLE = immutableEnumSet(Kind.INTEGER, Kind.BIGINT, Kind.HUGEINT);
   static final ImmutableSet<Kind> NUMBER =
       immutableEnumSet(Kind.INTEGER, Kind.BIGINT, Kind.HUGEINT, Kind.DECIMAL, Kind.DOUBLE);
+  private static final Set<Kind> NUMBER_OR_DIGITS = Sets.union(NUMBER, TEXT);
 
   private final Kind result;
   private final List<Kind> arguments;
@@ -64,7 +66,9 @@ final class OperatorTypes {
       case HOST -> are(TEXT, ADDRESS);
       case SITE_NAME -> are(TEXT);
       case FAIL_IF -> are(BOOLEAN, BOOLEAN, TEXT);
-      case QUOTIENT_DIGITS -> are(TEXT, NUMBER, NUMBER);
+      case SUM_DIGITS, PRODUCT_DIGITS, QUOTIENT_DIGITS ->
+          are(TEXT, NUMBER_OR_DIGITS, NUMBER_OR_DIGITS);
+      case INTERVAL_TEXT -> are(TEXT, INTERVAL, WHOLE);
       case VARIANCE_DIGITS, DEVIATION_DIGITS ->
           result == Kind.TEXT && arguments.size() == 7 && allAre(Kind.HUGEINT);
       case SIGNIFICANT_DIGITS,
