@@ -59,6 +59,7 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [wrong-clocks.md](wrong-clocks.md): a bug that lost acknowledged logs
 - [ruinous-questions.md](ruinous-questions.md): questions that swelled or occupied every peer
 - [site-rules.md](site-rules.md): policy, audit and signatures
+- [masking.md](masking.md): showing a site's own hosts as pseudonyms, instead of declining
 - [analyst-tools.md](analyst-tools.md), [postgres-protocol.md](postgres-protocol.md): the clients
 - [peer-footprint.md](peer-footprint.md): what a peer's JVM costs
 - [collectors.md](collectors.md): why a starved peer replied late, and four collectors compared

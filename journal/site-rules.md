@@ -35,7 +35,7 @@ every question needs a window.
 A site's own hosts cannot be told from a plan, because they share columns with everyone else's. Their
 rows are read before they leave. The first version trusted the plan's declared types to see when an
 address is turned into text. A hostile plan simply declares otherwise, so the tracer now follows
-addresses itself.
+addresses itself. [Masking](masking.md) has since replaced all of this.
 
 Error messages are a way out too: a failed cast quotes its input. Under a policy they are replaced.
 
