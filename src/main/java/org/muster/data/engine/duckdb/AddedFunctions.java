@@ -17,6 +17,7 @@ import org.duckdb.DuckDBWritableVector;
 import org.muster.data.engine.rows.Field;
 import org.muster.data.engine.rows.Rows;
 import org.muster.data.engine.rows.Vector;
+import org.muster.data.engine.rows.operators.Masking;
 
 /**
  * The functions by which our statements take rows in and give them out, and {@link ValueFunctions}.
@@ -66,8 +67,7 @@ public final class AddedFunctions {
   private static void maskedPart(DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
     if (arguments.rowCount() > 0) {
       List<Field> fields = NETWORK_FIELDS.subList(0, (int) arguments.columnCount() - 1);
-      List<Vector> shown = Execution.current().masking().addresses(read(arguments, 1, fields));
-      Vector part = shown.get(arguments.vector(0).getInt(0));
+      Vector part = masked(read(arguments, 1, fields)).get(arguments.vector(0).getInt(0));
       Vector wide = new Vector(Field.UBIGINT);
       wide.append(part, 0, part.size());
       VectorMemory.write(wide, 0, wide.size(), result, 0);
@@ -75,9 +75,12 @@ public final class AddedFunctions {
   }
 
   private static void maskedText(DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
-    Vector stored = read(arguments, 0, List.of(Field.VARCHAR)).vector(0);
-    Vector texts = Execution.current().masking().texts(stored);
+    Vector texts = masked(read(arguments, 0, List.of(Field.VARCHAR))).getFirst();
     VectorMemory.write(texts, 0, texts.size(), result, 0);
+  }
+
+  private static List<Vector> masked(Rows stored) {
+    return Masking.show(stored.vectors(), Execution.current().pseudonyms());
   }
 
   private static Rows read(DuckDBDataChunkReader arguments, int first, List<Field> fields) {

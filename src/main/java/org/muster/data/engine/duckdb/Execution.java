@@ -53,7 +53,7 @@ public final class Execution {
   private final List<NetworkSet> networkSets;
   private final List<Output> outputs = new ArrayList<>();
   private final List<Output> outputByPosition = new ArrayList<>();
-  private @Nullable ChunkMasking masking;
+  private @Nullable Pseudonyms pseudonyms;
   private @Nullable RuntimeException thrownInFunction;
 
   /** The site's name is empty after the first stage. */
@@ -64,8 +64,8 @@ public final class Execution {
   }
 
   /** For a statement that calls the masking functions. */
-  public Execution withPseudonyms(Pseudonyms pseudonyms) {
-    masking = new ChunkMasking(pseudonyms);
+  public Execution masking(Pseudonyms sitePseudonyms) {
+    pseudonyms = sitePseudonyms;
     return this;
   }
 
@@ -154,8 +154,8 @@ public final class Execution {
     return site;
   }
 
-  ChunkMasking masking() {
-    return Objects.requireNonNull(masking);
+  Pseudonyms pseudonyms() {
+    return Objects.requireNonNull(pseudonyms);
   }
 
   NetworkSet networkSet(int number) {

@@ -50,7 +50,7 @@ record AtSite(SiteData site, Workspace workspace) implements Place {
             shared,
             targets,
             new HomeSite(site.kind(), site.region(), site.pseudonyms(), site.snapshot()::relation));
-    Execution execution = inputs.execution(site.name(), targets).withPseudonyms(site.pseudonyms());
+    Execution execution = inputs.execution(site.name(), targets).masking(site.pseudonyms());
     if (Iterables.all(
         Iterables.concat(shared, Iterables.transform(targets, Target::relation)),
         relation ->
