@@ -31,9 +31,9 @@ public final class CoverageText {
             manifest.missing().size(),
             answer.id())
         + missing(manifest.missing())
-        + answer.warnings().stream()
-            .map(warning -> TextTable.harmless("warning: " + warning.message()) + "\n")
-            .collect(joining());
+        + DeclineText.summary(manifest.missing()).stream()
+            .map(line -> "  " + TextTable.harmless(line) + "\n")
+.collect(joining()) + answer.warnings().stream().map(warning -> TextTable.harmless("warning: " + warning.message()) + "\n").collect(joining());
   }
 
   /** Rounded down, so that only the whole reads as 100%. */
@@ -62,7 +62,8 @@ public final class CoverageText {
   public static String manifest(Manifest manifest) {
     List<List<String>> rows = new ArrayList<>();
     for (Missing site : manifest.missing()) {
-      rows.add(List.of(site.site(), "MISSING: " + site.reason(), "", "", ""));
+      rows.add(
+          List.of(site.site(), "MISSING: " + site.reason() + DeclineText.brief(site), "", "", ""));
     }
     for (Answer.Covered site : manifest.covered()) {
       rows.add(

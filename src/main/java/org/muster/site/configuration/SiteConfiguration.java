@@ -81,11 +81,11 @@ public record SiteConfiguration(
           @Nullable Boolean unlimited,
       @Comment("As in { \"firewall.rule\" = \"never\", \"flows.dst_ip\" = \"/24 /48\" }.")
           @Nullable Map<String, String> columns,
-      @Comment("Whether hosts in `networks` are shown as pseudonyms. Default: unless unlimited.")
-          @Nullable Boolean mask,
-      @Comment("Any of summary_rows, pair_rows, record_rows, bytes and work_millis.")
+      @Comment("Whether hosts in `networks` are shown as pseudonyms. Default: unless unlimited.") @Nullable Boolean mask,
+      @Comment(
+              "Any of disclosed_rows, disclosed_bytes, statistics_bytes, transit_bytes and work_millis.")
           @Nullable Map<String, Long> perQuery,
-      @Comment("The same for each asking site in an hour, as in { record_rows = 500 }.")
+      @Comment("Those, or audit_bytes, for each asking site in an hour: { disclosed_rows = 500 }.")
           @Nullable Map<String, Long> perHour,
       @Comment("The most memory for work on this site's logs. Default: 512.")
           @Nullable Integer memoryMegabytes,

@@ -28,6 +28,7 @@ import org.muster.core.roster.SeededPact;
 import org.muster.core.runtime.Loop;
 import org.muster.data.sql.Planner;
 import org.muster.protocol.ProtocolStack;
+import org.muster.protocol.answers.AnswerLimits;
 import org.muster.site.api.Questions.Question;
 import org.muster.site.api.Verdict;
 import org.muster.testing.simulation.model.ModelEngine;
@@ -53,7 +54,7 @@ class PeerQuestionsTest {
       Terms terms = Terms.newBuilder().setDeadlineMillis(500).build();
 
       assertThat(
-              new PeerQuestions(loop, frozenStack(), commons)
+              new PeerQuestions(loop, frozenStack(), commons, false)
                   .ask(new Question("analyst", SQL, 0, terms)))
           .succeedsWithin(Duration.ofMinutes(1))
           .matches(
@@ -68,7 +69,8 @@ class PeerQuestionsTest {
   @Test
   void timeSpentUnreadCountsTowardsTheDeadline(@TempDir Path folder) throws Exception {
     try (Commons commons = new Commons(1, folder)) {
-      PeerQuestions questions = new PeerQuestions(commons.loops.newLoop(), frozenStack(), commons);
+      PeerQuestions questions =
+          new PeerQuestions(commons.loops.newLoop(), frozenStack(), commons, false);
       Question question =
           new Question("analyst", SQL, 0, Terms.newBuilder().setDeadlineMillis(2_000).build());
       List<String> order = new CopyOnWriteArrayList<>();
@@ -107,7 +109,7 @@ class PeerQuestionsTest {
       Question question =
           new Question("analyst", SQL, 0, Terms.newBuilder().setDeadlineMillis(1).build());
       var verdict =
-          new PeerQuestions(commons.loops.newLoop(), frozenStack(), commons).ask(question);
+          new PeerQuestions(commons.loops.newLoop(), frozenStack(), commons, false).ask(question);
 
       // Timers of one thread keep their order, however slow the machine.
       assertThat(commons.httpThreads.schedule(verdict::isDone, 250, TimeUnit.MILLISECONDS).get())
@@ -128,7 +130,8 @@ class PeerQuestionsTest {
                 .mapToObj(n -> "t%d.dst_port = t%d.src_port".formatted(n - 1, n))
                 .collect(joining(" AND "));
     try (Commons commons = new Commons(1, folder)) {
-      PeerQuestions questions = new PeerQuestions(commons.loops.newLoop(), frozenStack(), commons);
+      PeerQuestions questions =
+          new PeerQuestions(commons.loops.newLoop(), frozenStack(), commons, false);
       Terms patient = Terms.newBuilder().setDeadlineMillis(120_000).build();
       List<CompletableFuture<Verdict>> abandoned =
           Stream.generate(() -> questions.ask(new Question("analyst", hard, 0, patient)))
@@ -172,6 +175,7 @@ class PeerQuestionsTest {
             host.disk().folder("roster"),
             host.disk().folder("answers"),
             host.disk().folder("recovery"),
-            site));
+            site,
+            AnswerLimits.DEFAULT));
   }
 }

@@ -1,14 +1,11 @@
 package org.muster.site.policy;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.site.policy.SampleQuestions.plan;
 
-import java.util.Comparator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TracerTest {
@@ -17,34 +14,6 @@ class TracerTest {
           .with("flows.dst_ip", "/24 /48")
           .with("flows.ts", "5m")
           .with("firewall.rule", "never");
-
-  @Test
-  void theAttackLoadTakesOnlySummaries() throws Declined {
-    for (String sql : SampleQuestions.ATTACK_LOAD) {
-      assertThat(finest(sql, Policy.STANDARD)).as(sql).isEqualTo(Resource.SUMMARY_ROWS);
-    }
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '"',
-      textBlock =
-          """
-          SUMMARY_ROWS | SELECT src_ip, time_bucket(INTERVAL '1' MINUTE, ts), sum(bytes) FROM flows GROUP BY 1, 2
-          SUMMARY_ROWS | SELECT site, src_ip, count(DISTINCT dst_ip) FROM flows GROUP BY 1, 2
-          PAIR_ROWS    | SELECT src_ip, count(DISTINCT dst_ip) FROM flows GROUP BY 1
-          PAIR_ROWS    | SELECT src_ip, src_port, bytes FROM flows
-          RECORD_ROWS  | SELECT * FROM flows
-          RECORD_ROWS  | SELECT DISTINCT ts, src_ip, dst_ip FROM flows
-          RECORD_ROWS  | SELECT src_ip, dst_ip, min(ts) FROM firewall GROUP BY 1, 2
-          RECORD_ROWS  | SELECT src_ip, time_bucket(INTERVAL '1' SECOND, ts), count(*) FROM flows GROUP BY 1, 2
-          RECORD_ROWS  | SELECT DISTINCT host(src_ip), extract(epoch FROM ts) FROM flows
-          RECORD_ROWS  | SELECT DISTINCT f.ts, b.network FROM flows f JOIN blocklist b ON b.site = f.site AND f.src_ip <<= b.network
-          """)
-  void rowsAreClassedByWhatTheyCanGiveAway(Resource expected, String sql) throws Declined {
-    assertThat(finest(sql, Policy.STANDARD)).isEqualTo(expected);
-  }
 
   @ParameterizedTest
   @ValueSource(
@@ -55,7 +24,7 @@ class TracerTest {
         "SELECT action, count(*) FROM firewall GROUP BY 1"
       })
   void aColumnMayBeUsedAsCoarselyAsItsRuleSays(String sql) {
-    assertThatCode(() -> finest(sql, COARSE)).doesNotThrowAnyException();
+    assertThatCode(() -> trace(sql, COARSE)).doesNotThrowAnyException();
   }
 
   @ParameterizedTest
@@ -75,13 +44,10 @@ class TracerTest {
         "SELECT count(*) FROM firewall WHERE rule LIKE 'a%'"
       })
   void andInNoOtherWay(String sql) {
-    assertThatThrownBy(() -> finest(sql, COARSE)).hasMessageContaining("may be used");
+    assertThatThrownBy(() -> trace(sql, COARSE)).hasMessageContaining("may be used");
   }
 
-  private static Resource finest(String sql, Policy policy) throws Declined {
-    return PlanTracer.outputs(plan(sql), policy).values().stream()
-        .map(Lineage::detail)
-        .max(Comparator.naturalOrder())
-        .orElseThrow();
+  private static void trace(String sql, Policy policy) throws Declined {
+    PlanTracer.releasedColumns(plan(sql), policy);
   }
 }
