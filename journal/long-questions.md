@@ -22,7 +22,7 @@ a thread adds the newest batch or updates an index, because that usually takes f
 We took an hour, and not the benchmark's 20 minutes, because many of the cookbook's questions ask for one. The
 price is that an hour's keys can overflow an index that 15 minutes fit. The copy then drops the older rows.
 
-**Jobs run in three lanes** (`Lanes`), by the processor time that they have used: up to 200 ms, up to 2 s, and
+**Jobs run in four lanes** (`Lanes`), by the processor time that they have used: up to 200 ms, 2 s, 10 s, and
 more. This is a multilevel feedback queue. The same class serves the engine and the planner. We built only this,
 and set these aside on paper:
 
@@ -34,9 +34,9 @@ and set these aside on paper:
 | two lanes | A merge of 300 ms would wait behind a scan of a minute |
 
 A job that outgrows its lane keeps running if the next has room. Otherwise it is stopped and starts again
-there, which wastes at most 2.2 s of processor time. The limits count processor time and not the clock, so a
-busy machine does not turn short jobs into long ones. Only the last lane gets a lower priority from the kernel:
-a large merge is on an ordinary question's critical path. The two limits were chosen by reasoning, and not tuned.
+there, which wastes the processor time that it has used. The limits count processor time and not the clock, so a
+busy machine does not turn short jobs into long ones.
+The limits were chosen by reasoning, and not tuned.
 
 **Work finds its `Interruption` through its thread**, and checks it for every page, segment, sorting pass and
 plan node. Before, it was passed down as a parameter, and most operators on the heap never got it.
@@ -59,6 +59,27 @@ planner was running 0.11 s after the last reply. Before, the planner ran on for 
 
 The slowest look-up is the one that arrives just behind a burst: each new job gets its 200 ms before it is known
 to be long, and on one core it shares that core with the jobs that have already moved on.
+
+## A wrong guess: long jobs can take what is left
+
+At first there were three lanes, and the last ran at niceness 19 (`2f7caab`). But a large merge also takes over 2 s, and an
+ordinary question waits for it. Linux gives such a thread an eighth of a core beside one other worker. On two or three cores that
+lane also had one place, which a question with a ten-minute deadline could hold throughout.
+
+We ran jobs that only spin, on one core, three times each. The runs agreed to 0.1 s.
+
+| | three lanes, the last at niceness 19 | four lanes, one priority |
+| --- | --- | --- |
+| a job of 3 s, beside another process's worker | 12.3 s | 6.0 s |
+| a job of 3 s, behind an endless one that is 11 s old | not done after 20 s | 6.0 s |
+| a job of 0.1 s, beside that endless one | 0.12 s | 0.20 s |
+
+We kept the second. A short job now shares its core with long ones, but no job starves.
+
+We then repeated the trial on real peers, with masking on. One held 49 million flows and had two cores. No worker ran
+later than 0.05 s after a refusal, a `DELETE`, or a client that hung up. Beside one question over the whole history, the look-up took 0.10 s at most.
+**The look-up that arrives with a burst of six heavy questions still waited 1.4 to 2.7 s**, and 1.8 to 4.4 s when the other peer
+had one core. The later ones took about 0.1 s or less. Those questions had an earlier deadline, so each of their steps took its 200 ms first.
 
 ## Why large joins planned slowly
 

@@ -33,7 +33,10 @@ public final class CoverageText {
         + missing(manifest.missing())
         + DeclineText.summary(manifest.missing()).stream()
             .map(line -> "  " + TextTable.harmless(line) + "\n")
-.collect(joining()) + answer.warnings().stream().map(warning -> TextTable.harmless("warning: " + warning.message()) + "\n").collect(joining());
+            .collect(joining())
+        + answer.warnings().stream()
+            .map(warning -> TextTable.harmless("warning: " + warning.message()) + "\n")
+            .collect(joining());
   }
 
   /** Rounded down, so that only the whole reads as 100%. */

@@ -81,7 +81,8 @@ public record SiteConfiguration(
           @Nullable Boolean unlimited,
       @Comment("As in { \"firewall.rule\" = \"never\", \"flows.dst_ip\" = \"/24 /48\" }.")
           @Nullable Map<String, String> columns,
-      @Comment("Whether hosts in `networks` are shown as pseudonyms. Default: unless unlimited.") @Nullable Boolean mask,
+      @Comment("Whether hosts in `networks` are shown as pseudonyms. Default: unless unlimited.")
+          @Nullable Boolean mask,
       @Comment(
               "Any of disclosed_rows, disclosed_bytes, statistics_bytes, transit_bytes and work_millis.")
           @Nullable Map<String, Long> perQuery,

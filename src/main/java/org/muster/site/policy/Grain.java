@@ -25,7 +25,7 @@ public sealed interface Grain {
       checkArgument(ipv4Bits <= 32 && ipv6Bits <= 128, "a prefix has at most 32 or 128 bits");
     }
 
-    public static Subnets parse(String text) {
+    static Subnets parse(String text) {
       Matcher lengths = TEXT.matcher(text);
       checkArgument(lengths.matches(), "'%s' should be two prefix lengths, as in '/24 /48'", text);
       return new Subnets(Integer.parseInt(lengths.group(1)), Integer.parseInt(lengths.group(2)));
