@@ -62,10 +62,10 @@ The figures are a site's processor time for one question.
 | from the store, a look-up, two-way logs | 3.7 to 3.9 ms | 4.4 to 4.6 ms |
 | from the store, the flagship, two-way logs | 18.5 to 19.8 ms | 48.0 to 50.0 ms |
 
-Questions about the last hour pay 2% or less on average, which is about the spread of the runs. **A longer question that groups
+Questions about the last hour pay 3% or less on average, which is about the spread of the runs. **A longer question that groups
 by an address takes 2.6 times as long.** An address has three parts, and each is a call from DuckDB to Java.
 
 We guessed that masking each chunk three times was the cost, and kept the latest result between the calls (`f36636a`).
-The flagship then took 41.2 to 47.6 ms, which is a gain hardly larger than the spread, so we removed it. A profile put more
-time in copying the chunks than in masking them. The remedy that we did not build is to group by the stored address and to mask only the groups,
+The flagship then took 41.2 to 47.6 ms, which is a gain hardly larger than the spread, so we removed it. A profile put about as much
+time in copying the chunks as in masking them. The remedy that we did not build is to group by the stored address and to mask only the groups,
 which is sound because the permutation keeps hosts apart.
