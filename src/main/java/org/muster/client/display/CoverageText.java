@@ -21,7 +21,7 @@ public final class CoverageText {
 
   private CoverageText() {}
 
-  /** The line that goes with every answer, and under it who is missing, by reason. */
+  /** The line that goes with every answer, and under it who is missing and any warnings. */
   public static String summary(Answer answer) {
     Manifest manifest = answer.manifest();
     return String.format(
@@ -33,6 +33,9 @@ public final class CoverageText {
         + missing(manifest.missing())
         + DeclineText.summary(manifest.missing()).stream()
             .map(line -> "  " + TextTable.harmless(line) + "\n")
+            .collect(joining())
+        + answer.warnings().stream()
+            .map(warning -> TextTable.harmless("warning: " + warning.message()) + "\n")
             .collect(joining());
   }
 
@@ -69,7 +72,7 @@ public final class CoverageText {
       rows.add(
           List.of(
               site.site(),
-              "covered",
+              site.masked() ? "covered, masked" : "covered",
               Long.toString(site.sequence()),
               Objects.requireNonNullElse(site.newestRecord(), ""),
               site.snapshot()));

@@ -36,11 +36,8 @@ final class ExpressionTracer {
   Lineage trace(Expression expression, List<Lineage> input) throws Declined {
     return switch (expression.getKindCase()) {
       case COLUMN -> column(input, expression.getColumn());
-      case LITERAL -> {
-        policy.ownHosts().checkLiteral(expression.getLiteral());
-        yield Lineage.CONSTANT;
-      }
-      case CALL -> call(expression, input);
+      case LITERAL -> Lineage.CONSTANT;
+      case CALL -> call(expression.getCall(), input);
       case KIND_NOT_SET -> throw Declined.malformed();
     };
   }
@@ -55,8 +52,7 @@ final class ExpressionTracer {
     return value;
   }
 
-  private Lineage call(Expression expression, List<Lineage> input) throws Declined {
-    Call call = expression.getCall();
+  private Lineage call(Call call, List<Lineage> input) throws Declined {
     Lineage result = Lineage.CONSTANT;
     for (int place = 0; place < call.getArgumentsCount(); place++) {
       Lineage argument = trace(call.getArguments(place), input);
@@ -67,8 +63,7 @@ final class ExpressionTracer {
       }
       result = result.and(argument);
     }
-    policy.ownHosts().checkCall(expression, result.has(Lineage.ADDRESS));
-    return OwnHosts.keepsAddress(call.getOperator()) ? result : result.without(Lineage.ADDRESS);
+    return result;
   }
 
   private static boolean isCoarseEnough(Call call, int place, Grain finest) {
