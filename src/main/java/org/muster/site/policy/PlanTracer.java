@@ -9,7 +9,6 @@ import org.muster.core.plan.Aggregate;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Join;
-import org.muster.core.plan.Literal;
 import org.muster.core.plan.Measure;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Project;
@@ -28,12 +27,10 @@ final class PlanTracer {
   /** Joins of shared relations could otherwise double the width again and again. */
   private static final int MAX_COLUMNS = 4096;
 
-  private final Policy policy;
   private final ExpressionTracer expressions;
   private final List<List<Lineage>> shared = new ArrayList<>();
 
   private PlanTracer(Policy policy) {
-    this.policy = policy;
     this.expressions = new ExpressionTracer(policy);
   }
 
@@ -58,7 +55,6 @@ final class PlanTracer {
     Declined.unlessWellFormed(columns.size() == exchange.getTypesCount());
     Lineage row = Lineage.CONSTANT;
     for (int position = 0; position < columns.size(); position++) {
-      policy.ownHosts().checkType(columns.get(position), exchange.getTypes(position));
       row = row.and(expressions.use(columns.get(position)));
     }
     return row;
@@ -108,12 +104,7 @@ final class PlanTracer {
     return new ArrayList<>(shared.get(number));
   }
 
-  private List<Lineage> values(Values values) throws Declined {
-    for (Values.Row row : values.getRowsList()) {
-      for (Literal value : row.getValuesList()) {
-        policy.ownHosts().checkLiteral(value);
-      }
-    }
+  private static List<Lineage> values(Values values) {
     return new ArrayList<>(Collections.nCopies(values.getTypesCount(), Lineage.CONSTANT));
   }
 
@@ -143,10 +134,6 @@ final class PlanTracer {
     for (int position : measure.getArgumentsList()) {
       result = result.and(expressions.use(column(input, position)));
     }
-    if (measure.getFunction() == Measure.Function.COUNT) {
-      result = result.without(Lineage.ADDRESS);
-    }
-    policy.ownHosts().checkType(result, measure.getType());
     return measure.hasFilter()
         ? result.and(expressions.use(column(input, measure.getFilter())))
         : result;
@@ -201,11 +188,10 @@ final class PlanTracer {
       for (int key : call.getPartitionByList()) {
         result = result.and(expressions.use(column(input, key)));
       }
-      result = result.without(Lineage.ADDRESS).and(measure(call.getMeasure(), input));
+      result = result.and(measure(call.getMeasure(), input));
       for (Expression argument : call.getArgumentsList()) {
         result = result.and(expressions.use(expressions.trace(argument, input)));
       }
-      policy.ownHosts().checkType(result, call.getType());
       columns.add(result);
     }
     return columns;

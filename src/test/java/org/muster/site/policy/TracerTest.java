@@ -4,11 +4,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.site.policy.SampleQuestions.plan;
 
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.muster.core.schema.IpNetwork;
 
 class TracerTest {
   private static final Policy COARSE =
@@ -16,17 +13,6 @@ class TracerTest {
           .with("flows.dst_ip", "/24 /48")
           .with("flows.ts", "5m")
           .with("firewall.rule", "never");
-
-  private static final Policy OWN_HOSTS =
-      Policy.STANDARD.with(
-          new OwnHosts(List.of(IpNetwork.parse("10.0.0.0/8")), OwnHosts.NONE.finest()));
-
-  @Test
-  void theAttackLoadNamesNoOwnHost() {
-    for (String sql : SampleQuestions.ATTACK_LOAD) {
-      assertThatCode(() -> trace(sql, OWN_HOSTS)).as(sql).doesNotThrowAnyException();
-    }
-  }
 
   @ParameterizedTest
   @ValueSource(
@@ -58,18 +44,6 @@ class TracerTest {
       })
   void andInNoOtherWay(String sql) {
     assertThatThrownBy(() -> trace(sql, COARSE)).hasMessageContaining("may be used");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SELECT count(*) FROM flows WHERE src_ip = '10.1.2.3'",
-        "SELECT count(*) FROM flows WHERE dst_ip <<= '10.1.2.128/25'",
-        "SELECT site, max(host(dst_ip)) FROM flows GROUP BY 1",
-        "SELECT count(*) FROM flows WHERE CAST(dst_ip AS text) LIKE '10.1.2.3%'"
-      })
-  void anOwnHostCanBeNeitherNamedNorDisguised(String sql) {
-    assertThatThrownBy(() -> trace(sql, OWN_HOSTS)).hasMessageContaining("this site's own");
   }
 
   private static void trace(String sql, Policy policy) throws Declined {
