@@ -66,7 +66,8 @@ sites' own IPv4 hosts. None of those hosts scans anything.
 | Sources that favour hospitals | 20 of 20 | 0 of 20 |
 | Hosts that call blocklisted addresses | 50 rows, of which 4 are infected hosts | those 4 |
 
-Every site answered all 27 recipes, each in 1.8 s or less. The filters were not enough by themselves. Thresholds such as
+Every site answered all 27 recipes, each in 1.8 s or less, or 2.1 s once the sites masked their own hosts.
+The filters were not enough by themselves. Thresholds such as
 "more than 2 ports" had been chosen to give rows on a test's 30 flows a site, and "Sources that are new" listed the lowest
 hundred addresses. "Lateral movement" joined single flows across sites, which cannot work once a site masks its hosts. It
 now looks within each site. A first draft told a login from a probe by its packets, but some ASAs send no packet counts, so
