@@ -59,6 +59,7 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [wrong-clocks.md](wrong-clocks.md): a bug that lost acknowledged logs
 - [ruinous-questions.md](ruinous-questions.md): questions that swelled or occupied every peer
 - [site-rules.md](site-rules.md): policy, audit and signatures
+- [disclosure.md](disclosure.md): budgets for what reaches the asker, and an audit log that a flood cannot erase
 - [analyst-tools.md](analyst-tools.md), [postgres-protocol.md](postgres-protocol.md): the clients
 - [peer-footprint.md](peer-footprint.md): what a peer's JVM costs
 - [collectors.md](collectors.md): why a starved peer replied late, and four collectors compared

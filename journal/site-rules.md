@@ -6,6 +6,8 @@ logs. [docs/security.md](../docs/security.md) has the result; this is how we got
 
 ## Telling a raw log from an aggregate
 
+These classes did not hold, and [disclosure.md](disclosure.md) has what replaced them.
+
 **One budget of rows** cannot work, on paper. A median site logs 1.2 million flows an hour. One
 analyst who asks the flagship every ten seconds takes 7 million rows an hour from it, legitimately.
 

@@ -168,6 +168,26 @@ class DisclosureTest {
     assertThat(rowsCharged(crafted.build(), MANY)).isGreaterThanOrEqualTo(200);
   }
 
+  /** Each constant beside the address would give further bits of a hash of it. */
+  @Test
+  void partitioningByAnAddressAndSomethingElseIsNotStatistics() throws Declined {
+    Plan.Builder plan =
+        plan("SELECT dst_port, count(DISTINCT src_ip) FROM flows GROUP BY 1").toBuilder();
+    assertThat(cost(plan.build(), MANY)).containsOnlyKeys(Resource.STATISTICS_BYTES);
+
+    plan.getExchangesBuilder(0).clearKeys().addKeys(0).addKeys(1);
+    assertThat(cost(plan.build(), MANY)).doesNotContainKey(Resource.STATISTICS_BYTES);
+  }
+
+  @Test
+  void totalsForWidespreadAddressesCostOnlyTheirOutcomeInDisclosure() throws Declined {
+    Plan plan = plan("SELECT src_ip FROM flows GROUP BY 1 HAVING count(DISTINCT site) >= 10");
+
+    assertThat(cost(plan, MANY)).containsOnlyKeys(Resource.STATISTICS_BYTES);
+    assertThat(new Disclosure(Query.newBuilder().setPlan(plan).build()).ofRunning())
+        .containsEntry(Resource.DISCLOSED_ROWS, 2L);
+  }
+
   @Test
   void aListThatIsBuiltInAMergeIsFound() throws Declined {
     Plan.Builder plan =
