@@ -59,7 +59,7 @@ public final class Dataflow {
             new Counters(),
             new HashSet<>());
     this.archive = archive;
-    this.roots = new Roots(context, archive);
+    this.roots = new Roots(context, archive, knowsItsCell);
     this.custodies = new Custodies(context, knowsItsCell);
     this.contributor = new Contributor(context);
     Calls calls = overlay.calls();

@@ -5,9 +5,12 @@ import com.google.protobuf.MessageLite;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.muster.core.identity.Notary;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.plan.checks.PlanVersion;
@@ -16,6 +19,7 @@ import org.muster.core.query.Query;
 import org.muster.core.roster.Charter;
 import org.muster.core.roster.Directory;
 import org.muster.core.roster.Roster;
+import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.netty.EventLoops;
 import org.muster.core.runtime.netty.NettyLoop;
 import org.muster.core.transport.Frame;
@@ -33,6 +37,7 @@ import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
 import org.muster.site.configuration.ConfigurationFile;
 import org.muster.site.configuration.SiteConfiguration;
+import org.muster.site.enrolment.Papers;
 import org.muster.testing.testpact.PactSite;
 
 /** A member gone bad: it has a stopped site's key and address, and says what a test tells it to. */
@@ -50,6 +55,7 @@ final class Insider implements AutoCloseable {
     notary = SigningKey.read(site.identity().key()).notary();
     Charter charter = Charter.parseFrom(Files.readAllBytes(site.identity().charter()));
     Directory directory = new Directory(site.site(), Roster.founding(charter));
+    directory.learn(admissionsUnder(folder.resolve("..")));
     transport =
         NettyTransport.listen(
             loop,
@@ -72,6 +78,17 @@ final class Insider implements AutoCloseable {
                     .map(query -> ContributeReply.newBuilder().setContribution(lie.apply(query)))
                     .ifPresent(reply -> responder.reply(reply.build())));
     loop.execute(overlay::start);
+  }
+
+  /** The insider takes no part in gossip, so it reads the members from the pact's files. */
+  private static List<SiteRecords> admissionsUnder(Path processes) throws IOException {
+    List<SiteRecords> admissions = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(processes, 2)) {
+      for (Path file : files.filter(one -> one.toString().endsWith(".admission")).toList()) {
+        admissions.add(Papers.records(file));
+      }
+    }
+    return admissions;
   }
 
   String site() {

@@ -54,7 +54,6 @@ class SiteRulesIT {
         configuration(hospital),
         "unlimited = true",
         """
-        own_networks = ["10.0.0.0/8"]
         columns = { "flows.src_port" = "never" }
         per_query = { disclosed_bytes = 1000 }
         """);
@@ -76,8 +75,8 @@ class SiteRulesIT {
     assertThat(subnets.manifest().missing()).isEmpty();
 
     Answer hosts = ask("SELECT count(DISTINCT dst_ip), count(*) FROM flows WHERE proto = 6");
-    assertThat(declining(hosts)).containsExactly(hospital.site());
-    assertThat(hosts.rows().toString()).isEqualTo("[[10, " + 2 * FLOWS + "]]");
+    assertThat(declining(hosts)).isEmpty();
+    assertThat(hosts.rows().toString()).isEqualTo("[[10, " + 3 * FLOWS + "]]");
     assertThat(declining(ask("SELECT count(*) FROM flows WHERE src_port = 53")))
         .containsExactly(hospital.site());
     assertThat(declining(ask("SELECT bytes, count(*) FROM flows GROUP BY 1")))
@@ -95,7 +94,6 @@ class SiteRulesIT {
                     .contains(
                         "operator at " + open.site(),
                         "from [flows.dst_ip]",
-                        "declined: it would release this site's own host 10.1.2.",
                         "declined: flows.src_port may be used never",
                         "disclosed_bytes, and may have 1000",
                         "SELECT DISTINCT ts, src_ip, dst_ip"));
