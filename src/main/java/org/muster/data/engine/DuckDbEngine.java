@@ -22,6 +22,8 @@ import org.muster.data.engine.run.Computation;
 import org.muster.data.store.SiteStore;
 import org.muster.protocol.dataflow.seams.Computed;
 import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.dataflow.seams.Merged;
+import org.muster.protocol.dataflow.seams.Submission;
 
 /** One peer's engine. It hands each step to the workers, as a {@link Task}. */
 public final class DuckDbEngine implements Engine {
@@ -77,9 +79,14 @@ public final class DuckDbEngine implements Engine {
   }
 
   @Override
-  public Cancellable merge(Query query, List<Bundle> bundles, Consumer<Computed<Bundle>> done) {
-    List<Bundle> copy = List.copyOf(bundles);
-    return submit(query, computation -> computation.merge(copy), done);
+  public Cancellable merge(
+      Query query,
+      List<Bundle> earlier,
+      List<Submission> submissions,
+      Consumer<Computed<Merged>> done) {
+    List<Bundle> trusted = List.copyOf(earlier);
+    List<Submission> unchecked = List.copyOf(submissions);
+    return submit(query, computation -> computation.merge(trusted, unchecked), done);
   }
 
   @Override

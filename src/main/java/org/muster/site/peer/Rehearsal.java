@@ -26,6 +26,8 @@ import org.muster.data.synthetic.LogDesign;
 import org.muster.data.synthetic.SyntheticQuestion;
 import org.muster.protocol.dataflow.seams.Computed;
 import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.dataflow.seams.Merged;
+import org.muster.protocol.dataflow.seams.Submission;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -84,9 +86,10 @@ final class Rehearsal {
         List.of(
             begin(done -> engine.contribute(query, done)),
             begin(done -> engine.contribute(query, done)));
-    List<Bundle> contributions =
-        asked.stream().map(one -> one.join().getRows().getBundle()).toList();
-    Bundle merged = compute(done -> engine.merge(query, contributions, done));
+    List<Submission> contributions =
+        asked.stream().map(one -> SITE.submit(one.join().getRows().getBundle())).toList();
+    Bundle merged =
+        this.<Merged>compute(done -> engine.merge(query, List.of(), contributions, done)).rows();
 
     List<List<Bundle>> outputs = new ArrayList<>();
     outputs.add(compute(done -> engine.split(query, merged, TWO_PARTITIONS, done)));

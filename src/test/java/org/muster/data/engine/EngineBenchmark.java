@@ -179,7 +179,7 @@ public final class EngineBenchmark {
           .forEach(batch -> add(Figure.SITE_ROWS, (double) batch.getRows() / stores.size()));
       contributions.add(bundle);
     }
-    Bundle seal = timed(Figure.MERGE_MS, () -> computation.merge(contributions));
+    Bundle seal = timed(Figure.MERGE_MS, () -> computation.merge(contributions, List.of()).rows());
     add(Figure.SEAL_BYTES, seal.getSerializedSize());
     List<Bundle> slices = new ArrayList<>(List.of(seal));
     timed(Figure.SPLIT_MS, () -> computation.split(seal, MANY));

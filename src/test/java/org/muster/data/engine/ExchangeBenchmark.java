@@ -82,12 +82,15 @@ public final class ExchangeBenchmark {
       List<Bundle> cell = whole.get(number);
       List<Bundle> slices = new ArrayList<>();
       for (List<List<Bundle>> share : shares) {
-        slices.add(computation.merge(share.get(number)));
+        slices.add(computation.merge(share.get(number), List.of()).rows());
         workspace.tidy();
       }
       String shape = QUESTIONS.get(number).shape().label();
       steps.add(
-          new Step(shape + ", merge", cell, () -> computation.merge(cell).getSerializedSize()));
+          new Step(
+              shape + ", merge",
+              cell,
+              () -> computation.merge(cell, List.of()).rows().getSerializedSize()));
       steps.add(new Step(shape + ", reduce", slices, () -> reduce(plan, computation, slices)));
     }
     measure(steps, rounds);

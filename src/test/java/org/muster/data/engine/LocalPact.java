@@ -1,5 +1,7 @@
 package org.muster.data.engine;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -22,12 +24,15 @@ import org.muster.data.engine.rows.QueryException;
 import org.muster.data.store.SiteStore;
 import org.muster.protocol.dataflow.seams.Computed;
 import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.dataflow.seams.Merged;
+import org.muster.protocol.dataflow.seams.Submission;
 
 /** Real stores and engines without a network: takes a plan through every step, in order. */
 public final class LocalPact implements AutoCloseable {
   private final EventLoops loops = new EventLoops(1);
   private final AtomicLong nanos = new AtomicLong();
   private final Workers workers;
+  private final List<SiteProfile> profiles;
   private final List<SiteStore> stores = new ArrayList<>();
   private final List<DuckDbEngine> engines = new ArrayList<>();
 
@@ -49,6 +54,7 @@ public final class LocalPact implements AutoCloseable {
   }
 
   private LocalPact(Path directory, List<SiteProfile> sites, long memoryBytes) throws IOException {
+    profiles = sites;
     workers =
         new Workers(
             2,
@@ -114,7 +120,7 @@ public final class LocalPact implements AutoCloseable {
 
   /** The merged contributions of two cells. */
   public List<Bundle> seal(Query query) {
-    List<List<Bundle>> cells = List.of(new ArrayList<>(), new ArrayList<>());
+    List<List<Submission>> cells = List.of(new ArrayList<>(), new ArrayList<>());
     for (int site = 0; site < engines.size(); site++) {
       Contribution contribution = contribute(site, query);
       if (contribution.hasFailure()) {
@@ -123,11 +129,16 @@ public final class LocalPact implements AutoCloseable {
       if (!contribution.hasRows()) {
         throw new AssertionError(contribution);
       }
-      cells.get(site % 2).add(contribution.getRows().getBundle());
+      cells.get(site % 2).add(profiles.get(site).submit(contribution.getRows().getBundle()));
     }
-    return cells.stream()
-        .map(cell -> LocalPact.<Bundle>value(done -> engines.getFirst().merge(query, cell, done)))
-        .toList();
+    List<Merged> merges = cells.stream().map(cell -> merge(query, cell)).toList();
+    // So every test of the engine or of SQL also shows that no honest contribution is rejected.
+    merges.forEach(merged -> assertThat(merged.rejected()).isEmpty());
+    return merges.stream().map(Merged::rows).toList();
+  }
+
+  public Merged merge(Query query, List<Submission> cell) {
+    return value(done -> engines.getFirst().merge(query, List.of(), cell, done));
   }
 
   public Contribution contribute(int site, Query query) {

@@ -1,5 +1,6 @@
 package org.muster.testing.fuzz;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,6 +31,8 @@ import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
 import org.muster.protocol.dataflow.seams.Computed;
 import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.dataflow.seams.Merged;
+import org.muster.protocol.dataflow.seams.Submission;
 import org.muster.protocol.recovery.OwnBatches;
 import org.muster.testing.simulation.world.Host;
 import org.muster.testing.simulation.world.World;
@@ -156,8 +159,12 @@ public final class TamperedPact {
     }
 
     @Override
-    public Cancellable merge(Query query, List<Bundle> bundles, Consumer<Computed<Bundle>> done) {
-      return give(bundle(), done);
+    public Cancellable merge(
+        Query query,
+        List<Bundle> earlier,
+        List<Submission> submissions,
+        Consumer<Computed<Merged>> done) {
+      return give(new Merged(bundle(), ImmutableMap.of()), done);
     }
 
     @Override

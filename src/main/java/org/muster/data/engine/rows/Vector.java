@@ -112,7 +112,7 @@ public final class Vector {
     return dictionary;
   }
 
-  BigInteger wholeNumber(int row) {
+  public BigInteger wholeNumber(int row) {
     return BigInteger.valueOf(carry(row)).shiftLeft(Long.SIZE).add(BigInteger.valueOf(value(row)));
   }
 

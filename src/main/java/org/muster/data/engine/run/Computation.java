@@ -2,6 +2,8 @@ package org.muster.data.engine.run;
 
 import static org.muster.data.engine.rows.QueryException.checkPlan;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -26,11 +28,16 @@ import org.muster.core.query.Layout;
 import org.muster.data.engine.duckdb.Workspace;
 import org.muster.data.engine.rows.Field;
 import org.muster.data.engine.rows.JsonRows;
+import org.muster.data.engine.rows.QueryException;
 import org.muster.data.engine.rows.RowSink;
 import org.muster.data.engine.rows.operators.Combiner;
 import org.muster.data.engine.rows.packing.Batches;
 import org.muster.data.engine.rows.packing.Dealer;
 import org.muster.data.engine.rows.packing.Packer;
+import org.muster.data.engine.rows.screening.Screening;
+import org.muster.data.engine.rows.screening.UnpackedSize;
+import org.muster.protocol.dataflow.seams.Merged;
+import org.muster.protocol.dataflow.seams.Submission;
 
 /** The engine's five steps, each run to its end on a worker's thread. */
 public final class Computation {
@@ -68,7 +75,13 @@ public final class Computation {
       } else {
         Packer packer = new Packer(number, exchange, false);
         packers.put(number, packer);
-        targets.add(new Target(exchange.getSource(), exchange.getTypesList(), packer));
+        UnpackedSize size = new UnpackedSize();
+        RowSink sink =
+            run -> {
+              size.accept(run);
+              packer.accept(run);
+            };
+        targets.add(new Target(exchange.getSource(), exchange.getTypesList(), sink));
       }
     }
     Evaluation.run(place, plan.getStages(0).getSharedList(), targets);
@@ -82,12 +95,32 @@ public final class Computation {
     return Batches.bundle(List.copyOf(batches.values()));
   }
 
-  public Bundle merge(List<Bundle> bundles) throws SQLException {
+  /** Merges the earlier merges, which are trusted, with the submissions that pass screening. */
+  public Merged merge(List<Bundle> earlier, List<Submission> submissions) throws SQLException {
+    Screening screening = new Screening(plan, submissions);
+    try {
+      Bundle merged = merge(earlier, screening.accepted(), screening);
+      if (screening.complete()) {
+        return new Merged(merged, screening.rejected());
+      }
+    } catch (QueryException fault) {
+      if (screening.complete()) {
+        // No contribution is to blame, so the query is.
+        throw fault;
+      }
+    }
+    return new Merged(
+        merge(earlier, screening.accepted(), Batches.Inspector.NONE), screening.rejected());
+  }
+
+  private Bundle merge(List<Bundle> earlier, List<Bundle> later, Batches.Inspector inspector)
+      throws SQLException {
+    List<Bundle> bundles = ImmutableList.copyOf(Iterables.concat(earlier, later));
     List<Batch> merged = new ArrayList<>();
     for (int number : producedBy(0)) {
       Exchange exchange = plan.getExchanges(number);
       Packer packer = new Packer(number, exchange, mayBeSpread(number));
-      Batches received = received(number, bundles);
+      Batches received = received(number, bundles).inspectedBy(inspector);
       Optional<Combiner> combiner = combinerOf(number, received);
       if (combiner.isPresent() && !mayBeSpread(number) && Buckets.suit(exchange, received)) {
         Dealer dealer = Buckets.dealer(plan, number);
@@ -99,9 +132,9 @@ public final class Computation {
         // Straight to the packer, so that the merged rows are never on the heap together.
         combiner.get().combine(received, packer);
       } else if (exchange.hasMerge() && received.count() > 0) {
-        Stage stage = Stage.newBuilder().addReads(number).build();
         Target target = new Target(exchange.getMerge(), exchange.getTypesList(), packer);
-        run(stage, bundles, List.of(target));
+        new AfterExchange(plan, Map.of(number, received), workspace)
+            .run(List.of(), List.of(target));
       } else {
         received.copyTo(packer, RowSink.RUN_BYTES);
       }

@@ -13,6 +13,8 @@ import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.dataflow.seams.Computed;
 import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.dataflow.seams.Merged;
+import org.muster.protocol.dataflow.seams.Submission;
 
 /** An engine that has its own say over this site's contributions, and passes on all other work. */
 public abstract class ContributionFilter implements Engine {
@@ -28,8 +30,12 @@ public abstract class ContributionFilter implements Engine {
   }
 
   @Override
-  public Cancellable merge(Query query, List<Bundle> bundles, Consumer<Computed<Bundle>> done) {
-    return engine.merge(query, bundles, done);
+  public Cancellable merge(
+      Query query,
+      List<Bundle> earlier,
+      List<Submission> submissions,
+      Consumer<Computed<Merged>> done) {
+    return engine.merge(query, earlier, submissions, done);
   }
 
   @Override

@@ -9,14 +9,18 @@ import java.util.function.BiConsumer;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Receipt;
+import org.muster.core.roster.Member;
 import org.muster.protocol.dataflow.context.Stragglers;
 import org.muster.protocol.dataflow.rules.Analysis;
 import org.muster.protocol.dataflow.rules.Timetable;
+import org.muster.protocol.dataflow.seams.Merged;
+import org.muster.protocol.dataflow.seams.Submission;
 import org.muster.protocol.dataflow.wire.CollectRequest;
 import org.muster.protocol.dataflow.wire.ContributeReply;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
 import org.muster.protocol.dataflow.wire.Effort;
 import org.muster.protocol.dataflow.wire.Seal;
+import org.slf4j.LoggerFactory;
 
 /**
  * Merges the contributions of the custodian's cell, and seals them.
@@ -49,12 +53,14 @@ final class CellCollection implements Turnout.Listener {
   private final SortedSet<String> otherMembers = new TreeSet<>();
   private final List<Effort> efforts = new ArrayList<>();
 
-  /** The rows of all in {@link #covered}, but for those that are being merged just now. */
-  private final List<Bundle> bundles = new ArrayList<>();
+  /** The rows of those in {@link #covered} that no merge has been given yet. */
+  private final List<Submission> submissions = new ArrayList<>();
+
+  /** The result of the last merge, once there has been one. */
+  private List<Bundle> merges = List.of();
 
   private long lastRowsAfterMillis;
   private long rowsIn;
-  private int sitesMerged = -1;
   private boolean graceBegun;
   private boolean news = true;
   private boolean merging;
@@ -102,7 +108,8 @@ final class CellCollection implements Turnout.Listener {
     }
     lastRowsAfterMillis = takenMillis();
     covered.add(receipt.get());
-    bundles.add(rows.getBundle());
+    Member member = job.context().overlay().roster().find(site).orElseThrow();
+    submissions.add(new Submission(site, member.kind(), member.region(), rows.getBundle()));
     long before = rowsIn;
     rows.getBundle().getBatchesList().forEach(batch -> rowsIn += batch.getRows());
     if (before < HEAVY_ROWS && rowsIn >= HEAVY_ROWS) {
@@ -167,23 +174,37 @@ final class CellCollection implements Turnout.Listener {
         .missing()
         .forEach((site, reason) -> seal.addMissingBuilder().setSite(site).setReason(reason));
     seal.addAllEfforts(efforts);
-    if (covered.size() == sitesMerged) {
+    if (submissions.isEmpty() && !merges.isEmpty()) {
       // Only a reason for being missing has changed.
-      onSeal.accept(seal, bundles.getFirst());
+      onSeal.accept(seal, merges.getFirst());
       return;
     }
     merging = true;
-    sitesMerged = covered.size();
-    List<Bundle> inputs = List.copyOf(bundles);
-    bundles.clear();
-    job.<Bundle>compute(
-        done -> job.context().engine().merge(job.query(), inputs, done),
+    List<Submission> inputs = List.copyOf(submissions);
+    submissions.clear();
+    job.<Merged>compute(
+        done -> job.context().engine().merge(job.query(), merges, inputs, done),
         merged -> {
           merging = false;
-          bundles.add(merged);
-          onSeal.accept(seal, merged);
-          changed(false);
+          merges = List.of(merged.rows());
+          if (merged.rejected().isEmpty()) {
+            onSeal.accept(seal, merged.rows());
+            changed(false);
+          } else {
+            // That seal names sites whose rows are not in the merge, so another takes its place.
+            merged.rejected().forEach(this::reject);
+            news = true;
+            seal();
+          }
         });
+  }
+
+  private void reject(String site, String reason) {
+    LoggerFactory.getLogger(CellCollection.class)
+        .warn("{} rejected the rows of {}: {}", job.context().overlay().self(), site, reason);
+    covered.removeIf(receipt -> receipt.getSnapshot().getSite().equals(site));
+    efforts.removeIf(effort -> effort.getSite().equals(site));
+    turnout.reject(site);
   }
 
   private long takenMillis() {

@@ -75,6 +75,11 @@ final class Turnout implements Cancellable {
     return Collections.unmodifiableMap(missing);
   }
 
+  /** The site's rows were taken, and have since been found to be impossible. */
+  void reject(String site) {
+    missing.put(site, Reason.FAILED);
+  }
+
   /** Those who are alive, and have not replied. */
   List<String> awaited() {
     return missing.keySet().stream().filter(site -> missing.get(site) == Reason.LATE).toList();

@@ -38,8 +38,16 @@ public interface Engine {
     return true;
   }
 
-  /** Makes one bundle of any number of contributions and earlier merges; possibly of none. */
-  Cancellable merge(Query query, List<Bundle> bundles, Consumer<Computed<Bundle>> done);
+  /**
+   * Makes one bundle of any number of this peer's earlier merges and of sites' contributions;
+   * possibly of none. A contribution that no log could have produced is left out whole, and is
+   * named in the result. It never makes the merge fail.
+   */
+  Cancellable merge(
+      Query query,
+      List<Bundle> earlier,
+      List<Submission> submissions,
+      Consumer<Computed<Merged>> done);
 
   /** Deals a merged bundle into one slice for each partition. With one partition it is its own. */
   Cancellable split(

@@ -2,7 +2,9 @@ package org.muster.testing.simulation.model;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -21,6 +23,8 @@ import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.dataflow.seams.Computed;
 import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.dataflow.seams.Merged;
+import org.muster.protocol.dataflow.seams.Submission;
 
 /** An engine that computes {@link Provenance} in the time that DuckDB would take over the rows. */
 public final class ModelEngine implements Engine {
@@ -56,8 +60,26 @@ public final class ModelEngine implements Engine {
   }
 
   @Override
-  public Cancellable merge(Query query, List<Bundle> bundles, Consumer<Computed<Bundle>> done) {
-    return compute(query, rows(bundles) * MILLIS_PER_ROW, () -> merged(query, bundles), done);
+  public Cancellable merge(
+      Query query,
+      List<Bundle> earlier,
+      List<Submission> submissions,
+      Consumer<Computed<Merged>> done) {
+    List<Bundle> bundles = new ArrayList<>(earlier);
+    ImmutableMap.Builder<String, String> rejected = ImmutableMap.builder();
+    for (Submission submission : submissions) {
+      // The model has no values to check, so a negative number of rows stands for every breach.
+      if (submission.rows().getBatchesList().stream().anyMatch(batch -> batch.getRows() < 0)) {
+        rejected.put(submission.site(), "a negative number of rows");
+      } else {
+        bundles.add(submission.rows());
+      }
+    }
+    return compute(
+        query,
+        rows(bundles) * MILLIS_PER_ROW,
+        () -> new Merged(merged(query, bundles), rejected.buildOrThrow()),
+        done);
   }
 
   @Override

@@ -18,16 +18,14 @@ public final class RowOrder {
   private static final int KEY_BITS = 32;
   private static final int ROW_BITS = 31;
 
-  private final List<long[]> lanes = new ArrayList<>();
+  private final List<long[]> lanes;
   private final int size;
   private final boolean[] ties;
   private final RadixSort radix;
   private final int @Nullable [] order;
 
   private RowOrder(Rows rows, int[] fields, RadixSort radix) {
-    for (int field : fields) {
-      addLanes(rows.vector(field));
-    }
+    lanes = lanesOf(rows, fields);
     this.radix = radix;
     size = rows.size();
     ties = new boolean[size];
@@ -63,7 +61,41 @@ public final class RowOrder {
     return ties;
   }
 
-  private void addLanes(Vector vector) {
+  /**
+   * Whether the rows are in this order already.
+   *
+   * @param strictly whether two rows that agree in these fields are out of order
+   */
+  public static boolean ascend(Rows rows, int[] fields, boolean strictly) {
+    long[][] all = lanesOf(rows, fields).toArray(long[][]::new);
+    int size = rows.size();
+    for (int row = nextInDoubt(all, 1, size); row < size; row = nextInDoubt(all, row + 1, size)) {
+      int order = compareWithPrevious(all, row);
+      if (order < 0 || (order == 0 && strictly)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static int compareWithPrevious(long[][] lanes, int row) {
+    for (long[] lane : lanes) {
+      if (lane[row] != lane[row - 1]) {
+        return Long.compare(lane[row], lane[row - 1]);
+      }
+    }
+    return 0;
+  }
+
+  private static List<long[]> lanesOf(Rows rows, int[] fields) {
+    List<long[]> lanes = new ArrayList<>();
+    for (int field : fields) {
+      addLanes(rows.vector(field), lanes);
+    }
+    return lanes;
+  }
+
+  private static void addLanes(Vector vector, List<long[]> lanes) {
     if (vector.nulls() != null) {
       long[] nulls = new long[vector.size()];
       Arrays.setAll(nulls, row -> vector.isNull(row) ? 1 : 0);
@@ -91,28 +123,25 @@ public final class RowOrder {
   /** Rows often come sorted. Finds the ties if so. */
   private boolean isSorted() {
     long[][] all = lanes.toArray(long[][]::new);
-    for (int row = nextInDoubt(1); row < size; row = nextInDoubt(row + 1)) {
-      int lane = 0;
-      while (lane < all.length && all[lane][row] == all[lane][row - 1]) {
-        lane++;
-      }
-      if (lane < all.length && all[lane][row] < all[lane][row - 1]) {
+    for (int row = nextInDoubt(all, 1, size); row < size; row = nextInDoubt(all, row + 1, size)) {
+      int order = compareWithPrevious(all, row);
+      if (order < 0) {
         Arrays.fill(ties, 0, row, false);
         return false;
       }
-      ties[row] = lane == all.length;
+      ties[row] = order == 0;
     }
     return true;
   }
 
   /** Passes over rows that the first three lanes, as many as an address has, show to ascend. */
-  private int nextInDoubt(int from) {
-    if (lanes.isEmpty()) {
+  private static int nextInDoubt(long[][] lanes, int from, int size) {
+    if (lanes.length == 0) {
       return from;
     }
-    long[] first = lanes.getFirst();
-    long[] second = lanes.get(Math.min(1, lanes.size() - 1));
-    long[] third = lanes.get(Math.min(2, lanes.size() - 1));
+    long[] first = lanes[0];
+    long[] second = lanes[Math.min(1, lanes.length - 1)];
+    long[] third = lanes[Math.min(2, lanes.length - 1)];
     for (int row = from; row < size; row++) {
       boolean ascends =
           first[row] != first[row - 1]

@@ -55,7 +55,9 @@ final class BatchReader extends AbstractIterator<Rows> {
       present -= marks[row] == 0 ? 0 : 1;
     }
     if (vector.field() == Field.VARCHAR) {
-      for (int texts = in.readUInt32(); texts > 0; texts--) {
+      int texts = in.readUInt32();
+      check(texts <= present);
+      for (; texts > 0; texts--) {
         vector.intern(in.readStringRequireUtf8());
       }
     }

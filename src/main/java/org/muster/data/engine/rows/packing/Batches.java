@@ -14,10 +14,23 @@ import org.muster.data.engine.rows.ordering.FirstColumn;
 
 /** All that some bundles hold of one exchange. Rows are unpacked only as they are read. */
 public final class Batches implements RowSource {
+  /** Sees the pages of each batch on their way to the reader, and may stop it by throwing. */
+  public interface Inspector {
+    Inspector NONE = (_, pages) -> pages;
+
+    Iterator<Rows> inspect(Batch batch, Iterator<Rows> pages);
+  }
+
   private final List<Field> fields;
   private final List<Batch> batches;
+  private final Inspector inspector;
 
   public Batches(List<Field> fields, List<Batch> batches) {
+    this(fields, batches, Inspector.NONE);
+  }
+
+  private Batches(List<Field> fields, List<Batch> batches, Inspector inspector) {
+    this.inspector = inspector;
     this.fields = fields;
     this.batches = batches;
   }
@@ -38,6 +51,10 @@ public final class Batches implements RowSource {
     return bundle;
   }
 
+  public Batches inspectedBy(Inspector other) {
+    return new Batches(fields, batches, other);
+  }
+
   @Override
   public long count() {
     return batches.stream().mapToLong(Batch::getRows).sum();
@@ -48,7 +65,7 @@ public final class Batches implements RowSource {
     Rows page = Rows.empty(fields);
     NumberPacking packing = new NumberPacking();
     return Iterators.concat(
-        Iterators.transform(batches.iterator(), batch -> new BatchReader(page, packing, batch)));
+        Iterators.transform(batches.iterator(), batch -> pages(batch, page, packing)));
   }
 
   public boolean areSorted() {
@@ -68,9 +85,7 @@ public final class Batches implements RowSource {
   public Iterator<Rows> ranges(FirstColumn column) {
     NumberPacking packing = new NumberPacking();
     return new KeyRanges(
-        batches.stream()
-            .<Iterator<Rows>>map(batch -> new BatchReader(Rows.empty(fields), packing, batch))
-            .toList(),
+        batches.stream().map(batch -> pages(batch, Rows.empty(fields), packing)).toList(),
         fields,
         column);
   }
@@ -92,5 +107,9 @@ public final class Batches implements RowSource {
       } while (pages.hasNext() && run.size() + BatchWriter.PAGE_ROWS <= capacity);
       sink.accept(run);
     }
+  }
+
+  private Iterator<Rows> pages(Batch batch, Rows page, NumberPacking packing) {
+    return inspector.inspect(batch, new BatchReader(page, packing, batch));
   }
 }
