@@ -149,7 +149,8 @@ class Faults:
             self.recorder.note("disk copied", site=site)
         self.recorder.note("joining")
         newcomer = self.pact.add()
-        self.recorder.note("member", site=newcomer, kind=self.pact.sites[newcomer]["kind"])
+        self.recorder.note("member", site=newcomer, kind=self.pact.sites[newcomer]["kind"],
+                           older=self.pact.runs_older_version(newcomer))
         self.clients.open_site(newcomer)
         time.sleep(3)
         self.lose_disk(site)

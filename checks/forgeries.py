@@ -28,6 +28,7 @@ def unnoticed(judge):
     nobody = [{"site": site, "reason": "unreachable"} for site in members]
     refusal = json.dumps({"error": {"code": "refused", "members": len(members), "reached": 0, "missing": nobody}})
     probe = first("probe", 200)
+    changed = first("query", 200, judge.owed.outdated)
 
     def call_a_site(reason):
         def edit(answer):
@@ -60,6 +61,8 @@ def unnoticed(judge):
         "a miscounted refusal": ("refuses", edited(first("query", 503), "reply", lambda reply: reply["error"].update(reached=-1))),
         "a needless refusal": ("answers", {**owed, "status": 503, "reply": refusal}),
         "an untrue reason": ("manifest", edited(census, "reply", call_a_site("stale"))),
+        "a needless outdated": ("manifest", edited(census, "reply", call_a_site("outdated"))),
+        "two versions in one answer": ("exact", {**changed, "site": min(judge.owed.outdated(changed))}),
         "an invented loss": ("recovers", edited(probe, "reply", lambda status: status.update(recovering=True))),
         "a late reply": ("in time", {**census, "at": census["sent"] + 21.1}),
         "a changed answer": ("same answer", {**fetch, "reply": fetch["reply"] + " "}),

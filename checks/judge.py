@@ -97,6 +97,8 @@ class Judge:
             # No site of a test pact has a policy.
             if line["reason"] not in REASONS - {"declined"} or (line["reason"] == "stale" and not self.owed.may_be_stale(entry, line["site"])):
                 yield "manifest", f"an unknown or untrue reason: {line}"
+            if line["reason"] == "outdated" and line["site"] not in self.owed.outdated(entry):
+                yield "manifest", f"{line['site']} can compute the plan, and is called outdated"
 
     def _refusal(self, entry, reply):
         error = reply["error"]
@@ -114,6 +116,8 @@ class Judge:
             yield "exact", "it answers another question"
         yield from self._manifest(entry, answer["manifest"])
         yield from self._terms(terms, answer)
+        if mixed := self.owed.outdated(entry) & {line["site"] for line in answer["manifest"]["covered"]}:
+            yield "exact", f"it covers {mixed}, whose version gives the plan another meaning"
         snapshots = {line["site"]: self.history.snapshot(line) for line in answer["manifest"]["covered"]}
         if None in snapshots.values():
             yield "real snapshots", f"never acknowledged at {[site for site in snapshots if snapshots[site] is None]}"

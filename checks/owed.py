@@ -9,6 +9,7 @@ from bisect import bisect_left
 from collections import defaultdict
 
 from logs import time_millis
+from questions import CHANGED_QUESTIONS
 
 # How long the faults must have stood still. It is the wait that the steady load is allowed.
 SETTLING_SECONDS = 5
@@ -53,6 +54,7 @@ class Owed:
                 return None  # It had the sites, and was too busy to finish.
             sites -= {line["site"] for line in missing if self._may_be_slow(entry, line, start, end)}
         keepers_in_reach = 2 * len(sites) > self._members(end)
+        sites -= self.outdated(entry)
         return sites if keepers_in_reach and self._enough(terms, sites, end) else None
 
     def healthy(self, entry):
@@ -61,7 +63,13 @@ class Owed:
             return set()
         missing = json.loads(entry["reply"])["manifest"]["missing"]
         slow = {line["site"] for line in missing if self._may_be_slow(entry, line, entry["sent"], entry["at"])}
-        return self._sound(entry, entry["sent"] - SETTLING_SECONDS, entry["at"]) - slow
+        return self._sound(entry, entry["sent"] - SETTLING_SECONDS, entry["at"]) - slow - self.outdated(entry)
+
+    def outdated(self, entry):
+        """The sites whose plan version gives the question another meaning than the asked peer's does."""
+        members = self.history.members
+        return {site for site in members
+                if entry["question"] in CHANGED_QUESTIONS and members[site]["older"] != members[entry["site"]]["older"]}
 
     def may_be_stale(self, entry, site):
         terms = json.loads(entry["body"])

@@ -35,6 +35,10 @@ class Pact:
         listed = json.loads((self.folder / "cluster.json").read_text())["sites"]
         self.sites = {site["site"]: site for site in listed}
 
+    def runs_older_version(self, name):
+        """`--older-every` has such a site run `muster cluster peer`."""
+        return self.sites[name]["command"][-3] == "cluster"
+
     def pid(self, name):
         return int(Path(self.sites[name]["pid_file"]).read_text())
 

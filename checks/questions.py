@@ -180,6 +180,16 @@ def lookup(data):
 
 
 @question
+def reversed_actions(data):
+    """SELECT reverse(action), count(*) FROM firewall WHERE {window} GROUP BY 1"""
+    return [[action[::-1], len(rows)] for action, rows in groups(data.firewall, lambda row: row.action)]
+
+
+# These use an operator whose meaning differs between the previous plan version and this one.
+CHANGED_QUESTIONS = ("reversed_actions",)
+
+
+@question
 def division(data):
     """SELECT sum(1000000 / (1000003 - bytes)) FROM flows WHERE {window}"""
     if any(row.bytes == RARE_SIZE for row in data.flows):

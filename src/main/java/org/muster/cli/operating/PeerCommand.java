@@ -7,7 +7,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
 import org.muster.core.identity.Signatures;
+import org.muster.protocol.dataflow.seams.Engine;
 import org.muster.site.configuration.ConfigurationFile;
 import org.muster.site.configuration.SiteConfiguration;
 import org.muster.site.peer.PeerProcess;
@@ -29,6 +31,13 @@ public final class PeerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    run(paths, UnaryOperator.identity());
+    return ExitCode.OK;
+  }
+
+  /** Runs the sites until the process is told to end. See {@link PeerProcess#start}. */
+  public static void run(List<Path> paths, UnaryOperator<Engine> alteration)
+      throws IOException, InterruptedException {
     Signatures.preferNativeProvider();
     List<SiteConfiguration> sites = new ArrayList<>();
     for (Path path : paths) {
@@ -39,10 +48,9 @@ public final class PeerCommand implements Callable<Integer> {
     if (sites.isEmpty()) {
       throw new IOException("There is no *.toml file in " + paths.getFirst() + ".");
     }
-    PeerProcess process = PeerProcess.start(sites);
+    PeerProcess process = PeerProcess.start(sites, alteration);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(process), "leave"));
     Thread.currentThread().join();
-    return ExitCode.OK;
   }
 
   private static void leave(PeerProcess process) {

@@ -21,8 +21,10 @@ import org.muster.testing.chaos.Finding;
 import org.muster.testing.chaos.OverloadDrill;
 import org.muster.testing.chaos.SkewDrill;
 import org.muster.testing.chaos.SoakDrill;
+import org.muster.testing.chaos.VersionsDrill;
 import org.muster.testing.fleet.Fleet;
 import org.muster.testing.fleet.LocalFleet;
+import org.muster.testing.testpact.PactDesign;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -140,10 +142,9 @@ public final class ChaosCommand implements Callable<Integer> {
     Drill drill = chosen();
     List<String> javaOptions = new ArrayList<>(drill.javaOptions());
     javaOptions.addAll(pact.javaOptions());
-    try (LocalFleet local =
-        new LocalFleet(
-            fleet, fleet.design(null, javaOptions), Optional.of(folder.resolve("logs")))) {
-      return chaos.drill(local, List.of(drill));
+    PactDesign design = fleet.design(null, javaOptions).withOlderEvery(VersionsDrill.OLDER_EVERY);
+    try (LocalFleet local = new LocalFleet(fleet, design, Optional.of(folder.resolve("logs")))) {
+      return chaos.drill(local, List.of(new VersionsDrill(design), drill));
     }
   }
 

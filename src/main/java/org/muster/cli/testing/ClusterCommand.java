@@ -8,7 +8,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.muster.cli.operating.PeerCommand;
 import org.muster.data.synthetic.LogDesign;
+import org.muster.testing.testpact.OlderEngine;
 import org.muster.testing.testpact.PactDesign;
 import org.muster.testing.testpact.PactSite;
 import org.muster.testing.testpact.TestPact;
@@ -17,6 +19,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(name = "cluster", description = "Run a test pact on this machine.")
@@ -70,6 +73,12 @@ public final class ClusterCommand {
         description = "Give each site the policy that a real one gets, instead of no limits.")
     private boolean defaultPolicy;
 
+    @Option(
+        names = "--older-every",
+        paramLabel = "<processes>",
+        description = "Run one process in so many on the previous plan version. Default: none.")
+    private int olderEvery;
+
     @Option(names = "--per-process", paramLabel = "<sites>", description = "Default: 1.")
     private int perProcess = 1;
 
@@ -93,6 +102,7 @@ public final class ClusterCommand {
               .withSitesPerProcess(perProcess)
               .withAddressPerSite(addressPerSite)
               .withDefaultPolicy(defaultPolicy)
+              .withOlderEvery(olderEvery)
               .withJavaOptions(javaOptions);
       design = wideArea ? design.withNetwork(PactDesign.Network.WIDE_AREA) : design;
       LogDesign.TwoWay traffic = new LogDesign.TwoWay(floodedSites, floodSources);
@@ -122,6 +132,12 @@ public final class ClusterCommand {
   void add(@Mixin Folder folder) throws IOException {
     PactSite site = TestPact.open(folder.path).detached().add();
     spec.commandLine().getOut().printf("%s is ready at %s.%n", site.site(), site.url());
+  }
+
+  /** The processes that {@code --older-every} picks run this, instead of {@code muster peer}. */
+  @Command(hidden = true)
+  void peer(@Parameters Path configurations) throws IOException, InterruptedException {
+    PeerCommand.run(List.of(configurations), OlderEngine::new);
   }
 
   @Command(description = "Stop every process of the pact. Its files stay.")

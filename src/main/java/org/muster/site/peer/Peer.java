@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLContext;
 import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.files.FannedDisk;
@@ -54,16 +55,23 @@ final class Peer implements Closeable {
   private final SiteConfiguration configuration;
   private final SiteStore store;
   private final Commons commons;
+  private final UnaryOperator<Engine> alteration;
   private final NettyLoop loop;
   private final PeerLogs logs;
   private final DuckDbEngine engine;
   private final PeerQuestions questions;
 
   /** Starts the peer. After a failure, nothing of it is left running. */
-  Peer(SiteConfiguration configuration, SiteStore store, Commons commons) throws IOException {
+  Peer(
+      SiteConfiguration configuration,
+      SiteStore store,
+      Commons commons,
+      UnaryOperator<Engine> alteration)
+      throws IOException {
     this.configuration = configuration;
     this.store = store;
     this.commons = commons;
+    this.alteration = alteration;
     this.loop = commons.loops.newLoop();
     try {
       SiteIdentity identity = SiteIdentity.read(configuration, commons);
@@ -135,7 +143,12 @@ final class Peer implements Closeable {
             disk("recovery"),
             new StoreHistory(store));
     return new ProtocolStack(
-        loop, transport, identity.directory(), identity.notary(), guarded, storage);
+        loop,
+        transport,
+        identity.directory(),
+        identity.notary(),
+        alteration.apply(guarded),
+        storage);
   }
 
   private Disk disk(String name) throws IOException {

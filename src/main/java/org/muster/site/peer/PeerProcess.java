@@ -12,10 +12,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.muster.data.store.SiteStore;
 import org.muster.data.synthetic.Feeder;
 import org.muster.data.synthetic.LogDesign;
+import org.muster.protocol.dataflow.seams.Engine;
 import org.muster.site.configuration.SiteConfiguration;
 
 /** The peers of one process, from its start to its graceful leave. */
@@ -31,11 +33,16 @@ public final class PeerProcess implements Closeable {
 
   private PeerProcess() {}
 
-  /** Returns when the peers listen. They are ready a little later, once others have replied. */
-  public static PeerProcess start(List<SiteConfiguration> sites) throws IOException {
+  /**
+   * Returns when the peers listen. They are ready a little later, once others have replied.
+   *
+   * @param alteration applied to each peer's engine, so that a test can make a real peer misbehave
+   */
+  public static PeerProcess start(List<SiteConfiguration> sites, UnaryOperator<Engine> alteration)
+      throws IOException {
     PeerProcess process = new PeerProcess();
     try {
-      process.open(sites);
+      process.open(sites, alteration);
       return process;
     } catch (IOException failure) {
       process.close();
@@ -43,7 +50,8 @@ public final class PeerProcess implements Closeable {
     }
   }
 
-  private void open(List<SiteConfiguration> sites) throws IOException {
+  private void open(List<SiteConfiguration> sites, UnaryOperator<Engine> alteration)
+      throws IOException {
     // A store locks its folder. Until then this may be a second start, which must touch nothing.
     List<SiteStore> stores = new ArrayList<>();
     for (SiteConfiguration site : sites) {
@@ -78,7 +86,8 @@ public final class PeerProcess implements Closeable {
       feedSyntheticLogs(sites.get(index), stores.get(index));
     }
     for (int index = 0; index < sites.size(); index++) {
-      peers.add(closer.register(new Peer(sites.get(index), stores.get(index), commons)));
+      peers.add(
+          closer.register(new Peer(sites.get(index), stores.get(index), commons, alteration)));
     }
   }
 

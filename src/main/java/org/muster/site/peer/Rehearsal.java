@@ -87,7 +87,12 @@ final class Rehearsal {
             begin(done -> engine.contribute(query, done)),
             begin(done -> engine.contribute(query, done)));
     List<Submission> contributions =
-        asked.stream().map(one -> SITE.submit(one.join().getRows().getBundle())).toList();
+        asked.stream()
+            .map(
+                one ->
+                    new Submission(
+                        SITE.site(), SITE.kind(), SITE.region(), one.join().getRows().getBundle()))
+            .toList();
     Bundle merged =
         this.<Merged>compute(done -> engine.merge(query, List.of(), contributions, done)).rows();
 

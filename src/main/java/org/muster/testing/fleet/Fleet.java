@@ -102,7 +102,8 @@ public record Fleet(
         logs,
         network,
         javaOptions,
-        false);
+        false,
+        0);
   }
 
   Founding.Endpoints endpoints(int site) {

@@ -62,7 +62,7 @@ public final class Founding {
     Path folder = root.resolve("processes").resolve(SeededPact.siteName(numbers.getFirst()));
     Files.createDirectories(folder);
     Files.write(folder.resolve("charter"), pact.charter().toByteArray());
-    List<String> command = PeerCommandLine.of(folder, numbers.size(), design);
+    List<String> command = PeerCommandLine.of(folder, numbers, design);
     List<PactSite> sites = new ArrayList<>();
     for (int number : numbers) {
       SiteDetails details = details(number);

@@ -15,6 +15,7 @@ import org.muster.data.synthetic.LogDesign;
  * @param network null for links as quick as the machine's
  * @param javaOptions for each peer process, after the usual ones
  * @param defaultPolicy whether each site has the policy that a real one gets, instead of no limits
+ * @param olderEvery one process in so many runs the previous plan version; 0 for none
  */
 public record PactDesign(
     String seed,
@@ -24,7 +25,8 @@ public record PactDesign(
     @Nullable LogDesign logs,
     @Nullable Network network,
     List<String> javaOptions,
-    boolean defaultPolicy) {
+    boolean defaultPolicy,
+    int olderEvery) {
   public static final double DEFAULT_SCALE = 0.01;
 
   /**
@@ -52,7 +54,8 @@ public record PactDesign(
         null,
         null,
         List.of(),
-        false);
+        false,
+        0);
   }
 
   /** How many sites the pact starts with. */
@@ -69,17 +72,34 @@ public record PactDesign(
         logs,
         network,
         javaOptions,
-        defaultPolicy);
+        defaultPolicy,
+        olderEvery);
   }
 
   public PactDesign withSitesPerProcess(int count) {
     return new PactDesign(
-        seed, enrolment, count, addressPerSite, logs, network, javaOptions, defaultPolicy);
+        seed,
+        enrolment,
+        count,
+        addressPerSite,
+        logs,
+        network,
+        javaOptions,
+        defaultPolicy,
+        olderEvery);
   }
 
   public PactDesign withAddressPerSite(boolean wanted) {
     return new PactDesign(
-        seed, enrolment, sitesPerProcess, wanted, logs, network, javaOptions, defaultPolicy);
+        seed,
+        enrolment,
+        sitesPerProcess,
+        wanted,
+        logs,
+        network,
+        javaOptions,
+        defaultPolicy,
+        olderEvery);
   }
 
   public PactDesign withLogs(LogDesign scenario) {
@@ -91,7 +111,8 @@ public record PactDesign(
         scenario,
         network,
         javaOptions,
-        defaultPolicy);
+        defaultPolicy,
+        olderEvery);
   }
 
   /** Half an hour of history that ends now, and live logs from then on. */
@@ -113,17 +134,52 @@ public record PactDesign(
         logs,
         emulated,
         javaOptions,
-        defaultPolicy);
+        defaultPolicy,
+        olderEvery);
   }
 
   public PactDesign withJavaOptions(List<String> options) {
     return new PactDesign(
-        seed, enrolment, sitesPerProcess, addressPerSite, logs, network, options, defaultPolicy);
+        seed,
+        enrolment,
+        sitesPerProcess,
+        addressPerSite,
+        logs,
+        network,
+        options,
+        defaultPolicy,
+        olderEvery);
   }
 
   public PactDesign withDefaultPolicy(boolean wanted) {
     return new PactDesign(
-        seed, enrolment, sitesPerProcess, addressPerSite, logs, network, javaOptions, wanted);
+        seed,
+        enrolment,
+        sitesPerProcess,
+        addressPerSite,
+        logs,
+        network,
+        javaOptions,
+        wanted,
+        olderEvery);
+  }
+
+  public PactDesign withOlderEvery(int processes) {
+    return new PactDesign(
+        seed,
+        enrolment,
+        sitesPerProcess,
+        addressPerSite,
+        logs,
+        network,
+        javaOptions,
+        defaultPolicy,
+        processes);
+  }
+
+  /** Whether this one of the first sites runs the previous plan version. */
+  public boolean runsOlderVersion(int siteNumber) {
+    return olderEvery > 0 && siteNumber / sitesPerProcess % olderEvery == olderEvery - 1;
   }
 
   /** 0 where the site's link has no limit. */

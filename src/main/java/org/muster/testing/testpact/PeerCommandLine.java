@@ -58,7 +58,9 @@ final class PeerCommandLine {
   private PeerCommandLine() {}
 
   /** It names this very build, so a later one changes nothing for a pact that is running. */
-  static List<String> of(Path configurations, int sites, PactDesign design) throws IOException {
+  static List<String> of(Path configurations, List<Integer> siteNumbers, PactDesign design)
+      throws IOException {
+    int sites = siteNumbers.size();
     boolean fullSize = design.logs() != null && design.logs().scale() >= 0.5;
     List<String> command = java();
     command.add("-XX:ActiveProcessorCount=" + Math.clamp(sites / 25, 2, 4));
@@ -71,7 +73,11 @@ final class PeerCommandLine {
     }
     command.addAll(StartupCache.options());
     command.addAll(design.javaOptions());
-    command.addAll(List.of("-jar", jar().toString(), "peer", configurations.toString()));
+    command.addAll(List.of("-jar", jar().toString()));
+    if (design.runsOlderVersion(siteNumbers.getFirst())) {
+      command.add("cluster");
+    }
+    command.addAll(List.of("peer", configurations.toString()));
     return command;
   }
 

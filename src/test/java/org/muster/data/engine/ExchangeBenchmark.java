@@ -34,6 +34,7 @@ import org.muster.data.store.Snapshot;
 import org.muster.data.synthetic.LogDesign;
 import org.muster.data.synthetic.ShareOfLogs;
 import org.muster.data.synthetic.SyntheticQuestion;
+import org.muster.protocol.dataflow.seams.Submission;
 
 /**
  * Measures one custodian's merge and one reducer's stages in a pact of 3,000 full-size sites. The
@@ -86,9 +87,19 @@ public final class ExchangeBenchmark {
         workspace.tidy();
       }
       String shape = QUESTIONS.get(number).shape().label();
+      List<Submission> submissions =
+          IntStream.range(0, CELL_SITES)
+              .mapToObj(
+                  site -> new Submission("site-%04d".formatted(site), "isp", "eu", cell.get(site)))
+              .toList();
       steps.add(
           new Step(
               shape + ", merge",
+              cell,
+              () -> computation.merge(List.of(), submissions).rows().getSerializedSize()));
+      steps.add(
+          new Step(
+              shape + ", unchecked",
               cell,
               () -> computation.merge(cell, List.of()).rows().getSerializedSize()));
       steps.add(new Step(shape + ", reduce", slices, () -> reduce(plan, computation, slices)));

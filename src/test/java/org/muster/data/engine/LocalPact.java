@@ -122,14 +122,7 @@ public final class LocalPact implements AutoCloseable {
   public List<Bundle> seal(Query query) {
     List<List<Submission>> cells = List.of(new ArrayList<>(), new ArrayList<>());
     for (int site = 0; site < engines.size(); site++) {
-      Contribution contribution = contribute(site, query);
-      if (contribution.hasFailure()) {
-        throw new QueryException(contribution.getFailure());
-      }
-      if (!contribution.hasRows()) {
-        throw new AssertionError(contribution);
-      }
-      cells.get(site % 2).add(profiles.get(site).submit(contribution.getRows().getBundle()));
+      cells.get(site % 2).add(submission(site, query));
     }
     List<Merged> merges = cells.stream().map(cell -> merge(query, cell)).toList();
     // So every test of the engine or of SQL also shows that no honest contribution is rejected.
@@ -137,7 +130,20 @@ public final class LocalPact implements AutoCloseable {
     return merges.stream().map(Merged::rows).toList();
   }
 
-  public Merged merge(Query query, List<Submission> cell) {
+  Submission submission(int site, Query query) {
+    Contribution contribution = contribute(site, query);
+    if (contribution.hasFailure()) {
+      throw new QueryException(contribution.getFailure());
+    }
+    if (!contribution.hasRows()) {
+      throw new AssertionError(contribution);
+    }
+    SiteProfile profile = profiles.get(site);
+    return new Submission(
+        profile.site(), profile.kind(), profile.region(), contribution.getRows().getBundle());
+  }
+
+  Merged merge(Query query, List<Submission> cell) {
     return value(done -> engines.getFirst().merge(query, List.of(), cell, done));
   }
 

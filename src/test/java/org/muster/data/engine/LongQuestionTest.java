@@ -135,7 +135,7 @@ class LongQuestionTest {
       Computation computation = new Computation(query.getPlan(), workspace);
       interruption.run(
           () -> {
-            assertThatThrownBy(() -> computation.merge(sealed))
+            assertThatThrownBy(() -> computation.merge(sealed, List.of()))
                 .isInstanceOf(CancellationException.class);
             assertThatThrownBy(() -> query(RECENT)).isInstanceOf(CancellationException.class);
           });

@@ -19,11 +19,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Exchange;
+import org.muster.core.plan.Expression;
 import org.muster.core.plan.Literal;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Type;
 import org.muster.core.plan.Type.Kind;
+import org.muster.core.plan.checks.Queries;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite.Reason;
@@ -53,12 +55,21 @@ class HostileMemberIT {
   @BeforeAll
   static void start() throws IOException {
     pact =
-        TestPact.up(folder.resolve("pact"), PactDesign.of(4).withJavaOptions(List.of("-Xmx512m")));
+        TestPact.found(
+            folder.resolve("pact"), PactDesign.of(4).withJavaOptions(List.of("-Xmx512m")));
     List<PactSite> low =
         pact.sites().stream().filter(site -> Member.idOf(site.site()) >= 0).toList();
     List<PactSite> mates =
         low.size() >= 2 ? low : pact.sites().stream().filter(site -> !low.contains(site)).toList();
     victim = mates.get(0);
+    Path rules = Path.of(victim.command().getLast(), victim.site() + ".toml");
+    Files.writeString(
+        rules,
+        Files.readString(rules)
+            .replace(
+                "unlimited = true",
+                "unlimited = true\ncolumns = { \"flows.dst_ip\" = \"/24 /48\" }"));
+    pact.start();
     victimProcess = victim.process().handle().orElseThrow().pid();
     PactSite turncoat = mates.get(1);
     turncoat.process().stop();
@@ -165,6 +176,30 @@ class HostileMemberIT {
       }
     }
     assertThat(loot).doesNotExist();
+  }
+
+  /** The policy once read the forged literal as all of IPv4, while the engine read one host. */
+  @Test
+  void aMistypedLiteralDoesNotGetRoundAColumnRule() {
+    String sql = "SELECT count(*) FROM flows WHERE dst_ip <<= '10.0.9.0/%d'";
+    Plan subnet = Queries.of(sql.formatted(24)).getPlan();
+    Plan host = Queries.of(sql.formatted(32)).getPlan();
+    assertThat(run(subnet).hasRows()).isTrue();
+    assertThat(run(host).getAbsent()).isEqualTo(Reason.DECLINED);
+
+    List<Plan> forged =
+        Queries.variants(
+            subnet,
+            Expression.class,
+            value -> {
+              Expression.Builder changed = value.toBuilder();
+              if (value.getLiteral().hasNetwork()) {
+                changed.getTypeBuilder().setKind(Kind.INET);
+                changed.getLiteralBuilder().getNetworkBuilder().setBits(0);
+              }
+              return changed.build();
+            });
+    assertThat(forged).isNotEmpty().allMatch(plan -> run(plan).getAbsent() == Reason.DECLINED);
   }
 
   @Test

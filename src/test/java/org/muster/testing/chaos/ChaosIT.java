@@ -18,6 +18,7 @@ import org.muster.testing.fleet.Fault.Kind;
 import org.muster.testing.fleet.Fleet;
 import org.muster.testing.fleet.Hosts;
 import org.muster.testing.fleet.LocalFleet;
+import org.muster.testing.testpact.PactDesign;
 
 /**
  * A short chaos run. It holds the pact to the promises that no slowness of this machine excuses.
@@ -29,8 +30,10 @@ class ChaosIT {
   void promisesHoldThroughFanInCollapseChurnAndABlackout() throws Exception {
     Fleet fleet = new Fleet(1, Hosts.loopback(40), 10, 1, true);
     LogDesign scenario = new LogDesign(1, 0.01, System.currentTimeMillis(), 15);
+    PactDesign design = fleet.design(null, List.of()).withOlderEvery(VersionsDrill.OLDER_EVERY);
     List<Drill> drills =
         List.of(
+            new VersionsDrill(design),
             new FanInDrill(
                 List.of(
                     new Blow(Kind.CRASH, Role.ROOT, Step.CONTRIBUTE),
@@ -39,7 +42,7 @@ class ChaosIT {
             new BlackoutDrill(Duration.ofSeconds(4), 4));
 
     List<Finding> findings;
-    try (LocalFleet pact = new LocalFleet(fleet, fleet.design(null, List.of()), Optional.empty())) {
+    try (LocalFleet pact = new LocalFleet(fleet, design, Optional.empty())) {
       findings =
           new Chaos(scenario, folder, new PrintWriter(System.out, true, UTF_8)).drill(pact, drills);
     }

@@ -18,7 +18,10 @@ public record PlanVersion(int number) {
   /** A part that was added in this version, or that was given a new meaning in it. */
   private record Change(int version, String part) {}
 
-  /** In order of version. A part that is not listed has been the same since version 0. */
+  /**
+   * In order of version. A part that is not listed has been the same since version 0. Version 1 is
+   * the first release's, and version 0 stands for the builds before it.
+   */
   private static final ImmutableList<Change> HISTORY =
       ImmutableList.of(
           new Change(1, "muster.plan.Call.Operator.CAPITALISE"),
@@ -29,6 +32,11 @@ public record PlanVersion(int number) {
 
   /** What this build computes. */
   public static final PlanVersion CURRENT = new PlanVersion(HISTORY.getLast().version());
+
+  /** The version before this one. The tests run some of their sites on it. */
+  public PlanVersion previous() {
+    return new PlanVersion(number - 1);
+  }
 
   /** The query, marked with the version that it needs when a peer of this version asks it. */
   public Query stamp(Query query) {

@@ -103,9 +103,9 @@ public final class Computation {
       if (screening.complete()) {
         return new Merged(merged, screening.rejected());
       }
-    } catch (QueryException fault) {
+    } catch (QueryException | SQLException fault) {
       if (screening.complete()) {
-        // No contribution is to blame, so the query is.
+        // No contribution is to blame.
         throw fault;
       }
     }

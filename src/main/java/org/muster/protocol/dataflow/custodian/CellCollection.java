@@ -103,13 +103,14 @@ final class CellCollection implements Turnout.Listener {
   public boolean contributed(String site, ContributeReply reply) {
     Contribution.Rows rows = reply.getContribution().getRows();
     Optional<Receipt> receipt = job.context().attestations().receiptFor(job.query(), site, rows);
-    if (receipt.isEmpty()) {
+    Optional<Member> member = job.context().overlay().roster().find(site);
+    if (receipt.isEmpty() || member.isEmpty()) {
       return false;
     }
     lastRowsAfterMillis = takenMillis();
     covered.add(receipt.get());
-    Member member = job.context().overlay().roster().find(site).orElseThrow();
-    submissions.add(new Submission(site, member.kind(), member.region(), rows.getBundle()));
+    submissions.add(
+        new Submission(site, member.get().kind(), member.get().region(), rows.getBundle()));
     long before = rowsIn;
     rows.getBundle().getBatchesList().forEach(batch -> rowsIn += batch.getRows());
     if (before < HEAVY_ROWS && rowsIn >= HEAVY_ROWS) {

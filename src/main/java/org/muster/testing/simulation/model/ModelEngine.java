@@ -143,7 +143,7 @@ public final class ModelEngine implements Engine {
 
   @Override
   public PlanVersion planVersion() {
-    return PlanVersion.CURRENT;
+    return site.planVersion();
   }
 
   @Override
@@ -160,6 +160,10 @@ public final class ModelEngine implements Engine {
 
   private <T> Cancellable compute(
       Query query, double coreMillis, Supplier<T> result, Consumer<Computed<T>> done) {
+    checkArgument(
+        !query.getSql().startsWith(Shape.CHANGED_OPERATOR.name())
+            || planVersion().stamp(query).equals(query),
+        "An engine was given a plan of another version");
     return work.submit(
         query,
         site.charge(MILLIS_PER_JOB + coreMillis),

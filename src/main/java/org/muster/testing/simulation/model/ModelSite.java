@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
 import org.muster.protocol.recovery.OwnBatches;
@@ -27,6 +28,7 @@ public final class ModelSite implements OwnBatches {
   private final LongSupplier clock;
   private final int phaseMillis;
   private MissingSite.@Nullable Reason absence;
+  private PlanVersion planVersion = PlanVersion.CURRENT;
   private boolean failing;
   private long delayMillis;
   private double busyMillis;
@@ -89,6 +91,20 @@ public final class ModelSite implements OwnBatches {
   /** A failing peer can neither contribute nor compute on others' rows, but still talks. */
   public void setFailing(boolean failing) {
     this.failing = failing;
+  }
+
+  /** Call it before the site starts. */
+  public void runPreviousPlanVersion() {
+    planVersion = PlanVersion.CURRENT.previous();
+  }
+
+  /** Whether this site computes just what the asker means by a question of this shape. */
+  public boolean agreesWith(ModelSite asker, Shape shape) {
+    return shape != Shape.CHANGED_OPERATOR || planVersion.equals(asker.planVersion);
+  }
+
+  PlanVersion planVersion() {
+    return planVersion;
   }
 
   double size() {

@@ -11,10 +11,15 @@ import static org.muster.testing.simulation.model.ModelExchange.fromStage;
 import com.google.common.collect.ImmutableList;
 import java.util.List;
 import java.util.Locale;
+import org.muster.core.plan.Call;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Exchange;
+import org.muster.core.plan.Expression;
 import org.muster.core.plan.Plan;
+import org.muster.core.plan.Project;
+import org.muster.core.plan.Relation;
 import org.muster.core.plan.Stage;
+import org.muster.core.plan.Type;
 import org.muster.core.query.CoveredSite;
 
 /**
@@ -79,6 +84,14 @@ public enum Shape {
           fromStage(1, BROADCAST, 16, 1),
           fromStage(2, GATHER, 16, 0.0003)),
       List.of(once(0), everywhere(1, 2, 3), once(0, 4))),
+  /** Uses an operator whose meaning differs between the previous plan version and this one. */
+  CHANGED_OPERATOR(
+      0,
+      4,
+      List.of(
+          fromSites(HASH, 7, new Volume(1_500, 5_000, 0), 50_000),
+          fromStage(1, GATHER, 16, 0.0003)),
+      List.of(everywhere(0), once(1))),
   /** Fails at every site whose sequence is odd, as a division by zero might. */
   DIVISION_BY_ZERO(0, 2, List.of(fromSites(GATHER, 8, new Volume(1, 0, 0), 1)), List.of(once(0)));
 
@@ -128,6 +141,9 @@ public enum Shape {
       exchange.addTypesBuilder();
       exchange.getSourceBuilder().getValuesBuilder().addTypesBuilder();
     }
+    if (this == CHANGED_OPERATOR) {
+      plan.getStagesBuilder(0).addShared(reversal());
+    }
     if (this == SKEWED_JOIN) {
       plan.getExchangesBuilder(0).setSpreadAgainst(1);
     }
@@ -141,6 +157,19 @@ public enum Shape {
   /** The rows of an exact answer, worked out in one place with no dataflow. */
   public Provenance exactAnswer(String sql, List<CoveredSite> covered) {
     return inputOf(readers.size(), sql, covered);
+  }
+
+  private static Relation reversal() {
+    Type text = Type.newBuilder().setKind(Type.Kind.TEXT).build();
+    Project.Builder project = Project.newBuilder();
+    project.getInputBuilder().getValuesBuilder().addTypes(text);
+    project
+        .addExpressionsBuilder()
+        .setType(text)
+        .getCallBuilder()
+        .setOperator(Call.Operator.REVERSE)
+        .addArguments(Expression.newBuilder().setType(text).setColumn(0));
+    return Relation.newBuilder().setProject(project).build();
   }
 
   private Provenance inputOf(int stage, String sql, List<CoveredSite> covered) {

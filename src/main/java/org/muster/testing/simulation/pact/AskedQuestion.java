@@ -9,6 +9,11 @@ public record AskedQuestion(int number, Shape shape, Terms terms, Site asker, lo
     return shape.sql(number);
   }
 
+  /** Whether that site's plan version gives the question the meaning that the asker's does. */
+  public boolean canBeComputedBy(Site site) {
+    return site.model().agreesWith(asker.model(), shape);
+  }
+
   @Override
   public String toString() {
     return "\"%s\", asked of %s at %d ms".formatted(sql(), asker.name(), sentAt);

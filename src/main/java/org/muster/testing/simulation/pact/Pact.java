@@ -27,6 +27,9 @@ public final class Pact {
   private static final int START_SPREAD_MILLIS = 2_000;
   private static final int DRAWS = 100;
 
+  /** One site in so many has not been upgraded. */
+  private static final int OLDER_EVERY = 7;
+
   private final World world;
   private final PactSize profile;
   private final SeededPact keys;
@@ -142,6 +145,9 @@ public final class Pact {
             new ModelSite(
                 name, SiteLogs.size(number), profile.scale(), profile.cores(), world::now),
             admission);
+    if (number % OLDER_EVERY == OLDER_EVERY - 1) {
+      site.model().runPreviousPlanVersion();
+    }
     sites.add(site);
     sitesByName.put(name, site);
     return site;

@@ -43,6 +43,7 @@ public final class AnswersWhenItCan implements Auditor {
   }
 
   private boolean wasHealthy(Site site, AskedQuestion question) {
-    return site.health().wasGood(question.sentAt(), pact.world().now());
+    return question.canBeComputedBy(site)
+        && site.health().wasGood(question.sentAt(), pact.world().now());
   }
 }

@@ -31,9 +31,22 @@ final class CompleteManifest implements Auditor {
     for (CoveredSite covered : answer.covered()) {
       checkName(question, covered.getSite(), named);
       checkSnapshot(question, covered);
+      BrokenPromise.unless(
+          question.canBeComputedBy(pact.site(covered.getSite())),
+          NAME,
+          "%s covers %s, whose version gives it another meaning",
+          question,
+          covered.getSite());
     }
     for (MissingSite missing : answer.missing()) {
       checkName(question, missing.getSite(), named);
+      BrokenPromise.unless(
+          missing.getReason() != MissingSite.Reason.OUTDATED
+              || !question.canBeComputedBy(pact.site(missing.getSite())),
+          NAME,
+          "%s wrongly calls %s outdated",
+          question,
+          missing.getSite());
     }
     BrokenPromise.unless(
         named.size() == answer.members(),

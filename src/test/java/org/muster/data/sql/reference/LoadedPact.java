@@ -36,7 +36,10 @@ public final class LoadedPact implements AutoCloseable {
   }
 
   public ResultRows ask(String sql, int partitions) {
-    Plan plan = new Planner().plan(sql, SampleLogs.AS_OF);
+    return run(new Planner().plan(sql, SampleLogs.AS_OF), partitions);
+  }
+
+  public ResultRows run(Plan plan, int partitions) {
     List<String> columns =
         plan.getColumnsList().stream()
             .map(column -> column.getName() + " " + column.getTypeName())
