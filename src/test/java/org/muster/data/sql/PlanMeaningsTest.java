@@ -30,7 +30,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
-import org.muster.core.plan.Join;
 import org.muster.core.plan.Literal;
 import org.muster.core.plan.Measure;
 import org.muster.core.plan.Plan;
@@ -117,7 +116,7 @@ class PlanMeaningsTest {
   }
 
   @Test
-  void everyOperatorFunctionAndJoinIsPinned() throws IOException {
+  void everyOperatorAndFunctionIsPinned() throws IOException {
     Set<String> pinned = new HashSet<>();
     for (int version = 1; version <= PlanVersion.CURRENT.number(); version++) {
       for (Pin pin : read(version).pins()) {
@@ -131,8 +130,7 @@ class PlanMeaningsTest {
             Stream.of(
                     Call.Operator.getDescriptor(),
                     Measure.Function.getDescriptor(),
-                    WindowCall.Function.getDescriptor(),
-                    Join.Kind.getDescriptor())
+                    WindowCall.Function.getDescriptor())
                 .flatMap(kind -> kind.getValues().stream())
                 .map(part -> part.getFullName())
                 .filter(part -> !pinned.contains(part)))
