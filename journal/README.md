@@ -42,6 +42,8 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [healing.md](healing.md): spreading the end of a partition, in eight forms
 - [links.md](links.md): TLS, framing and pacing
 - [roster.md](roster.md), [roll-calls.md](roll-calls.md): membership with no operator
+- [versions.md](versions.md): exact answers while sites run different releases
+- [checking-contributions.md](checking-contributions.md): rejecting rows that no log could have produced
 - [witnesses.md](witnesses.md): noticing that a disk has gone back in time
 
 **SQL and rows**

@@ -76,6 +76,8 @@ class ScreeningTest {
     rejectsRows(BYTES, rows -> rows.vectors().getLast().setCarry(0, -1));
     rejectsRows("SELECT sum(bytes * 8 + packets) FROM flows", lastField(-1));
     rejectsRows("SELECT sum(CASE WHEN proto = 6 THEN 1 ELSE 0 END) FROM flows", lastField(-1));
+    rejectsRows("SELECT sum((dst_port = 22)::integer) FROM flows", lastField(-1));
+    rejectsRows("SELECT sum(abs(bytes - packets) + length(site)) FROM flows", lastField(-1));
     rejectsRows("SELECT sum(bytes::float8) FROM flows", lastField(Double.doubleToLongBits(-1)));
     rejectsRows(
         "SELECT sum(bytes::float8) FROM flows", lastField(Double.doubleToLongBits(Double.NaN)));

@@ -125,7 +125,15 @@ record ExpressionBounds(List<ColumnBounds> input) {
         OperatorTypes.NUMBER.contains(kind)
             && call.getArgumentsList().stream()
                 .allMatch(argument -> OperatorTypes.NUMBER.contains(argument.getType().getKind()));
+    if (call.getOperator() == Call.Operator.CAST
+        && call.getArguments(0).getType().getKind() == Kind.BOOLEAN
+        && OperatorTypes.WHOLE.contains(kind)) {
+      return ColumnBounds.between(0, 1).withNulls(anyNull);
+    }
     return switch (call.getOperator()) {
+      case LENGTH, BYTE_LENGTH, POSITION, MASKLEN ->
+          ColumnBounds.between(0, Integer.MAX_VALUE).withNulls(anyNull);
+      case ABS -> kind == Kind.DOUBLE ? ColumnBounds.ANYTHING : ofSign(true).withNulls(anyNull);
       case SITE_NAME -> ColumnBounds.oneOf(List.of(OfSite.NAME));
       case CASE -> {
         ColumnBounds any = arguments.getLast();
