@@ -16,7 +16,7 @@ import org.muster.core.roster.SeededPact;
 import org.muster.core.roster.SiteDetails;
 import org.muster.core.roster.SiteRecords;
 import org.muster.data.synthetic.SiteLogs;
-import org.muster.protocol.answers.AnswerCodec;
+import org.muster.protocol.answers.Copies;
 import org.muster.protocol.overlay.Cells;
 import org.muster.testing.simulation.model.Ballast;
 import org.muster.testing.simulation.model.ModelSite;
@@ -79,7 +79,7 @@ public final class Pact {
 
   /** The sites with a file for this answer, whether they are up or not. */
   public Stream<Site> holdersOf(String answerId) {
-    String locator = AnswerCodec.locator(answerId);
+    String locator = Copies.locator(answerId);
     return sites.stream().filter(site -> site.answersDisk().read(locator).isPresent());
   }
 
@@ -87,6 +87,11 @@ public final class Pact {
   public boolean areCellMates(String one, String other) {
     Cells cells = Cells.of(keys.roster());
     return cells.cellOf(one) == cells.cellOf(other);
+  }
+
+  /** Whether the founder's link is fast enough for it to be chosen as an aggregator. */
+  public boolean isFast(String site) {
+    return keys.roster().find(site).filter(Cells::isFast).isPresent();
   }
 
   public Site anySite(RandomGenerator random) {
