@@ -13,6 +13,8 @@ import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.contributor.ContributionFilter;
 import org.muster.protocol.dataflow.seams.Computed;
 import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.dataflow.seams.Merged;
+import org.muster.protocol.dataflow.seams.Submission;
 
 /**
  * An engine whose contributions obey the site's policy.
@@ -56,8 +58,12 @@ public final class GuardedEngine extends ContributionFilter {
   }
 
   @Override
-  public Cancellable merge(Query query, List<Bundle> bundles, Consumer<Computed<Bundle>> done) {
-    return engine.merge(query, bundles, censoring(done));
+  public Cancellable merge(
+      Query query,
+      List<Bundle> earlier,
+      List<Submission> submissions,
+      Consumer<Computed<Merged>> done) {
+    return engine.merge(query, earlier, submissions, censoring(done));
   }
 
   @Override
