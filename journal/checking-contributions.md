@@ -28,7 +28,7 @@ of the engine, the fuzzed questions included, also asserts that nobody was rejec
 
 ## What it costs
 
-COSTS
+`ExchangeBenchmark` times each merge with and without the checks.
 
 ## What remains
 

@@ -53,7 +53,7 @@ class DeliberateBugsTest {
             "a custodian merges contributions twice",
             "counted once",
             "dataflow/custodian/CellCollection.java",
-            "bundles.clear();",
+            "submissions.clear();",
             ""),
         Bug.of(
             "a stale seal's rows are served for a later one",
