@@ -14,12 +14,33 @@ public record Enrolment(int sites, int founders) {
   /** How many later sites name each site as a contact. */
   private static final int FAN_OUT = 8;
 
+  private static final int MOST_JOINING_AT_ONCE = 128;
+
+  /** Up to this size, every site is a contact of every other. */
+  private static final int SMALL_PACT = 8;
+
   public Enrolment {
     checkArgument(sites >= 1, "A pact needs one site at least.");
     checkArgument(founders >= 1 && founders <= sites, "From 1 to %s sites can be founders.", sites);
   }
 
-  boolean isFounder(int number) {
+  /**
+   * As in a real pact: three founders, or fewer where that would be over a quarter of the sites.
+   */
+  public static Enrolment withFewFounders(int sites) {
+    return new Enrolment(sites, Math.clamp(sites / 4, 1, 3));
+  }
+
+  /**
+   * Whether the site starts with the roster of the first sites on its disk, as in a pact that grew
+   * earlier. In a small pact the sites really join instead. For thousands to join at once, every
+   * record would have to be sent to every site, which is gigabytes.
+   */
+  public boolean hasJoinedEarlier(int number) {
+    return number < sites && sites - founders > MOST_JOINING_AT_ONCE;
+  }
+
+  public boolean isFounder(int number) {
     return number < founders;
   }
 
@@ -27,8 +48,8 @@ public record Enrolment(int sites, int founders) {
    * The generation of a site's admission. Roles go to the earliest generations, so the sites that
    * start together share one, and each later site has a higher one.
    */
-  long generationOf(int number) {
-    return 1 + Math.max(0, number + 1 - sites);
+  public long generationOf(int number) {
+    return 1L + Math.max(0, number + 1 - sites);
   }
 
   /**
@@ -37,6 +58,9 @@ public record Enrolment(int sites, int founders) {
    * again after a lost disk, when the founders may be gone.
    */
   public List<Integer> contactsOf(int number) {
+    if (sites <= SMALL_PACT && founders < sites) {
+      return IntStream.range(0, sites).filter(other -> other != number).boxed().toList();
+    }
     IntStream earlier =
         IntStream.of(number / FAN_OUT, number / FAN_OUT + 1)
             .filter(other -> other < number && !isFounder(number));

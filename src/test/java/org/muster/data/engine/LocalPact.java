@@ -53,7 +53,7 @@ public final class LocalPact implements AutoCloseable {
         memoryBytes);
   }
 
-  private LocalPact(Path directory, List<SiteProfile> sites, long memoryBytes) throws IOException {
+  LocalPact(Path directory, List<SiteProfile> sites, long memoryBytes) throws IOException {
     profiles = sites;
     workers =
         new Workers(
