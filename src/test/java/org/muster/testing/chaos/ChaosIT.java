@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.data.synthetic.LogDesign;
@@ -18,6 +19,7 @@ import org.muster.testing.fleet.Fault.Kind;
 import org.muster.testing.fleet.Fleet;
 import org.muster.testing.fleet.Hosts;
 import org.muster.testing.fleet.LocalFleet;
+import org.muster.testing.testpact.PactDesign;
 
 /**
  * A short chaos run. It holds the pact to the promises that no slowness of this machine excuses.
@@ -46,10 +48,12 @@ class ChaosIT {
   private void assertPromisesHold(List<Drill> drills) throws Exception {
     Fleet fleet = new Fleet(1, Hosts.loopback(40), 10, 1, true);
     LogDesign scenario = new LogDesign(1, 0.01, System.currentTimeMillis(), 15);
+    PactDesign design = fleet.design(null, List.of()).withOlderEvery(VersionsDrill.OLDER_EVERY);
+    List<Drill> all = Stream.concat(Stream.of(new VersionsDrill(design)), drills.stream()).toList();
     List<Finding> findings;
-    try (LocalFleet pact = new LocalFleet(fleet, fleet.design(null, List.of()), Optional.empty())) {
+    try (LocalFleet pact = new LocalFleet(fleet, design, Optional.empty())) {
       findings =
-          new Chaos(scenario, folder, new PrintWriter(System.out, true, UTF_8)).drill(pact, drills);
+          new Chaos(scenario, folder, new PrintWriter(System.out, true, UTF_8)).drill(pact, all);
     }
 
     assertThat(findings).filteredOn(finding -> !finding.timed() && !finding.holds()).isEmpty();
