@@ -28,7 +28,22 @@ of the engine, the fuzzed questions included, also asserts that nobody was rejec
 
 ## What it costs
 
-`ExchangeBenchmark` times each merge with and without the checks.
+`ExchangeBenchmark` merges one cell of 47 full-size sites, with and without the checks in turn. These are
+milliseconds of CPU, as the median of 41 rounds, in each of three runs on a busy machine. The merged bundles had the
+same size. The last column is the check of the plan's types and version, summed over the 47 sites.
+
+| question | rows | unchecked | checked | checking the plan |
+| --- | --- | --- | --- | --- |
+| flagship | 1.5 million | 80.5, 78.7, 76.5 | 84.3, 82.1, 81.1 | 2.7, 3.1, 3.0 |
+| flagship on any blocklist | 2.3 million | 134.7, 132.6, 129.7 | 144.5, 142.4, 140.9 | 3.8, 4.2, 4.0 |
+| top talkers | 0.9 million | 63.5, 63.1, 61.3 | 65.9, 65.5, 64.5 | 1.9, 2.1, 2.0 |
+| hot join | 235 | 0.5, 0.6, 0.6 | 1.3, 1.4, 1.4 | 5.4, 6.1, 5.8 |
+
+Together they add 4 to 15 ms to a question. An answer in `deep`, which has 48 such sites, has cost about 800 ms, so
+that suggests 0.5 to 2%. This is an estimate: `deep` itself was not run with and without the checks.
+
+Without the checks, the four tests of `LyingSiteIT` fail. An address that four sites saw is counted -996 times, and
+a count of 2^63 - 1 fails the whole question.
 
 ## What remains
 

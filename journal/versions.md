@@ -52,3 +52,12 @@ question covers only sites of the asker's version, and that no other question ca
 - We first had a peer reply "unsupported" to a call of a procedure that it lacks, which the caller treated as
   silence (29c8cbd). Callers take silence for suspicion of the whole peer, so that was removed (c9a9974). A new
   procedure must thus be served for one release before anything waits for its reply.
+
+## Checked by hand
+
+- A build that lacks the field for `FILTER` and the operator of `initcap` ran at one site of eight. All 14 questions
+  were answered over the other seven, and `FILTER` gave the true 28. A rolling upgrade from that build was answered
+  at each of its eight steps.
+- Four sites that ba52707 had fed were restarted on this build. They gave the same rows and snapshot IDs, and all 20
+  earlier answers came back unchanged. Its links are not compatible with ours, so such a pact must upgrade at once.
+- With DuckDB's own `reverse` put back, `PlanMeaningsTest` fails, both on a question and on the grid.
