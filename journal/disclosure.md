@@ -73,6 +73,9 @@ from any answer.
 Paging through one site's times and addresses ended after 7,500 records. Two more of the testers' questions fail under any policy,
 and were left out: one has over 100,000 rows, and the other sends over 48 MB from the largest site.
 
+That run was before sites masked their hosts. With masking, the same questions cost the same in disclosure and 387 MB in transit, and no site
+declined. But one of the testers' questions, an hour's flows from blocklisted sources, then failed both times on the limit of 48 MB for a message.
+
 CPU: six sites at full size answered 600 questions of the attack mix, after 450 to warm up, while the flight recorder sampled
 every millisecond. The policy and the audit log together had 990 samples. That is 3.0% of the samples in Java, and about 1.2% of
 the 80 s of CPU that the peers used, or 0.3 ms for each site and question. The new analysis of plans was a third of it. This was one
