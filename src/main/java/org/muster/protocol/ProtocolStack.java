@@ -25,6 +25,7 @@ import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.recovery.OwnBatches;
 import org.muster.protocol.recovery.Recovery;
 import org.muster.protocol.recovery.Standing;
+import org.muster.protocol.verification.AnswerInspector;
 
 /** Everything that one peer says to others. Once it has started, use it only on its loop. */
 public final class ProtocolStack {
@@ -62,6 +63,8 @@ public final class ProtocolStack {
             notary,
             gated,
             answers::store,
+            new AnswerInspector(overlay, membership::learnFrom)::check,
+            membership::learnFrom,
             () -> membership.isReady() && overlay.isSettled());
     dataflow.countBacklog(answers::backlogMillis);
   }

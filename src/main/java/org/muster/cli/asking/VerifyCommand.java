@@ -9,8 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.muster.cli.options.PeerOptions;
@@ -62,8 +64,13 @@ public final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Verifier verifier = new Verifier(ByteString.copyFromUtf8(text().stripTrailing()), keys());
-    List<String> problems = new ArrayList<>(verifier.problems());
+    ByteString text = ByteString.copyFromUtf8(text().stripTrailing());
+    JsonNode roster = roster();
+    Verifier verifier = new Verifier(text, keys(roster));
+    List<String> problems =
+        new ArrayList<>(
+            verifier.problems(
+                roster.path("founders").valueStream().map(JsonNode::asText).toList()));
     if (id != null && !id.equals(verifier.answer().id())) {
       problems.add("This is answer " + verifier.answer().id() + ", not " + id + ".");
     }
@@ -80,6 +87,14 @@ public final class VerifyCommand implements Callable<Integer> {
         manifest.getRoot().getSite(),
         manifest.getSealsCount(),
         manifest.getCoveredCount());
+    Set<String> named = new HashSet<>(verifier.answer().sites());
+    long unnamed =
+        roster.path("keys").propertyStream().filter(site -> !named.contains(site.getKey())).count();
+    if (unnamed > 0) {
+      out.printf(
+          "It does not name %,d of the present members. That is right only if they joined after it was asked.%n",
+          unnamed);
+    }
     if (configuration != null) {
       SiteConfiguration site = ConfigurationFile.read(configuration);
       int receipts = verifier.receiptsHeldBy(site.site(), AuditFiles.under(site.stateDir()));
@@ -98,30 +113,36 @@ public final class VerifyCommand implements Callable<Integer> {
     return peer.client().fetch(id).json();
   }
 
-  private Map<String, ByteString> keys() throws IOException {
+  /**
+   * The members' keys and who of them are founders, as a peer gives them. Empty with only a
+   * charter.
+   */
+  private JsonNode roster() throws IOException {
+    if (keysFile != null) {
+      return new ObjectMapper().readTree(Files.readString(keysFile));
+    }
+    if (charter != null) {
+      return new ObjectMapper().createObjectNode();
+    }
+    JsonNode known = peer.client().get("/v1/keys");
+    if (savedKeys != null) {
+      Files.writeString(savedKeys, known.toPrettyString() + "\n");
+    }
+    return known;
+  }
+
+  private Map<String, ByteString> keys(JsonNode roster) throws IOException {
     Map<String, ByteString> keys = new HashMap<>();
     if (charter != null) {
       Charter.parseFrom(Files.readAllBytes(charter))
           .getFoundersList()
           .forEach(founder -> keys.put(founder.getSite(), founder.getPublicKey()));
     }
-    if (keysFile != null) {
-      add(new ObjectMapper().readTree(Files.readString(keysFile)), keys);
-    } else if (charter == null) {
-      JsonNode known = peer.client().get("/v1/keys");
-      add(known, keys);
-      if (savedKeys != null) {
-        Files.writeString(savedKeys, known.toPrettyString() + "\n");
-      }
-    }
-    return keys;
-  }
-
-  private static void add(JsonNode json, Map<String, ByteString> keys) throws IOException {
-    for (Map.Entry<String, JsonNode> site : json.path("keys").properties()) {
+    for (Map.Entry<String, JsonNode> site : roster.path("keys").properties()) {
       if (site.getValue().isTextual()) {
         keys.put(site.getKey(), ByteString.copyFrom(site.getValue().binaryValue()));
       }
     }
+    return keys;
   }
 }

@@ -22,7 +22,7 @@ import org.muster.core.query.Receipt;
  */
 public record Claim(String purpose, ByteString digest) {
   /** Enough against a second preimage, which is all that evidence fixed by a signature needs. */
-  private static final int EVIDENCE_BYTES = 16;
+  public static final int EVIDENCE_BYTES = 16;
 
   /** "These rows are my snapshot's part of this question." */
   public static Claim ofContribution(Subject subject, CoveredSite snapshot, ByteString rowsDigest) {
@@ -30,6 +30,13 @@ public record Claim(String purpose, ByteString digest) {
     put(hasher, snapshot);
     put(hasher, rowsDigest);
     return new Claim("contribution", finish(hasher));
+  }
+
+  /** "This question fails on my logs." */
+  public static Claim ofFailure(Subject subject, String message) {
+    Hasher hasher = about(subject);
+    put(hasher, message);
+    return new Claim("failure", finish(hasher));
   }
 
   /** "I merged these sites' contributions, and hold their signatures." */

@@ -3,6 +3,9 @@ package org.muster.core.query;
 /**
  * A query's place in every queue of the pact: the earliest deadline goes first.
  *
+ * <p>The root sets it, from its own clock and the time after which it will really give the query
+ * up. So an asker can get an earlier place only by accepting an equally early refusal.
+ *
  * <p>A client whose peer has died asks another in the time that is left, and so gets its old place
  * back. By the time of asking it would start again at the end, and in a surge be too late.
  */
@@ -12,9 +15,22 @@ public final class Precedence {
 
   private Precedence() {}
 
-  /** Lower goes first. It is the same at every peer, whatever their clocks say. */
+  /**
+   * Lower goes first. It is the same at every peer, whatever their clocks say. A query that no root
+   * has placed is this peer's own, so its own times are believed.
+   */
   public static long of(Query query) {
-    return query.getIssuedAtMillis()
-        + Math.clamp(query.getTerms().getDeadlineMillis(), 0, LONGEST_DEADLINE_MILLIS);
+    return query.hasPrecedence()
+        ? query.getPrecedence()
+        : at(query.getIssuedAtMillis(), query.getTerms().getDeadlineMillis());
+  }
+
+  /** The place of a query that has so much time left at this time of day. */
+  public static long at(long wallClockMillis, long remainingMillis) {
+    return wallClockMillis + Math.clamp(remainingMillis, 0, LONGEST_DEADLINE_MILLIS);
+  }
+
+  public static Query assign(Query query, long precedence) {
+    return query.toBuilder().setPrecedence(precedence).build();
   }
 }

@@ -78,6 +78,11 @@ public final class Roster {
     return dossier(site).filter(dossier -> dossier.member == null).isPresent();
   }
 
+  /** Whether the site is a member, or was one. */
+  public boolean knows(String site) {
+    return dossier(site).isPresent();
+  }
+
   /** A few hundred bytes that stand for the members' names. Cheap: computed once. */
   public List<Long> summary() {
     return summary.get();

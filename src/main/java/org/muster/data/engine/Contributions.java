@@ -12,6 +12,7 @@ import org.muster.core.query.Contribution;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;
+import org.muster.core.query.Snapshots;
 import org.muster.data.engine.duckdb.AddedFunctions;
 import org.muster.data.engine.memory.Memory;
 import org.muster.data.engine.rows.QueryException;
@@ -41,7 +42,7 @@ final class Contributions {
 
   Contribution ofNewest(Query query, Computation computation) throws SQLException, IOException {
     try (Snapshot snapshot = store.pin()) {
-      if (isStale(snapshot.covered(), query)) {
+      if (Snapshots.isStale(snapshot.covered(), query)) {
         return absent(MissingSite.Reason.STALE);
       }
       return Contribution.newBuilder().setRows(rows(snapshot, computation)).build();
@@ -73,13 +74,5 @@ final class Contributions {
         AddedFunctions.register(connection);
       }
     }
-  }
-
-  /** A site with no record at all cannot show that it is up to date. */
-  private static boolean isStale(CoveredSite snapshot, Query query) {
-    return query.getTerms().hasMaxLagMillis()
-        && (!snapshot.hasNewestRecordMillis()
-            || query.getAsOfMillis() - snapshot.getNewestRecordMillis()
-                > query.getTerms().getMaxLagMillis());
   }
 }

@@ -82,7 +82,8 @@ public final class AnswerCodec {
     }
   }
 
-  static Optional<ByteString> tryOpen(PackedAnswer answer) {
+  /** Empty unless the answer decrypts to a text whose hash is its ID. */
+  public static Optional<ByteString> tryOpen(PackedAnswer answer) {
     try {
       byte[] compressed =
           cipher(Cipher.DECRYPT_MODE, answer.getId()).doFinal(answer.getCiphertext().toByteArray());

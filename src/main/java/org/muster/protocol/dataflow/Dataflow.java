@@ -16,10 +16,12 @@ import org.muster.protocol.dataflow.admission.Admission;
 import org.muster.protocol.dataflow.admission.Backlogs;
 import org.muster.protocol.dataflow.asking.Asking;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
+import org.muster.protocol.dataflow.context.Appointments;
 import org.muster.protocol.dataflow.context.Attestations;
 import org.muster.protocol.dataflow.context.Context;
 import org.muster.protocol.dataflow.context.Counters;
 import org.muster.protocol.dataflow.context.Counters.Counter;
+import org.muster.protocol.dataflow.context.FailureReports;
 import org.muster.protocol.dataflow.context.QuerySignatures;
 import org.muster.protocol.dataflow.context.Stragglers;
 import org.muster.protocol.dataflow.contributor.Contributor;
@@ -27,14 +29,17 @@ import org.muster.protocol.dataflow.custodian.Carrier;
 import org.muster.protocol.dataflow.custodian.Custodies;
 import org.muster.protocol.dataflow.root.Roots;
 import org.muster.protocol.dataflow.rules.Procedures;
+import org.muster.protocol.dataflow.seams.AnswerCheck;
 import org.muster.protocol.dataflow.seams.Archive;
 import org.muster.protocol.dataflow.seams.Engine;
 import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.overlay.RosterSync;
 
 /** One peer's part in all queries. It takes up whichever role it is called to. */
 public final class Dataflow {
   private final Context context;
+  private final AnswerCheck answerCheck;
   private final Roots roots;
   private final Custodies custodies;
   private final Contributor contributor;
@@ -44,6 +49,8 @@ public final class Dataflow {
       Notary notary,
       Engine engine,
       Archive archive,
+      AnswerCheck answerCheck,
+      RosterSync rosterSync,
       BooleanSupplier knowsItsCell) {
     Backlogs backlogs = new Backlogs(overlay, engine);
     this.context =
@@ -52,11 +59,15 @@ public final class Dataflow {
             engine,
             new QuerySignatures(overlay, notary),
             new Attestations(overlay, notary),
+            new Appointments(overlay),
+            new FailureReports(overlay),
+            rosterSync,
             backlogs,
             new Admission(overlay, backlogs),
             new Stragglers(overlay),
             new Counters(),
             new HashSet<>());
+    this.answerCheck = answerCheck;
     this.roots = new Roots(context, archive);
     this.custodies = new Custodies(context, knowsItsCell);
     this.contributor = new Contributor(context);
@@ -94,7 +105,7 @@ public final class Dataflow {
 
   /** Gives an outcome within half a second of the remaining time, unless it is cancelled. */
   public Asking ask(PlannedQuestion question, long remainingMillis, Consumer<Outcome> done) {
-    Asking asking = new Asking(context, question, remainingMillis, done);
+    Asking asking = new Asking(context, answerCheck, question, remainingMillis, done);
     asking.start();
     return asking;
   }

@@ -94,6 +94,11 @@ final class Gossip {
     }
   }
 
+  /** Asks the site itself, whatever digests it or others have claimed. */
+  void learnFrom(String site, Consumer<Boolean> done) {
+    reconcile(site, 0, done);
+  }
+
   /** Says whether the records were genuine. Signatures are checked off the loop. */
   void learn(String from, List<SiteRecords> records, Consumer<Boolean> done) {
     if (records.isEmpty()) {
@@ -211,8 +216,9 @@ final class Gossip {
     return records;
   }
 
+  /** Every roster includes the charter's, whose digest is zero. */
   private boolean includes(long digest) {
-    return digest == directory.get().digest() || included.contains(digest);
+    return digest == 0 || digest == directory.get().digest() || included.contains(digest);
   }
 
   private void remember(long digest) {

@@ -71,6 +71,11 @@ public final class Membership {
     return caughtUp && directory.get().find(directory.site()).isPresent();
   }
 
+  /** See {@link org.muster.protocol.overlay.RosterSync}. */
+  public void learnFrom(String site, Consumer<Boolean> done) {
+    gossip.learnFrom(site, done);
+  }
+
   /** Runs the task when the peer first becomes ready, or now if it has. */
   public void whenReady(Runnable task) {
     if (caughtUp) {

@@ -16,14 +16,15 @@ import org.muster.core.roster.Member;
 record Bridges(Overlay overlay) {
   /** Empty also for a site that needs none. */
   Optional<Route> to(String site) {
-    return to(site, null);
+    return to(site, null, null);
   }
 
   /**
    * @param mutual a peer that has only just called the site. It is the better bridge, since an
    *     owner may have failed with the heir's predecessor
+   * @param excluded a peer that must not be the bridge, since it could read what passes
    */
-  Optional<Route> to(String site, @Nullable String mutual) {
+  Optional<Route> to(String site, @Nullable String mutual, @Nullable String excluded) {
     Liveness liveness = overlay.liveness();
     if (site.equals(overlay.self()) || liveness.isLinked(site)) {
       return Optional.empty();
@@ -34,7 +35,7 @@ record Bridges(Overlay overlay) {
             fellowOwners(cells, site, overlay.self()),
             fellowOwners(cells, overlay.self(), site))
         .flatMap(candidates -> candidates)
-        .filter(liveness::isLinkedDirectly)
+        .filter(bridge -> !bridge.equals(excluded) && liveness.isLinkedDirectly(bridge))
         .findFirst()
         .map(bridge -> new Route(site, bridge));
   }

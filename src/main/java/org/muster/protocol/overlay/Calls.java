@@ -73,21 +73,23 @@ public final class Calls {
    */
   public <Q extends MessageLite, R extends MessageLite> Cancellable call(
       String site, Procedure<Q, R> procedure, Q request, long order, ReplyListener<R> listener) {
-    return call(site, null, procedure, request, order, listener);
+    return call(site, null, null, procedure, request, order, listener);
   }
 
   /**
    * @param mutual a peer that both ends are in touch with, and that can be a bridge between them
+   * @param excluded a peer that must not be the bridge
    */
   public <Q extends MessageLite, R extends MessageLite> Cancellable call(
       String site,
       @Nullable String mutual,
+      @Nullable String excluded,
       Procedure<Q, R> procedure,
       Q request,
       long order,
       ReplyListener<R> listener) {
     Supplier<Optional<Route>> bridge =
-        procedure.hurried() ? () -> bridges.to(site, mutual) : Optional::empty;
+        procedure.hurried() ? () -> bridges.to(site, mutual, excluded) : Optional::empty;
     return outgoing
         .computeIfAbsent(
             site, _ -> new OutgoingCalls(site, loop, links, () -> outgoing.remove(site)))

@@ -2,6 +2,7 @@ package org.muster.protocol.overlay;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Range;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -37,8 +38,26 @@ public record Cells(Roster roster, int bits) {
       CacheBuilder.newBuilder().maximumSize(4 << MOST_BITS).build();
 
   public static Cells of(Roster roster) {
-    double halfLogarithm = StrictMath.log(roster.members().size()) / StrictMath.log(4);
-    return new Cells(roster, Math.clamp(Math.round(halfLogarithm), 1, MOST_BITS));
+    return new Cells(roster, bitsFor(roster.members().size()));
+  }
+
+  /**
+   * The numbers of bits that an honest peer may choose for a pact of this size. Rosters differ
+   * while news of a join travels, so this allows for a quarter more or fewer members, and four
+   * more.
+   */
+  public static Range<Integer> plausibleBits(int members) {
+    int slack = members / 4 + 4;
+    return Range.closed(bitsFor(Math.max(1, members - slack)), bitsFor(members + slack));
+  }
+
+  /** A site's cell follows from its name, so this needs no roster. */
+  public static boolean areMates(String one, String other, int bits) {
+    return Long.numberOfLeadingZeros(Member.idOf(one) ^ Member.idOf(other)) >= bits;
+  }
+
+  private static int bitsFor(int members) {
+    return Math.clamp(Math.round(StrictMath.log(members) / StrictMath.log(4)), 1, MOST_BITS);
   }
 
   public int count() {

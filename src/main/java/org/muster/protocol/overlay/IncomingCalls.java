@@ -1,5 +1,7 @@
 package org.muster.protocol.overlay;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -19,7 +21,10 @@ import org.slf4j.LoggerFactory;
 final class IncomingCalls {
   private static final long LONGEST_LIFETIME_MILLIS = 60_000;
 
-  /** Beyond this a request is not taken. Its caller finds it unknown, and puts it again. */
+  /**
+   * Beyond a caller's share of this, a request is not taken. Its caller finds it unknown, and puts
+   * it again.
+   */
   private static final int MOST_CALLS = 100_000;
 
   private record Key(String caller, long number) {}
@@ -31,6 +36,7 @@ final class IncomingCalls {
   private final OriginProofs proofs;
   private final Map<String, Service<?, ?>> services = new HashMap<>();
   private final SoftTable<Key, Call<?>> calls;
+  private final Multiset<String> callers = HashMultiset.create();
 
   IncomingCalls(Loop loop, Links links, OriginProofs proofs) {
     this.proofs = proofs;
@@ -52,7 +58,9 @@ final class IncomingCalls {
   void requested(Route route, Frame.Request request) {
     Service<?, ?> service = services.get(request.getProcedure());
     Key key = new Key(route.site(), request.getCall());
-    if (service != null && calls.get(key) == null && calls.size() < MOST_CALLS) {
+    if (service != null
+        && calls.get(key) == null
+        && FairShare.hasRoom(MOST_CALLS, calls.size(), () -> callers.count(key.caller()))) {
       run(service, key, route, request);
     }
   }
@@ -89,6 +97,7 @@ final class IncomingCalls {
     if (key.number() == Calls.NOTICE) {
       call.ended = true;
     } else {
+      callers.add(key.caller());
       calls.put(key, call, Math.clamp(request.getLifetimeMillis(), 0, LONGEST_LIFETIME_MILLIS));
     }
     service.handler().accept(body, call);
@@ -138,7 +147,7 @@ final class IncomingCalls {
               route,
               frame,
               frame.getReply().getBody().size() > Calls.CONTROL_BYTES ? order : Transport.URGENT,
-              () -> calls.remove(key, this));
+              this::forget);
     }
 
     @Override
@@ -155,7 +164,7 @@ final class IncomingCalls {
     @Override
     public void putOff() {
       ended = true;
-      calls.remove(key, this);
+      forget();
     }
 
     @Override
@@ -170,12 +179,19 @@ final class IncomingCalls {
     private void renewedBy(Route newRoute) {
       if (ended && !newRoute.equals(route)) {
         queuedReply.cancel();
-        calls.remove(key, this);
+        forget();
       }
       route = newRoute;
     }
 
+    private void forget() {
+      if (calls.remove(key, this)) {
+        callers.remove(key.caller());
+      }
+    }
+
     private void abandon() {
+      callers.remove(key.caller());
       // On a line that is behind, replies that nobody wants would keep it behind for ever.
       queuedReply.cancel();
       if (!ended) {

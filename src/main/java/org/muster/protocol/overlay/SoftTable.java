@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Loop;
 
@@ -75,11 +76,13 @@ public final class SoftTable<K, V> {
     }
   }
 
-  /** Takes out this very entry, which has ended by itself. */
-  public void remove(K key, V value) {
-    if (value.equals(get(key))) {
-      entries.remove(key);
-    }
+  /** Takes out this very entry, which has ended by itself. Says whether it was there. */
+  public boolean remove(K key, V value) {
+    return value.equals(get(key)) && entries.remove(key) != null;
+  }
+
+  public long count(Predicate<V> isWanted) {
+    return entries.values().stream().filter(entry -> isWanted.test(entry.value)).count();
   }
 
   /** Oldest first. */

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.Member;
 
 /** Hands a key's role in one cell to one owner after another, as they fail. */
@@ -19,9 +20,14 @@ public final class Succession {
   private final int track;
   private final int cell;
   private final Set<String> appointed = new HashSet<>();
+  private final @Nullable String passedOver;
   private int retries;
 
-  public Succession(Overlay overlay, int bits, long key, int cell) {
+  /**
+   * @param passedOver a site that gets the role only if it is {@link #appoint appointed} by name
+   */
+  public Succession(Overlay overlay, int bits, long key, int cell, @Nullable String passedOver) {
+    this.passedOver = passedOver;
     this.overlay = overlay;
     this.bits = bits;
     this.track = new Cells(overlay.roster(), bits).trackOf(key);
@@ -59,6 +65,15 @@ public final class Succession {
         .filter(Cells::isFast)
         .or(() -> cells.owner(track, cell, this::isEligible))
         .map(owner -> appoint(owner.site()));
+  }
+
+  /** The site that was passed over, if it is in this cell and available. */
+  public Optional<String> lastResort() {
+    Cells cells = new Cells(overlay.roster(), bits);
+    return Optional.ofNullable(passedOver)
+        .flatMap(overlay.roster()::find)
+        .filter(member -> cells.cellOf(member.id()) == cell && isAvailable(member.site()))
+        .map(member -> appoint(member.site()));
   }
 
   /** An owner that is just back is busy with handshakes, so its heir stays on for a while. */
@@ -113,6 +128,10 @@ public final class Succession {
   }
 
   private boolean isEligible(String site) {
+    return !site.equals(passedOver) && isAvailable(site);
+  }
+
+  private boolean isAvailable(String site) {
     return !appointed.contains(site) && !overlay.liveness().suspects(site);
   }
 }

@@ -50,6 +50,11 @@ public final class SiteCalls {
     for (Member member : status.roster().members()) {
       keys.put(member.site(), member.publicKey().toByteArray());
     }
+    ArrayNode founders = reply.putArray("founders");
+    status.roster().members().stream()
+        .map(Member::site)
+        .filter(site -> status.roster().generationOf(site) == 0)
+        .forEach(founders::add);
     return reply;
   }
 

@@ -29,13 +29,13 @@ import org.muster.data.engine.rows.RowSink;
 import org.muster.data.engine.rows.packing.Batches;
 import org.muster.data.sql.InvalidQueryException;
 import org.muster.protocol.dataflow.seams.Computed;
+import org.muster.protocol.verification.SignedAnswer;
 import org.muster.site.api.Caller.Right;
 import org.muster.site.api.Questions;
 import org.muster.site.api.Replies;
 import org.muster.site.api.Routes;
 import org.muster.site.http.Exchange;
 import org.muster.site.http.HttpException;
-import org.muster.site.verification.SignedAnswer;
 
 /** Shows an operator what their site put into an answer, by computing it again. Nothing leaves. */
 record Replays(String site, Questions questions, DuckDbEngine engine, Commons commons) {

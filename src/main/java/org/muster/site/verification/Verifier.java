@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,9 @@ import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.Receipt;
 import org.muster.protocol.answers.AnswerCodec;
+import org.muster.protocol.overlay.Cells;
+import org.muster.protocol.verification.ManifestRules;
+import org.muster.protocol.verification.SignedAnswer;
 import org.muster.site.audit.AuditEntry;
 import org.muster.site.audit.AuditFiles;
 
@@ -39,28 +43,23 @@ public final class Verifier {
     return answer;
   }
 
-  /** One sentence each. None, if the answer is sound. */
-  public List<String> problems() {
+  /**
+   * One sentence each. None, if the answer is sound.
+   *
+   * @param founders members since the pact began, whom every manifest must name
+   */
+  public List<String> problems(Collection<String> founders) {
     List<String> problems = new ArrayList<>();
     if (AnswerCodec.provenId(text).isEmpty()) {
       problems.add("The text has been changed: its hash is not its ID.");
     }
-    Claim whole = Claim.ofAnswer(answer.subject(), manifest, answer.rows());
-    problemWith(manifest.getRoot(), whole, "the rows and the manifest").ifPresent(problems::add);
-    int[] seals = new int[manifest.getCoveredCount()];
-    for (Attestation seal : manifest.getSealsList()) {
-      Claim claim = Claim.ofSeal(answer.subject(), coveredBy(seal), seal.getEvidence());
-      problemWith(seal, claim, "its seal").ifPresent(problems::add);
-      seal.getCoversList().stream().filter(this::isPlace).forEach(place -> seals[place]++);
-    }
-    String previous = "";
-    for (int place = 0; place < seals.length; place++) {
-      String site = manifest.getCovered(place).getSite();
-      if (seals[place] != 1 || site.compareTo(previous) <= 0) {
-        problems.add(site + " is not listed once, under exactly one seal.");
-      }
-      previous = site;
-    }
+    problems.addAll(
+        ManifestRules.problems(
+            answer,
+            site -> keys.getOrDefault(site, ByteString.EMPTY),
+            Claim::isSigned,
+            Cells.plausibleBits(answer.sites().size()).lowerEndpoint(),
+            founders.stream()));
     return problems;
   }
 
@@ -100,32 +99,12 @@ public final class Verifier {
     List<CoveredSite> signed =
         receipts.stream().filter(this::isSigned).map(Receipt::getSnapshot).toList();
     return Claim.evidenceOf(receipts).equals(seal.getEvidence())
-        && signed.containsAll(coveredBy(seal));
+        && signed.containsAll(answer.coveredBy(seal));
   }
 
   private boolean isSigned(Receipt receipt) {
     ByteString key = keys.getOrDefault(receipt.getSnapshot().getSite(), ByteString.EMPTY);
     return Claim.ofContribution(answer.subject(), receipt.getSnapshot(), receipt.getRowsDigest())
         .isSigned(key, receipt.getSignature());
-  }
-
-  private Optional<String> problemWith(Attestation signer, Claim claim, String what) {
-    if (!claim.isSigned(signer.getPublicKey(), signer.getSignature())) {
-      return Optional.of("The signature of " + signer.getSite() + " on " + what + " is false.");
-    }
-    if (!signer.getPublicKey().equals(keys.get(signer.getSite()))) {
-      return Optional.of(
-          "The key that signed %s is not known as %s's. If that site has changed its key or left, give keys saved earlier."
-              .formatted(what, signer.getSite()));
-    }
-    return Optional.empty();
-  }
-
-  private List<CoveredSite> coveredBy(Attestation seal) {
-    return seal.getCoversList().stream().filter(this::isPlace).map(manifest::getCovered).toList();
-  }
-
-  private boolean isPlace(int place) {
-    return place >= 0 && place < manifest.getCoveredCount();
   }
 }

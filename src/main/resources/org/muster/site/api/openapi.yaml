@@ -48,6 +48,10 @@ paths:
                 required: [keys]
                 properties:
                   keys: {type: object, additionalProperties: {type: string}}
+                  founders:
+                    description: Those that the charter names with this key, and so every manifest must.
+                    type: array
+                    items: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /v1/contributions/{id}:
     get:

@@ -127,8 +127,9 @@ class OverlayTest {
   @Test
   void aPeerThatKnowsBothEndsIsTheFirstBridge() {
     String stranger = stranger();
-    assertThat(new Bridges(overlay(root)).to(stranger, owner)).contains(new Route(stranger, owner));
-    assertThat(new Bridges(overlay(root)).to(stranger, stranger)).isPresent();
+    assertThat(new Bridges(overlay(root)).to(stranger, owner, null))
+        .contains(new Route(stranger, owner));
+    assertThat(new Bridges(overlay(root)).to(stranger, stranger, null)).isPresent();
   }
 
   private long millisToCall(String site, Procedure<Empty, Empty> procedure) {
@@ -153,7 +154,9 @@ class OverlayTest {
   }
 
   private String custodian() {
-    return new Succession(overlay(root), cells.bits(), TRACK, 1).next(_ -> false).orElseThrow();
+    return new Succession(overlay(root), cells.bits(), TRACK, 1, null)
+        .next(_ -> false)
+        .orElseThrow();
   }
 
   private List<String> admitCellMatesOfRoot() {

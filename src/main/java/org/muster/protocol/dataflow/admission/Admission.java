@@ -97,6 +97,14 @@ public final class Admission {
     return crowd.hasRoom(remainingMillis);
   }
 
+  /**
+   * For the asking peer: whether it has grounds of its own to believe that the pact is overloaded.
+   */
+  public boolean seesQueues() {
+    return backlogs.ownMillis() >= Backlogs.BEHIND_MILLIS
+        || backlogs.count(report -> report.millis() >= Backlogs.BEHIND_MILLIS) > 1;
+  }
+
   /** For the root. */
   public boolean admits(Query query, long remainingMillis) {
     double limit = limitMillis(remainingMillis);
@@ -133,7 +141,11 @@ public final class Admission {
     long now = overlay.loop().now();
     long behind = backlogs.count(report -> report.millis() - (now - report.heardAt()) > millis);
     double slack = 1 - Math.max(LEAST_COVERAGE, terms.getMinCoverage());
-    return behind > Math.round(SHARE_OF_SLACK * slack * (backlogs.sampleSize() + 1));
+    int members = overlay.roster().members().size();
+    // One member's word is never enough to turn away a query that could do without that member.
+    long dispensable = (members - 1.0) / members >= terms.getMinCoverage() ? 1 : 0;
+    return behind
+        > Math.max(dispensable, Math.round(SHARE_OF_SLACK * slack * (backlogs.sampleSize() + 1)));
   }
 
   private static boolean isCounted(Query query) {

@@ -1,7 +1,10 @@
 package org.muster.protocol.dataflow.asking;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.muster.core.query.MissingSite;
@@ -16,17 +19,22 @@ import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.context.Context;
 import org.muster.protocol.dataflow.context.Counters.Counter;
 import org.muster.protocol.dataflow.rules.Procedures;
+import org.muster.protocol.dataflow.seams.AnswerCheck;
 import org.muster.protocol.dataflow.wire.ProgressRequest;
 import org.muster.protocol.dataflow.wire.RunRequest;
 import org.muster.protocol.dataflow.wire.SignedQuery;
 import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.ReplyListener;
-import org.muster.protocol.overlay.Succession;
+import org.slf4j.LoggerFactory;
 
 /**
  * One query at the peer where it was asked. It keeps the query put at a live root, which is the
  * key's owner in this peer's own cell, and has an outcome by the deadline whatever happens.
+ *
+ * <p>It trusts no single root. An answer is checked before it is passed on. Any other outcome
+ * cannot be checked, so while there is time the query is put at a second root, which must say the
+ * same.
  */
 public final class Asking implements Cancellable {
   /** For the root's refusal, which can name who is missing, to get here before this peer's own. */
@@ -39,6 +47,7 @@ public final class Asking implements Cancellable {
   private static final long MOST_OVERRUN_MILLIS = 100;
 
   private static final long SHORTEST_ECHO_MILLIS = 2_000;
+  private static final long SEARCH_GAP_MILLIS = 250;
 
   private final Context context;
   private final Query query;
@@ -46,20 +55,36 @@ public final class Asking implements Cancellable {
   private final long deadline;
   private final long giveUpAt;
   private final Consumer<Outcome> done;
-  private final Succession succession;
+  private final AnswerCheck answerCheck;
+  private final Roster roster;
+  private final long startedAt;
+  private final RootCandidates candidates;
   private final Scope scope = new Scope();
   private final List<String> liveRoots = new ArrayList<>();
+
+  /** Outcomes other than an answer that only one root has given. */
+  private final Map<Outcome.KindCase, Outcome> unconfirmed = new EnumMap<>(Outcome.KindCase.class);
+
+  private Cancellable search = Cancellable.NOTHING;
+  private boolean hasTriedSelf;
   private boolean oneHasResigned;
   private boolean hasBeenPut;
   private boolean wasTakenOn;
   private Cancellable progressCall = Cancellable.NOTHING;
 
   public Asking(
-      Context context, PlannedQuestion question, long remainingMillis, Consumer<Outcome> done) {
+      Context context,
+      AnswerCheck answerCheck,
+      PlannedQuestion question,
+      long remainingMillis,
+      Consumer<Outcome> done) {
     Cells cells = Cells.of(context.overlay().roster());
     String self = context.overlay().self();
     this.context = context;
     this.done = done;
+    this.answerCheck = answerCheck;
+    this.roster = cells.roster();
+    this.startedAt = context.loop().now();
     this.deadline = context.loop().now() + rootsMillis(remainingMillis);
     this.giveUpAt = context.loop().now() + longestMillis(remainingMillis);
     this.query =
@@ -75,8 +100,7 @@ public final class Asking implements Cancellable {
             .setTerms(question.terms())
             .build();
     this.signed = context.signatures().sign(query);
-    int home = cells.cellOf(self);
-    this.succession = new Succession(context.overlay(), cells.bits(), query.getKey(), home);
+    this.candidates = new RootCandidates(context, cells, query.getKey());
   }
 
   /** How soon there is an outcome, if the loop is on time. */
@@ -114,6 +138,7 @@ public final class Asking implements Cancellable {
     long patience = Math.max(0, giveUpAt - context.loop().now());
     scope.add(context.loop().schedule(patience, this::giveUp));
     scope.add(() -> progressCall.cancel());
+    scope.add(() -> search.cancel());
     scope.add(() -> context.keysAwaitingEcho().remove(query.getKey()));
     appointRoot();
   }
@@ -143,8 +168,23 @@ public final class Asking implements Cancellable {
     scope.cancel();
   }
 
+  /**
+   * When nobody else can be reached, this peer leads the query itself, so that its refusal can say
+   * who is missing. The others would not follow it, so it goes on looking for a root meanwhile.
+   */
   private void appointRoot() {
-    succession.next(context.sparing()::isBehindOthers).ifPresent(this::putAt);
+    search.cancel();
+    Optional<String> root = candidates.next();
+    if (root.isPresent()) {
+      putAt(root.get());
+      return;
+    }
+    if (!hasTriedSelf && !liveRoots.contains(context.overlay().self())) {
+      hasTriedSelf = true;
+      oneHasResigned = true;
+      putAt(context.overlay().self());
+    }
+    search = context.loop().schedule(SEARCH_GAP_MILLIS, this::appointRoot);
   }
 
   private void putAt(String root) {
@@ -159,24 +199,26 @@ public final class Asking implements Cancellable {
             .setRemainingMillis(remainingMillis())
             .setMayResign(!oneHasResigned)
             .setResumed(wasTakenOn)
+            .setAppointment(context.appointments().ofRoot(signed, root))
             .build();
     var listener =
         new ReplyListener<Outcome>() {
           @Override
           public void replied(Outcome outcome) {
-            liveRoots.remove(root);
-            if (outcome.getRefusal().getResigned() && liveRoots.isEmpty()) {
+            if (outcome.hasAnswer()) {
+              answerCheck.check(
+                  query,
+                  roster,
+                  root,
+                  outcome.getAnswer(),
+                  problems -> checked(root, outcome, problems));
+            } else if (outcome.getRefusal().getResigned()) {
               // If the next is cut off too then so is this peer, and that root's refusal will say
               // so.
               oneHasResigned = true;
-              context.counters().add(Counter.ROOT_FAILOVERS, 1);
-              putAt(
-                  succession
-                      .next(context.sparing()::isBehindOthers)
-                      .orElse(context.overlay().self()));
-            } else if (!outcome.hasRefusal() || liveRoots.isEmpty()) {
-              // A root that was paused refuses on waking, while its successor may yet answer.
-              finish(outcome);
+              lose(root);
+            } else {
+              weigh(root, outcome);
             }
           }
 
@@ -212,9 +254,67 @@ public final class Asking implements Cancellable {
                 }));
   }
 
+  private void checked(String root, Outcome answer, List<String> problems) {
+    if (scope.isCancelled()) {
+      return;
+    }
+    if (problems.isEmpty()) {
+      finish(answer);
+    } else {
+      context.counters().add(Counter.ANSWERS_REJECTED, 1);
+      LoggerFactory.getLogger(Asking.class)
+          .warn(
+              "{} rejected an answer from {}: {}",
+              context.overlay().self(),
+              root,
+              problems.getFirst());
+      lose(root);
+    }
+  }
+
+  /** Decides what to do about a refusal, a failure, or word that the pact is overloaded. */
+  private void weigh(String root, Outcome outcome) {
+    liveRoots.remove(root);
+    boolean isOwn = root.equals(context.overlay().self());
+    if (outcome.hasRefusal() && hasOtherLiveRoot()) {
+      // A root that was paused refuses on waking, while its successor may yet answer.
+      return;
+    }
+    boolean believed =
+        (isOwn && context.appointments().mayLeadOwnQueries())
+            || unconfirmed.containsKey(outcome.getKindCase())
+            || (outcome.hasOverloaded() && context.admission().seesQueues());
+    if (believed) {
+      finish(outcome);
+      return;
+    }
+    Outcome attributed = attributed(outcome, root);
+    unconfirmed.put(outcome.getKindCase(), attributed);
+    if (context.loop().now() - startedAt > remainingMillis()) {
+      finish(attributed);
+    } else if (!hasOtherLiveRoot()) {
+      candidates.next().ifPresentOrElse(this::putAt, () -> finish(attributed));
+    }
+  }
+
+  private static Outcome attributed(Outcome outcome, String root) {
+    return outcome.hasFailure()
+        ? outcome.toBuilder()
+            .setFailure(
+                outcome.getFailure() + " (on the word of " + root + ", which led the query)")
+            .build()
+        : outcome;
+  }
+
+  /** Not counting this peer, if it leads the query only because it could reach nobody else. */
+  private boolean hasOtherLiveRoot() {
+    return liveRoots.stream()
+        .anyMatch(root -> !hasTriedSelf || !root.equals(context.overlay().self()));
+  }
+
   private void lose(String root) {
     liveRoots.remove(root);
-    if (liveRoots.isEmpty()) {
+    if (!hasOtherLiveRoot()) {
       context.counters().add(Counter.ROOT_FAILOVERS, 1);
       appointRoot();
     }
@@ -227,9 +327,13 @@ public final class Asking implements Cancellable {
   private void giveUp() {
     var overlay = context.overlay();
     finish(
-        Outcome.newBuilder()
-            .setRefusal(refusal(overlay.roster(), overlay.liveness()::isLinked))
-            .build());
+        unconfirmed.values().stream()
+            .findFirst()
+            .orElseGet(
+                () ->
+                    Outcome.newBuilder()
+                        .setRefusal(refusal(overlay.roster(), overlay.liveness()::isLinked))
+                        .build()));
   }
 
   private void finish(Outcome outcome) {

@@ -31,7 +31,9 @@ final class Keys {
 
   private static boolean isFit(Context context, String site) {
     var liveness = context.overlay().liveness();
-    return (liveness.isLinked(site) || site.equals(context.overlay().self()))
+    return (site.equals(context.overlay().self())
+            ? context.appointments().mayLeadOwnQueries()
+            : liveness.isLinked(site))
         && !liveness.hasJustArrived(site, NEWCOMER_MILLIS)
         && !context.stragglers().isMute(site)
         && !context.sparing().isBehindOthers(site);

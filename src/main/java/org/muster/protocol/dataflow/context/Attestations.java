@@ -2,9 +2,11 @@ package org.muster.protocol.dataflow.context;
 
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.muster.core.attestation.Claim;
 import org.muster.core.attestation.Subject;
@@ -15,9 +17,11 @@ import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.Query;
 import org.muster.core.query.Receipt;
+import org.muster.core.query.Snapshots;
 import org.muster.protocol.dataflow.rules.Choice;
 import org.muster.protocol.dataflow.rules.Sealed;
 import org.muster.protocol.dataflow.wire.Seal;
+import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 
 /** Signs what this peer does in each role, and checks what the role below it has signed. */
@@ -48,11 +52,14 @@ public final class Attestations {
         .build();
   }
 
-  /** Empty unless that site signed these rows, in its own name, for this query. */
+  /**
+   * Empty unless that site signed these rows, in its own name, for this query and within its terms.
+   */
   public Optional<Receipt> receiptFor(Query query, String site, Contribution.Rows rows) {
     ByteString digest = Claim.digestOf(rows.getBundle());
     Claim claim = Claim.ofContribution(Subject.of(query), rows.getSnapshot(), digest);
     if (!rows.getSnapshot().getSite().equals(site)
+        || !Snapshots.isAcceptable(rows.getSnapshot(), query)
         || !claim.isSigned(notary, overlay.keyOf(site), rows.getSignature())) {
       return Optional.empty();
     }
@@ -75,9 +82,14 @@ public final class Attestations {
             attest(Claim.ofSeal(Subject.of(query), covered, evidence)).setEvidence(evidence));
   }
 
+  /**
+   * Whether that aggregator signed the seal, and it says only what an aggregator of its cell may.
+   */
   public boolean isSealedBy(String custodian, Query query, Seal seal) {
     Attestation given = seal.getAttestation();
-    return given.getSite().equals(custodian)
+    return keepsToItsCell(custodian, query, seal)
+        && given.getEvidence().size() == Claim.EVIDENCE_BYTES
+        && given.getSite().equals(custodian)
         && given.getPublicKey().equals(overlay.keyOf(custodian))
         && Claim.ofSeal(Subject.of(query), seal.getCoveredList(), given.getEvidence())
             .isSigned(notary, given.getPublicKey(), given.getSignature());
@@ -101,6 +113,14 @@ public final class Attestations {
           held.seal().getAttestation().toBuilder().clearCovers().addAllCovers(covers));
     }
     return attested.setRoot(attest(Claim.ofAnswer(Subject.of(query), manifest, rows))).build();
+  }
+
+  private static boolean keepsToItsCell(String custodian, Query query, Seal seal) {
+    Set<String> named = new HashSet<>();
+    return seal.getCoveredList().stream().allMatch(site -> Snapshots.isAcceptable(site, query))
+        && Sealed.sitesOf(seal)
+            .allMatch(
+                site -> named.add(site) && Cells.areMates(site, custodian, query.getCellBits()));
   }
 
   private Attestation.Builder attest(Claim claim) {

@@ -8,6 +8,7 @@ import org.muster.protocol.dataflow.admission.Sparing;
 import org.muster.protocol.dataflow.seams.Engine;
 import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.overlay.RosterSync;
 
 /** What every role at one peer works with. */
 public record Context(
@@ -15,6 +16,9 @@ public record Context(
     Engine engine,
     QuerySignatures signatures,
     Attestations attestations,
+    Appointments appointments,
+    FailureReports failures,
+    RosterSync rosterSync,
     Backlogs backlogs,
     Admission admission,
     Stragglers stragglers,

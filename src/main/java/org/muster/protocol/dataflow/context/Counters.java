@@ -13,6 +13,8 @@ public final class Counters {
     QUERIES_ROOTED,
     QUERIES_TURNED_AWAY,
     ROOT_FAILOVERS,
+    /** Answers that a root gave this peer, and that failed its checks. */
+    ANSWERS_REJECTED,
     CUSTODIAN_FAILOVERS,
     ROUNDS,
     /** Summed over the rounds that this peer started. */

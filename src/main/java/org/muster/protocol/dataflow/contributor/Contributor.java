@@ -6,13 +6,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.MissingSite;
+import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
+import org.muster.protocol.dataflow.context.Appointments;
 import org.muster.protocol.dataflow.context.Context;
 import org.muster.protocol.dataflow.context.Counters.Counter;
 import org.muster.protocol.dataflow.rules.Timetable;
+import org.muster.protocol.dataflow.wire.Appointment;
 import org.muster.protocol.dataflow.wire.ContributeReply;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
+import org.muster.protocol.overlay.FairShare;
 import org.muster.protocol.overlay.Responder;
 import org.muster.protocol.overlay.SoftTable;
 
@@ -31,9 +35,14 @@ public final class Contributor {
   private record Waiter(Responder<ContributeReply> responder, List<Long> rosterSummary) {}
 
   private static final class Entry {
+    final Query query;
     final List<Waiter> waiters = new ArrayList<>();
     Cancellable work = Cancellable.NOTHING;
     @Nullable Contribution contribution;
+
+    Entry(Query query) {
+      this.query = query;
+    }
   }
 
   private final Context context;
@@ -59,25 +68,42 @@ public final class Contributor {
     context
         .signatures()
         .open(request.getQuery(), responder, absent(MissingSite.Reason.DECLINED))
-        .ifPresent(
-            query ->
-                contribute(
-                    query,
-                    request.getQuery().getSignature(),
-                    new Waiter(responder, request.getRosterSummaryList())));
+        .ifPresent(query -> consider(query, request, responder));
+  }
+
+  private void consider(
+      Query query, ContributeRequest request, Responder<ContributeReply> responder) {
+    Appointments appointments = context.appointments();
+    Appointment appointment = request.getAppointment();
+    if (!appointments.agreesOnCells(query)) {
+      // One of the two rosters is behind, and will soon have caught up.
+      responder.putOff();
+    } else if (appointments.isAggregator(
+        responder.caller(), query, request.getQuery(), appointment)) {
+      contribute(
+          Precedence.assign(query, request.getPrecedence()),
+          request.getQuery().getSignature(),
+          new Waiter(responder, request.getRosterSummaryList()));
+    } else if (request.hasAppointment()
+        && !context.overlay().roster().knows(appointment.getRoot())) {
+      // A newcomer can lead a query before the news of its admission is here.
+      responder.putOff();
+    } else {
+      responder.reply(absent(MissingSite.Reason.DECLINED));
+    }
   }
 
   private void contribute(Query query, ByteString key, Waiter waiter) {
     context.keysAwaitingEcho().remove(query.getKey());
     Entry known = entries.get(key);
     if (known != null && known.contribution != null) {
-      reply(query, waiter, known.contribution);
+      reply(known.query, waiter, known.contribution);
     } else if (known != null) {
       await(key, known, waiter);
-    } else if (entries.size() >= MOST_QUERIES) {
+    } else if (!FairShare.hasRoom(MOST_QUERIES, size(), () -> underWayFor(query.getAskingSite()))) {
       waiter.responder().reply(absent(MissingSite.Reason.OVERLOADED));
     } else {
-      Entry entry = new Entry();
+      Entry entry = new Entry(query);
       entries.put(key, entry, Timetable.LONGEST_MILLIS);
       await(key, entry, waiter);
       context.admission().arrived(query);
@@ -88,8 +114,18 @@ public final class Contributor {
                   query,
                   contribution ->
                       computed(
-                          query, key, entry, context.attestations().signed(query, contribution)));
+                          query,
+                          key,
+                          entry,
+                          context
+                              .failures()
+                              .signed(query, context.attestations().signed(query, contribution))));
     }
+  }
+
+  private long underWayFor(String asker) {
+    return entries.count(
+        entry -> entry.contribution == null && entry.query.getAskingSite().equals(asker));
   }
 
   private void await(ByteString key, Entry entry, Waiter waiter) {
@@ -112,7 +148,8 @@ public final class Contributor {
     entry.waiters.forEach(waiter -> reply(query, waiter, contribution));
     entry.waiters.clear();
     entries.remove(key, entry);
-    if (contribution.hasRows()
+    // A second root asks again after a failure or a refusal, and must cost the site nothing more.
+    if ((!contribution.hasAbsent() || contribution.getAbsent() == MissingSite.Reason.DECLINED)
         && keptBytes + bytes <= MOST_KEPT_BYTES
         && entries.size() < MOST_QUERIES / 2) {
       entry.contribution = contribution;

@@ -68,6 +68,8 @@ final class CellCollection implements Turnout.Listener {
         ContributeRequest.newBuilder()
             .setQuery(order.getQuery())
             .addAllRosterSummary(order.getRosterSummaryList())
+            .setAppointment(order.getAppointment())
+            .setPrecedence(order.getPrecedence())
             .build();
     this.startedAt = job.context().loop().now();
     this.allowedMillis =
@@ -108,7 +110,9 @@ final class CellCollection implements Turnout.Listener {
     if (before < HEAVY_ROWS && rowsIn >= HEAVY_ROWS) {
       onHeavy.run();
     }
-    otherMembers.addAll(reply.getOtherMembersList());
+    reply.getOtherMembersList().stream()
+        .filter(job.context().overlay().roster()::knows)
+        .forEach(otherMembers::add);
     if (Analysis.isWanted(job.query().getPlan())) {
       efforts.add(Analysis.effort(0, site, takenMillis(), List.of(), List.of(rows.getBundle())));
     }
@@ -166,7 +170,7 @@ final class CellCollection implements Turnout.Listener {
     turnout
         .missing()
         .forEach((site, reason) -> seal.addMissingBuilder().setSite(site).setReason(reason));
-    seal.addAllEfforts(efforts);
+    seal.addAllEfforts(efforts).addAllFailures(turnout.failures());
     if (covered.size() == sitesMerged) {
       // Only a reason for being missing has changed.
       onSeal.accept(seal, bundles.getFirst());

@@ -48,6 +48,7 @@ final class Custody {
   private final Runnable onEnd;
   private final CellCollection collection;
   private final Reducer reducer;
+  private final SliceAccess access = new SliceAccess();
 
   /** The last is still to come. */
   private final List<Eventual<Bundle>> mergedByVersion = new ArrayList<>(List.of(new Eventual<>()));
@@ -57,13 +58,18 @@ final class Custody {
   private @Nullable CollectReply newest;
   private Cancellable unclaimed = Cancellable.NOTHING;
 
-  Custody(Context context, Query query, String root, CollectRequest request, Runnable onEnd) {
-    this.id = context.loop().random().nextLong();
+  Custody(
+      Context context, long id, Query query, String root, CollectRequest request, Runnable onEnd) {
+    this.id = id;
     this.root = root;
     this.job = new Job(context, query, root, this::report);
     this.onEnd = onEnd;
     this.collection = new CellCollection(job, request, this::turnedHeavy, this::sealed);
-    this.reducer = new Reducer(job, request.getAttempt());
+    this.reducer = new Reducer(job);
+  }
+
+  String asker() {
+    return job.query().getAskingSite();
   }
 
   void start() {
@@ -94,6 +100,7 @@ final class Custody {
 
   void reduce(ReduceRequest request, Responder<ReduceReply> responder) {
     Round round = request.getRound();
+    access.rootHasStarted(round);
     int partitions = round.getLayout().getPartitions();
     int partition = request.getPartition();
     SealId own =
@@ -121,6 +128,11 @@ final class Custody {
       responder.reply(SliceReply.getDefaultInstance());
       return;
     }
+    access.whenAllowed(request, responder, () -> serve(request, responder));
+  }
+
+  private void serve(SliceRequest request, Responder<SliceReply> responder) {
+    int partition = request.getPartition();
     Eventual<List<Bundle>> all =
         request.getStage() == 0
             ? slicesOf(new Slicing(request.getSeal().getVersion(), request.getLayout()))

@@ -46,7 +46,16 @@ final class Job implements Cancellable {
   <Q extends MessageLite, R extends MessageLite> Cancellable call(
       String site, Procedure<Q, R> procedure, Q request, ReplyListener<R> listener) {
     Cancellable call =
-        context.calls().call(site, root, procedure, request, Precedence.of(query), listener);
+        context
+            .calls()
+            .call(
+                site,
+                root,
+                query.getAskingSite(),
+                procedure,
+                request,
+                Precedence.of(query),
+                listener);
     scope.add(call);
     return call;
   }
@@ -61,15 +70,25 @@ final class Job implements Cancellable {
             computed -> {
               switch (computed) {
                 case Computed.Value<T>(T value) -> done.accept(value);
-                case Computed.QueryFault<T>(String message) -> failQuery(message);
+                case Computed.QueryFault<T>(String message) ->
+                    fault(CollectReply.newBuilder().setFailure(message).build());
                 case Computed.PeerFault<T>(String message) ->
                     fault(CollectReply.newBuilder().setResigned(message).build());
               }
             }));
   }
 
-  void failQuery(String message) {
-    fault(CollectReply.newBuilder().setFailure(message).build());
+  /** Learns the site's roster. {@code done} hears whether that worked, unless the job has ended. */
+  void learnFrom(String site, Consumer<Boolean> done) {
+    context
+        .rosterSync()
+        .learnFrom(
+            site,
+            learnt -> {
+              if (!scope.isCancelled()) {
+                done.accept(learnt);
+              }
+            });
   }
 
   void rowsCameFrom(String site) {

@@ -40,7 +40,7 @@ final class Reducer {
       int stage, int partition, Layout layout, List<Eventual<Bundle>> inputs) {}
 
   private final Job job;
-  private final long attempt;
+
   private final Plan plan;
   private final Map<Task, Eventual<ReduceReply>> replies = new HashMap<>();
   private final Map<Output, Eventual<List<Bundle>>> outputs = new HashMap<>();
@@ -54,9 +54,9 @@ final class Reducer {
   /** By round: this partition's own, and those of the partitions that it has had slices from. */
   private final SetMultimap<Integer, Effort> efforts = LinkedHashMultimap.create();
 
-  Reducer(Job job, long attempt) {
+  Reducer(Job job) {
     this.job = job;
-    this.attempt = attempt;
+
     this.plan = job.query().getPlan();
   }
 
@@ -222,7 +222,6 @@ final class Reducer {
   private SliceRequest sliceRequest(ReduceRequest request, int producer, int source) {
     Round round = request.getRound();
     return SliceRequest.newBuilder()
-        .setAttempt(attempt)
         .setSeal(holder(round, producer, source).getSeal())
         .setPartition(request.getPartition())
         .setStage(producer)

@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.custodian;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -11,9 +12,11 @@ import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.roster.Member;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
+import org.muster.protocol.dataflow.context.FailureReports;
 import org.muster.protocol.dataflow.rules.Procedures;
 import org.muster.protocol.dataflow.wire.ContributeReply;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
+import org.muster.protocol.dataflow.wire.FailureReport;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.ReplyListener;
 
@@ -45,6 +48,7 @@ final class Turnout implements Cancellable {
   /** Those whose call is open, or whose reply is final. */
   private final Set<String> asked = new HashSet<>();
 
+  private final List<FailureReport> failures = new ArrayList<>();
   private final Scope calls = new Scope();
   private final Scope laterCalls = new Scope();
 
@@ -73,6 +77,10 @@ final class Turnout implements Cancellable {
 
   Map<String, Reason> missing() {
     return Collections.unmodifiableMap(missing);
+  }
+
+  List<FailureReport> failures() {
+    return Collections.unmodifiableList(failures);
   }
 
   /** Those who are alive, and have not replied. */
@@ -115,10 +123,29 @@ final class Turnout implements Cancellable {
     @Override
     public void replied(ContributeReply reply) {
       job.context().stragglers().replied(site);
+      if (reply.getOtherMembersList().stream().allMatch(job.context().overlay().roster()::knows)) {
+        take(reply);
+        return;
+      }
+      // Invented members would lower every answer's coverage, so the site must prove them.
+      job.learnFrom(
+          site,
+          learnt -> {
+            if (learnt) {
+              take(reply);
+            } else {
+              asked.remove(site);
+              silent();
+            }
+          });
+    }
+
+    private void take(ContributeReply reply) {
       Contribution contribution = reply.getContribution();
-      if (contribution.hasFailure()) {
-        job.failQuery(contribution.getFailure());
-      } else if (contribution.hasRows() && listener.contributed(site, reply)) {
+      if (failures.size() < FailureReports.ENOUGH) {
+        job.context().failures().reportOf(job.query(), site, contribution).ifPresent(failures::add);
+      }
+      if (contribution.hasRows() && listener.contributed(site, reply)) {
         missing.remove(site);
         listener.changed(true);
       } else {
@@ -126,7 +153,7 @@ final class Turnout implements Cancellable {
         if (reason == Reason.RECOVERING) {
           asked.remove(site);
         }
-        listener.changed(missing.put(site, reason) != reason);
+        listener.changed(missing.put(site, reason) != reason || contribution.hasFailure());
       }
     }
 

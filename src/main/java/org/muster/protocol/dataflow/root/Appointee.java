@@ -2,12 +2,16 @@ package org.muster.protocol.dataflow.root;
 
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.context.Context;
+import org.muster.protocol.dataflow.context.FailureReports;
 import org.muster.protocol.dataflow.rules.Procedures;
+import org.muster.protocol.dataflow.rules.Sealed;
 import org.muster.protocol.dataflow.wire.CollectReply;
 import org.muster.protocol.dataflow.wire.CollectRequest;
 import org.muster.protocol.dataflow.wire.Promise;
@@ -43,6 +47,7 @@ final class Appointee implements ReplyListener<CollectReply>, Cancellable {
   private final Query query;
   private final String site;
   private final Supplier<CollectRequest.Builder> request;
+  private final FailureReports.Tally failures;
   private final Listener listener;
   private boolean live = true;
   private boolean dismissed;
@@ -58,7 +63,9 @@ final class Appointee implements ReplyListener<CollectReply>, Cancellable {
       Query query,
       String site,
       Supplier<CollectRequest.Builder> request,
+      FailureReports.Tally failures,
       Listener listener) {
+    this.failures = failures;
     this.context = context;
     this.query = query;
     this.site = site;
@@ -153,21 +160,10 @@ final class Appointee implements ReplyListener<CollectReply>, Cancellable {
   @Override
   public void replied(CollectReply reply) {
     switch (reply.getKindCase()) {
-      case SEAL -> {
-        if (!context.attestations().isSealedBy(site, query, reply.getSeal())) {
-          lose();
-          return;
-        }
-        live = !dismissed;
-        seal = reply.getSeal();
-        askForNextSeal();
-        listener.changed();
-      }
-      case FAILURE -> listener.failed(reply.getFailure());
-      case RESIGNED, KIND_NOT_SET -> {
-        resignedAt = context.loop().now();
-        lose();
-      }
+      case SEAL -> learnItsMembers(reply.getSeal());
+      case FAILURE ->
+          failures.add(site, reply.getFailure()).ifPresentOrElse(listener::failed, this::dismiss);
+      case RESIGNED, KIND_NOT_SET -> resign();
     }
   }
 
@@ -191,6 +187,58 @@ final class Appointee implements ReplyListener<CollectReply>, Cancellable {
     listener.changed();
   }
 
+  /**
+   * A seal may name members that this peer has not heard of, but its aggregator must prove them.
+   */
+  private void learnItsMembers(Seal offered) {
+    if (knowsAllOf(offered)) {
+      take(offered);
+      return;
+    }
+    Scope waiting = new Scope();
+    call = waiting;
+    context
+        .rosterSync()
+        .learnFrom(
+            site,
+            learnt -> {
+              if (waiting.isCancelled()) {
+                return;
+              }
+              if (learnt) {
+                take(offered);
+              } else {
+                resign();
+              }
+            });
+  }
+
+  private void take(Seal offered) {
+    if (!knowsAllOf(offered) || !context.attestations().isSealedBy(site, query, offered)) {
+      lose();
+      return;
+    }
+    Optional<String> failure = failures.add(offered);
+    if (failure.isPresent()) {
+      listener.failed(failure.get());
+      return;
+    }
+    live = !dismissed;
+    seal = offered;
+    askForNextSeal();
+    listener.changed();
+  }
+
+  private boolean knowsAllOf(Seal offered) {
+    return Stream.concat(Sealed.sitesOf(offered), offered.getOtherMembersList().stream())
+        .allMatch(context.overlay().roster()::knows);
+  }
+
+  private void resign() {
+    resignedAt = context.loop().now();
+    lose();
+  }
+
   private void lose() {
     live = false;
     listener.lost();
@@ -201,6 +249,16 @@ final class Appointee implements ReplyListener<CollectReply>, Cancellable {
     if (seal != null) {
       next.setKnown(seal.getId());
     }
-    call = context.calls().call(site, Procedures.COLLECT, next.build(), Precedence.of(query), this);
+    call =
+        context
+            .calls()
+            .call(
+                site,
+                null,
+                query.getAskingSite(),
+                Procedures.COLLECT,
+                next.build(),
+                Precedence.of(query),
+                this);
   }
 }

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.MissingSite.Reason;
@@ -12,6 +12,7 @@ import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.dataflow.context.Context;
 import org.muster.protocol.dataflow.context.Counters.Counter;
+import org.muster.protocol.dataflow.context.FailureReports;
 import org.muster.protocol.dataflow.rules.Sealed;
 import org.muster.protocol.dataflow.wire.CollectRequest;
 import org.muster.protocol.dataflow.wire.Promise;
@@ -40,7 +41,8 @@ final class CellSeat implements Cancellable {
   private final Context context;
   private final Query query;
   private final int cell;
-  private final Supplier<CollectRequest.Builder> request;
+  private final Function<String, CollectRequest.Builder> request;
+  private final FailureReports.Tally failures;
   private final Listener listener;
   private final Succession succession;
   private final List<Appointee> custodians = new ArrayList<>();
@@ -52,14 +54,18 @@ final class CellSeat implements Cancellable {
       Context context,
       Query query,
       int cell,
-      Supplier<CollectRequest.Builder> request,
+      Function<String, CollectRequest.Builder> request,
+      FailureReports.Tally failures,
       Listener listener) {
     this.context = context;
     this.query = query;
     this.cell = cell;
     this.request = request;
+    this.failures = failures;
     this.listener = listener;
-    this.succession = new Succession(context.overlay(), query.getCellBits(), query.getKey(), cell);
+    this.succession =
+        new Succession(
+            context.overlay(), query.getCellBits(), query.getKey(), cell, query.getAskingSite());
   }
 
   /** The root is its own cell's custodian. */
@@ -70,7 +76,7 @@ final class CellSeat implements Cancellable {
   /** Appoints a custodian unless there is a live one, or nobody is left to try. */
   void fill() {
     if (!isFilled()) {
-      succession.next(context.sparing()::isBehindOthers).ifPresent(this::appoint);
+      appointNext();
     }
     if (!isFilled()) {
       custodians.stream().filter(Appointee::mayBeAskedAgain).findFirst().ifPresent(Appointee::ask);
@@ -90,7 +96,7 @@ final class CellSeat implements Cancellable {
    */
   void addUnderstudy() {
     if (!context.backlogs().areManyBehind() && liveCustodians() == 1) {
-      succession.next(context.sparing()::isBehindOthers).ifPresent(this::appoint);
+      appointNext();
     }
   }
 
@@ -231,11 +237,20 @@ final class CellSeat implements Cancellable {
     }
   }
 
+  /** The asking site collects its own cell only if nobody else there can. */
+  private void appointNext() {
+    succession
+        .next(context.sparing()::isBehindOthers)
+        .or(succession::lastResort)
+        .ifPresent(this::appoint);
+  }
+
   private void appoint(String site) {
     if (!custodians.isEmpty()) {
       context.counters().add(Counter.CUSTODIAN_FAILOVERS, 1);
     }
-    Appointee custodian = new Appointee(context, query, site, request, new News());
+    Appointee custodian =
+        new Appointee(context, query, site, () -> request.apply(site), failures, new News());
     custodians.add(custodian);
     custodian.ask();
   }

@@ -1,24 +1,29 @@
 package org.muster.protocol.dataflow.root;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Outcome;
+import org.muster.core.query.Precedence;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.context.Context;
 import org.muster.protocol.dataflow.context.Counters.Counter;
+import org.muster.protocol.dataflow.context.FailureReports;
 import org.muster.protocol.dataflow.rules.Choice;
 import org.muster.protocol.dataflow.rules.Sealed;
 import org.muster.protocol.dataflow.rules.Timetable;
 import org.muster.protocol.dataflow.seams.Archive;
+import org.muster.protocol.dataflow.wire.Appointment;
 import org.muster.protocol.dataflow.wire.CollectRequest;
 import org.muster.protocol.dataflow.wire.Promise;
 import org.muster.protocol.dataflow.wire.RunRequest;
@@ -52,12 +57,15 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
   private final Archive archive;
   private final Query query;
   private final SignedQuery signed;
+  private final Appointment appointment;
+  private final FailureReports.Tally failures;
   private final Timetable timetable;
   private final Consumer<Outcome> done;
   private final long attempt;
   private final List<Long> rosterSummary;
   private final long startedAt;
   private final boolean mayResign;
+  private final Map<String, Appointment> appointments = new HashMap<>();
   private final Seats seats;
   private final Rounds rounds;
   private final Scope computing = new Scope();
@@ -71,6 +79,8 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     this.archive = archive;
     this.query = query;
     this.signed = request.getQuery();
+    this.appointment = request.getAppointment();
+    this.failures = context.failures().tally(query);
     this.timetable =
         Timetable.of(context.loop().now(), request.getRemainingMillis(), query.getCellBits());
     this.startedAt = context.loop().now();
@@ -91,7 +101,8 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
         context.loop().schedule(timetable.replyBy() - context.loop().now(), this::runOutOfTime));
     seats.open(
         IntStream.range(0, cells().count())
-            .mapToObj(cell -> new CellSeat(context, query, cell, this::collectRequest, this))
+            .mapToObj(
+                cell -> new CellSeat(context, query, cell, this::collectRequest, failures, this))
             .toList(),
         timetable.sealBy());
     review();
@@ -191,10 +202,14 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     changed();
   }
 
-  private CollectRequest.Builder collectRequest() {
+  private CollectRequest.Builder collectRequest(String custodian) {
     return CollectRequest.newBuilder()
         .setAttempt(attempt)
         .setQuery(signed)
+        .setAppointment(
+            appointments.computeIfAbsent(
+                custodian, site -> context.appointments().ofAggregator(signed, appointment, site)))
+        .setPrecedence(Precedence.of(query))
         .setSealWithinMillis(timetable.sealBy() - context.loop().now())
         .addAllRosterSummary(rosterSummary);
   }

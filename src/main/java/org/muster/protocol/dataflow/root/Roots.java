@@ -1,10 +1,12 @@
 package org.muster.protocol.dataflow.root;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import org.muster.core.query.Outcome;
+import org.muster.core.query.Precedence;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
 import org.muster.protocol.dataflow.context.Context;
@@ -13,6 +15,7 @@ import org.muster.protocol.dataflow.seams.Archive;
 import org.muster.protocol.dataflow.wire.ProgressRequest;
 import org.muster.protocol.dataflow.wire.Promise;
 import org.muster.protocol.dataflow.wire.RunRequest;
+import org.muster.protocol.overlay.FairShare;
 import org.muster.protocol.overlay.Responder;
 import org.muster.protocol.overlay.SoftTable;
 
@@ -32,7 +35,11 @@ public final class Roots {
 
   private final Context context;
   private final Archive archive;
-  private final Map<Long, Root> rootsByKey = new HashMap<>();
+
+  /**
+   * By key and asking site. Every member learns a query's key, and could use it for one of its own.
+   */
+  private final Table<Long, String, Root> rootsByKey = HashBasedTable.create();
 
   /** By signature. If a reply is lost, running the query again would often be too late. */
   private final SoftTable<ByteString, Outcome> outcomes;
@@ -55,15 +62,14 @@ public final class Roots {
   }
 
   public void promised(Promise promise, Responder<Empty> sender) {
-    Root root = rootsByKey.get(promise.getKey());
-    if (root != null) {
+    for (Root root : List.copyOf(rootsByKey.row(promise.getKey()).values())) {
       root.promised(sender.caller(), promise);
     }
     sender.reply(Empty.getDefaultInstance());
   }
 
   public void progress(ProgressRequest request, Responder<Progress> responder) {
-    Root root = rootsByKey.get(request.getKey());
+    Root root = rootsByKey.get(request.getKey(), responder.caller());
     if (root == null) {
       responder.putOff();
     } else {
@@ -73,22 +79,25 @@ public final class Roots {
 
   private void consider(Query query, RunRequest request, Responder<Outcome> responder) {
     Outcome known = outcomes.get(request.getQuery().getSignature());
-    if (!responder.caller().equals(query.getAskingSite())) {
+    String asker = query.getAskingSite();
+    if (!responder.caller().equals(asker)) {
       responder.reply(UNSOUND_QUERY);
     } else if (known != null && (request.getMayResign() || !known.getRefusal().getResigned())) {
       responder.reply(known);
-    } else if (rootsByKey.containsKey(query.getKey())) {
+    } else if (rootsByKey.contains(query.getKey(), asker)
+        || !context.appointments().agreesOnCells(query)) {
       responder.putOff();
     } else if (request.getMayResign()
         && context.admission().isItselfTooFarBehind(request.getRemainingMillis())) {
       responder.reply(Root.RESIGNATION);
-    } else if (rootsByKey.size() >= MOST_ROOTS
+    } else if (!FairShare.hasRoom(MOST_ROOTS, size(), () -> rootsByKey.column(asker).size())
         || (!request.getResumed()
             && !context.admission().admits(query, request.getRemainingMillis()))) {
       context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);
       responder.reply(OVERLOADED);
     } else {
-      start(query, request, responder);
+      long place = Precedence.at(context.loop().wallClock(), request.getRemainingMillis());
+      start(Precedence.assign(query, place), request, responder);
     }
   }
 
@@ -102,7 +111,7 @@ public final class Roots {
             query,
             request,
             outcome -> {
-              rootsByKey.remove(key);
+              rootsByKey.remove(key, query.getAskingSite());
               if (!outcome.getRefusal().getResigned()) {
                 context.admission().tellOfEnd(query, outcome.hasAnswer());
               }
@@ -111,10 +120,10 @@ public final class Roots {
               }
               responder.reply(outcome);
             });
-    rootsByKey.put(key, root);
+    rootsByKey.put(key, query.getAskingSite(), root);
     responder.onAbandoned(
         () -> {
-          rootsByKey.remove(key);
+          rootsByKey.remove(key, query.getAskingSite());
           root.cancel();
           context.admission().tellOfEnd(query, false);
         });

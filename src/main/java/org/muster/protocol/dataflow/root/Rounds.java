@@ -22,6 +22,7 @@ import org.muster.protocol.dataflow.rules.Sealed;
 import org.muster.protocol.dataflow.wire.ReduceReply;
 import org.muster.protocol.dataflow.wire.ReduceRequest;
 import org.muster.protocol.dataflow.wire.Round;
+import org.muster.protocol.overlay.Calls;
 
 /**
  * The rounds of one root. Each is exact over the seals that it names, so all are left running, the
@@ -182,8 +183,10 @@ final class Rounds implements Cancellable {
     }
     context.counters().add(Counter.ROUNDS, 1);
     context.counters().add(Counter.ROUND_PARTITIONS, lineup.layout.getPartitions());
-    for (int partition = 0; partition < lineup.layout.getPartitions(); partition++) {
+    int partitions = lineup.layout.getPartitions();
+    for (int partition = 0; partition < partitions; partition++) {
       Part reducer = lineup.parts.get(Deputies.reducerOf(round, partition));
+      boolean runsLastStage = partition == 0;
       calls.add(
           context
               .calls()
@@ -192,15 +195,23 @@ final class Rounds implements Cancellable {
                   Procedures.REDUCE,
                   request.setPartition(partition).build(),
                   Precedence.of(query),
-                  reply -> replied(lineup, reducer, reply)));
+                  reply -> replied(lineup, reducer, runsLastStage, reply)));
+    }
+    // A source gives a slice only to the reducer that the root has named to it.
+    for (Part source : lineup.needed().subList(partitions, lineup.needed().size())) {
+      ReduceRequest notice = request.setPartition(-1).build();
+      calls.add(
+          context
+              .calls()
+              .call(source.custodian(), Procedures.REDUCE, notice, Calls.URGENT, _ -> {}));
     }
     if (lineup.prompt) {
       holdups.watch(lineup, request);
     }
   }
 
-  private void replied(Lineup lineup, Part reducer, ReduceReply reply) {
-    if (reply.hasRows()) {
+  private void replied(Lineup lineup, Part reducer, boolean runsLastStage, ReduceReply reply) {
+    if (runsLastStage && reply.hasRows()) {
       lineup.result = reply;
       settle(lineup);
     } else {

@@ -11,6 +11,7 @@ import static org.muster.testing.simulation.model.ModelExchange.fromStage;
 import com.google.common.collect.ImmutableList;
 import java.util.List;
 import java.util.Locale;
+import org.muster.core.plan.Call;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
@@ -128,6 +129,14 @@ public enum Shape {
     }
     if (this == SKEWED_JOIN) {
       plan.getExchangesBuilder(0).setSpreadAgainst(1);
+    }
+    if (this == DIVISION_BY_ZERO) {
+      plan.getExchangesBuilder(0)
+          .getSourceBuilder()
+          .getProjectBuilder()
+          .addExpressionsBuilder()
+          .getCallBuilder()
+          .setOperator(Call.Operator.DIVIDE);
     }
     for (String name : List.of("checksum", "contributions")) {
       plan.addColumns(Column.newBuilder().setName(name).setTypeName("bigint"));

@@ -88,7 +88,13 @@ class RoundsTest {
             };
         home.add(
             new Dataflow(
-                overlay, notary, new ModelEngine(model, host.loop()), archive, () -> true));
+                overlay,
+                notary,
+                new ModelEngine(model, host.loop()),
+                archive,
+                (_, _, _, _, problems) -> problems.accept(List.of()),
+                (_, done) -> done.accept(true),
+                () -> true));
       } else {
         PlayedCustodian custodian = new PlayedCustodian(overlay, notary);
         overlay.calls().serve(Procedures.COLLECT, custodian::collect);

@@ -1,4 +1,4 @@
-package org.muster.site.verification;
+package org.muster.protocol.verification;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -10,7 +10,10 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
 import org.muster.core.attestation.Subject;
+import org.muster.core.plan.Column;
 import org.muster.core.query.Attestation;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Manifest;
@@ -22,7 +25,8 @@ import org.muster.core.schema.Timestamps;
  *
  * @param rows the bytes of that field, exactly as they stand in the text
  */
-public record SignedAnswer(String id, Subject subject, Manifest manifest, ByteString rows) {
+public record SignedAnswer(
+    String id, Subject subject, List<Column> columns, Manifest manifest, ByteString rows) {
   private static final ObjectMapper JSON =
       new ObjectMapper().enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
 
@@ -42,6 +46,9 @@ public record SignedAnswer(String id, Subject subject, Manifest manifest, ByteSt
           fields.set(name, parser.readValueAsTree());
         }
       }
+      if (parser.nextToken() != null) {
+        throw new IOException("more text follows it");
+      }
       Subject subject =
           new Subject(
               HexFormat.fromHexDigitsToLong(fields.required("query").asText()),
@@ -49,11 +56,42 @@ public record SignedAnswer(String id, Subject subject, Manifest manifest, ByteSt
               Timestamps.parse(fields.required("as_of").asText()),
               fields.required("sql").asText());
       return new SignedAnswer(
-          fields.required("id").asText(), subject, manifest(fields.required("manifest")), rows);
+          fields.required("id").asText(),
+          subject,
+          columns(fields.required("columns")),
+          manifest(fields.required("manifest")),
+          rows);
     } catch (IOException | IllegalArgumentException e) {
       String problem = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
       throw new IOException("That is not an answer in JSON: " + problem, e);
     }
+  }
+
+  /** The covered sites that a seal of this answer stands for. */
+  public List<CoveredSite> coveredBy(Attestation seal) {
+    return seal.getCoversList().stream()
+        .filter(place -> place >= 0 && place < manifest.getCoveredCount())
+        .map(manifest::getCovered)
+        .toList();
+  }
+
+  /** Every site that the manifest lists, as covered or as missing. */
+  public List<String> sites() {
+    return Stream.concat(
+            manifest.getCoveredList().stream().map(CoveredSite::getSite),
+            manifest.getMissingList().stream().map(MissingSite::getSite))
+        .toList();
+  }
+
+  private static List<Column> columns(JsonNode json) {
+    return json.valueStream()
+        .map(
+            column ->
+                Column.newBuilder()
+                    .setName(column.path("name").asText())
+                    .setTypeName(column.path("type").asText())
+                    .build())
+        .toList();
   }
 
   private static Manifest manifest(JsonNode json) {

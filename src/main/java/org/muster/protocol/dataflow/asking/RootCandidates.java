@@ -1,0 +1,39 @@
+package org.muster.protocol.dataflow.asking;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.muster.protocol.dataflow.context.Context;
+import org.muster.protocol.overlay.Cells;
+import org.muster.protocol.overlay.Succession;
+
+/**
+ * The peers at which a query is put, in turn: the key's owners in the asking peer's own cell, and
+ * then those of the other cells. In all but the smallest pacts, the asking peer is not among them.
+ */
+final class RootCandidates {
+  private final Context context;
+  private final List<Succession> byCell = new ArrayList<>();
+
+  RootCandidates(Context context, Cells cells, long key) {
+    this.context = context;
+    String self = context.overlay().self();
+    int home = cells.cellOf(self);
+    boolean mayLead = context.appointments().mayLeadOwnQueries();
+    for (int step = 0; step < cells.count(); step++) {
+      int cell = (home + step) % cells.count();
+      byCell.add(new Succession(context.overlay(), cells.bits(), key, cell, mayLead ? null : self));
+    }
+  }
+
+  /** Empty while all that have not had their turn are suspected. */
+  Optional<String> next() {
+    for (Succession succession : byCell) {
+      Optional<String> root = succession.next(context.sparing()::isBehindOthers);
+      if (root.isPresent()) {
+        return root;
+      }
+    }
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,14 @@
+package org.muster.protocol.overlay;
+
+import java.util.function.Consumer;
+
+/**
+ * Settles a difference between two rosters at once. A name that another member mentions proves
+ * nothing, but the stewards' signed records behind it do.
+ */
+public interface RosterSync {
+  /**
+   * Learns all that the site's roster holds. {@code done} hears false if the site failed to tell.
+   */
+  void learnFrom(String site, Consumer<Boolean> done);
+}

@@ -1,0 +1,123 @@
+package org.muster.protocol.verification;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.muster.core.attestation.Subject;
+import org.muster.core.plan.Column;
+import org.muster.core.query.CoveredSite;
+import org.muster.core.query.Manifest;
+import org.muster.core.query.PackedAnswer;
+import org.muster.core.query.Query;
+import org.muster.core.query.Snapshots;
+import org.muster.core.roster.Member;
+import org.muster.core.roster.Roster;
+import org.muster.protocol.answers.AnswerCodec;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.overlay.RosterSync;
+
+/**
+ * The asking peer's check of an answer, before it gives out the ID. Besides the {@link
+ * ManifestRules}, the answer must be to this very query, be signed by the root that was asked, name
+ * the roster, and meet the client's terms. The rows are not computed again.
+ */
+public final class AnswerInspector {
+  private final Overlay overlay;
+  private final RosterSync rosterSync;
+
+  public AnswerInspector(Overlay overlay, RosterSync rosterSync) {
+    this.overlay = overlay;
+    this.rosterSync = rosterSync;
+  }
+
+  /**
+   * Calls back on the loop, with one sentence for each problem. An honest root may know of a join,
+   * a departure or a new key before this peer does. So an answer is rejected only after this peer
+   * has learnt the root's roster and looked again.
+   *
+   * @param asked the roster as it was when the query was asked. Later members need not be named
+   */
+  public void check(
+      Query query, Roster asked, String root, PackedAnswer answer, Consumer<List<String>> done) {
+    Supplier<List<String>> inspection = () -> problems(query, asked, root, answer);
+    overlay
+        .loop()
+        .offload(
+            inspection,
+            problems -> {
+              if (problems.isEmpty()) {
+                done.accept(problems);
+              } else {
+                rosterSync.learnFrom(root, _ -> overlay.loop().offload(inspection, done));
+              }
+            });
+  }
+
+  private List<String> problems(Query query, Roster asked, String root, PackedAnswer packed) {
+    Optional<ByteString> text = AnswerCodec.tryOpen(packed);
+    if (text.isEmpty()) {
+      return List.of("Its hash is not its ID.");
+    }
+    SignedAnswer answer;
+    try {
+      answer = SignedAnswer.parse(text.get());
+    } catch (IOException malformed) {
+      return List.of(String.valueOf(malformed.getMessage()));
+    }
+    if (!answers(answer, query)) {
+      return List.of("It is the answer to another question.");
+    }
+    if (!answer.manifest().getRoot().getSite().equals(root)) {
+      return List.of("It is signed by a peer that was not asked.");
+    }
+    Roster roster = overlay.roster();
+    if (!answer.sites().stream().allMatch(roster::knows)) {
+      return List.of("It names a site that was never admitted.");
+    }
+    if (!meetsTerms(answer.manifest(), query)) {
+      return List.of("It does not meet the terms of the question.");
+    }
+    return ManifestRules.problems(
+        answer,
+        overlay::keyOf,
+        (claim, key, signature) -> claim.isSigned(overlay.notary(), key, signature),
+        query.getCellBits(),
+        asked.members().stream().map(Member::site).filter(site -> !roster.hasDeparted(site)));
+  }
+
+  /**
+   * The subject includes the query's random key, so an earlier answer to the same SQL will not do.
+   */
+  private static boolean answers(SignedAnswer answer, Query query) {
+    List<Column> columns =
+        query.getPlan().getColumnsList().stream()
+            .map(
+                column ->
+                    Column.newBuilder()
+                        .setName(asSent(column.getName()))
+                        .setTypeName(column.getTypeName())
+                        .build())
+            .toList();
+    Subject subject = Subject.of(query.toBuilder().setSql(asSent(query.getSql())).build());
+    return answer.subject().equals(subject) && answer.columns().equals(columns);
+  }
+
+  /** A client's text can hold half of a surrogate pair, which does not survive being sent. */
+  private static String asSent(String text) {
+    return ByteString.copyFromUtf8(text).toStringUtf8();
+  }
+
+  private static boolean meetsTerms(Manifest manifest, Query query) {
+    List<CoveredSite> covered = manifest.getCoveredList();
+    Set<String> names = covered.stream().map(CoveredSite::getSite).collect(Collectors.toSet());
+    double coverage = (double) covered.size() / (covered.size() + manifest.getMissingCount());
+    return coverage >= query.getTerms().getMinCoverage()
+        && names.containsAll(query.getTerms().getRequireSitesList())
+        && covered.stream().allMatch(snapshot -> Snapshots.isAcceptable(snapshot, query));
+  }
+}

@@ -1,0 +1,111 @@
+package org.muster.protocol.verification;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.muster.core.attestation.Claim;
+import org.muster.core.query.Attestation;
+import org.muster.core.query.CoveredSite;
+import org.muster.protocol.overlay.Cells;
+
+/**
+ * What holds for every honest answer, and can be checked from its text and the sites' keys alone.
+ */
+public final class ManifestRules {
+  /** Checks one signature. */
+  public interface SignatureCheck {
+    boolean isSigned(Claim claim, ByteString publicKey, ByteString signature);
+  }
+
+  private final SignedAnswer answer;
+  private final Function<String, ByteString> keys;
+  private final SignatureCheck signatures;
+  private final List<String> problems = new ArrayList<>();
+
+  private ManifestRules(
+      SignedAnswer answer, Function<String, ByteString> keys, SignatureCheck signatures) {
+    this.answer = answer;
+    this.keys = keys;
+    this.signatures = signatures;
+  }
+
+  /**
+   * Gives one sentence for each rule that the answer breaks.
+   *
+   * @param keys each site's key, from a source that the reader trusts; empty if it is not known
+   * @param cellBits how the pact was divided into cells. If that is not known, the fewest bits that
+   *     it may have been
+   * @param members sites that the manifest must name
+   */
+  public static List<String> problems(
+      SignedAnswer answer,
+      Function<String, ByteString> keys,
+      SignatureCheck signatures,
+      int cellBits,
+      Stream<String> members) {
+    ManifestRules rules = new ManifestRules(answer, keys, signatures);
+    rules.checkRoot();
+    rules.checkSeals(cellBits);
+    rules.checkNames(members);
+    return rules.problems;
+  }
+
+  private void checkRoot() {
+    Claim whole = Claim.ofAnswer(answer.subject(), answer.manifest(), answer.rows());
+    checkSignature(answer.manifest().getRoot(), whole, "the rows and the manifest");
+  }
+
+  private void checkSeals(int cellBits) {
+    Multiset<String> sealed = HashMultiset.create();
+    for (Attestation seal : answer.manifest().getSealsList()) {
+      List<CoveredSite> covered = answer.coveredBy(seal);
+      checkSignature(seal, Claim.ofSeal(answer.subject(), covered, seal.getEvidence()), "its seal");
+      covered.forEach(site -> sealed.add(site.getSite()));
+      covered.stream()
+          .map(CoveredSite::getSite)
+          .filter(site -> !Cells.areMates(site, seal.getSite(), cellBits))
+          .findFirst()
+          .ifPresent(
+              site ->
+                  problems.add(seal.getSite() + " sealed " + site + ", which is not in its cell."));
+    }
+    String previous = "";
+    for (CoveredSite site : answer.manifest().getCoveredList()) {
+      if (sealed.count(site.getSite()) != 1 || site.getSite().compareTo(previous) <= 0) {
+        problems.add(site.getSite() + " is not listed once, under exactly one seal.");
+      }
+      previous = site.getSite();
+    }
+  }
+
+  private void checkNames(Stream<String> members) {
+    Set<String> named = new HashSet<>();
+    for (String site : answer.sites()) {
+      if (!named.add(site)) {
+        problems.add("The manifest names " + site + " twice.");
+      }
+    }
+    List<String> omitted = members.filter(site -> !named.contains(site)).sorted().toList();
+    if (!omitted.isEmpty()) {
+      problems.add(
+          "The manifest leaves out %d of the members, such as %s."
+              .formatted(omitted.size(), omitted.getFirst()));
+    }
+  }
+
+  private void checkSignature(Attestation signer, Claim claim, String what) {
+    if (!signatures.isSigned(claim, signer.getPublicKey(), signer.getSignature())) {
+      problems.add("The signature of " + signer.getSite() + " on " + what + " is false.");
+    } else if (!signer.getPublicKey().equals(keys.apply(signer.getSite()))) {
+      problems.add(
+          "The key that signed %s is not known as %s's. If that site has changed its key or left, give keys saved earlier."
+              .formatted(what, signer.getSite()));
+    }
+  }
+}
