@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Consumer;
+import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Cargo;
@@ -112,6 +113,11 @@ public final class DuckDbEngine implements Engine {
   @Override
   public Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
     return queue(AHEAD_OF_ALL, _ -> Restoration.restore(cargoes), done);
+  }
+
+  @Override
+  public PlanVersion planVersion() {
+    return PlanVersion.CURRENT;
   }
 
   @Override

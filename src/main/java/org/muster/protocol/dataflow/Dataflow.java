@@ -57,7 +57,7 @@ public final class Dataflow {
         new Context(
             overlay,
             engine,
-            new QuerySignatures(overlay, notary),
+            new QuerySignatures(overlay, notary, engine.planVersion()),
             new Attestations(overlay, notary),
             new Appointments(overlay),
             new FailureReports(overlay),

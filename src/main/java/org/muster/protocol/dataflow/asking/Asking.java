@@ -87,7 +87,7 @@ public final class Asking implements Cancellable {
     this.startedAt = context.loop().now();
     this.deadline = context.loop().now() + rootsMillis(remainingMillis);
     this.giveUpAt = context.loop().now() + longestMillis(remainingMillis);
-    this.query =
+    Query unstamped =
         Query.newBuilder()
             .setKey(Keys.draw(context, cells))
             .setAskingSite(self)
@@ -99,6 +99,7 @@ public final class Asking implements Cancellable {
             .setAsOfMillis(question.asOfMillis())
             .setTerms(question.terms())
             .build();
+    this.query = context.engine().planVersion().stamp(unstamped);
     this.signed = context.signatures().sign(query);
     this.candidates = new RootCandidates(context, cells, query.getKey());
   }
@@ -215,7 +216,7 @@ public final class Asking implements Cancellable {
             } else if (outcome.getRefusal().getResigned()) {
               // If the next is cut off too then so is this peer, and that root's refusal will say
               // so.
-              oneHasResigned = true;
+              oneHasResigned |= !outcome.getRefusal().getOutdated();
               lose(root);
             } else {
               weigh(root, outcome);

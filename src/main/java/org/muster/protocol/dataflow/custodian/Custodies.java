@@ -22,6 +22,7 @@ public final class Custodies {
 
   private static final CollectReply RESIGNED =
       CollectReply.newBuilder().setResigned("This peer cannot take the query.").build();
+  private static final CollectReply OUTDATED = CollectReply.newBuilder().setOutdated(true).build();
 
   /**
    * Every aggregator knows the number, so only together with the caller does it name an attempt.
@@ -52,7 +53,7 @@ public final class Custodies {
     } else {
       context
           .signatures()
-          .open(request.getQuery(), responder, RESIGNED)
+          .open(request.getQuery(), responder, RESIGNED, OUTDATED)
           .ifPresent(query -> consider(query, request, responder));
     }
   }

@@ -51,6 +51,7 @@ final class Appointee implements ReplyListener<CollectReply>, Cancellable {
   private final Listener listener;
   private boolean live = true;
   private boolean dismissed;
+  private boolean outdated;
   private boolean wasSilent;
   private long doubtedAt = Long.MIN_VALUE;
   private long resignedAt = Long.MAX_VALUE;
@@ -79,6 +80,11 @@ final class Appointee implements ReplyListener<CollectReply>, Cancellable {
 
   boolean isLive() {
     return live;
+  }
+
+  /** Whether it has said that its version cannot compute the plan. */
+  boolean isOutdated() {
+    return outdated;
   }
 
   boolean wasSilent() {
@@ -163,6 +169,10 @@ final class Appointee implements ReplyListener<CollectReply>, Cancellable {
       case SEAL -> learnItsMembers(reply.getSeal());
       case FAILURE ->
           failures.add(site, reply.getFailure()).ifPresentOrElse(listener::failed, this::dismiss);
+      case OUTDATED -> {
+        outdated = true;
+        dismiss();
+      }
       case RESIGNED, KIND_NOT_SET -> resign();
     }
   }

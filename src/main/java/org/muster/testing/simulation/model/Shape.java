@@ -15,6 +15,11 @@ import org.muster.core.plan.Call;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
+import org.muster.core.plan.Expression;
+import org.muster.core.plan.Project;
+import org.muster.core.plan.Relation;
+import org.muster.core.plan.Type;
+
 import org.muster.core.plan.Stage;
 import org.muster.core.query.CoveredSite;
 
@@ -117,31 +122,45 @@ public enum Shape {
     return percent;
   }
 
-  /** The stages and exchanges, without relations, which only an engine would read. */
+  /** The stages and exchanges. The relations are the least that is well typed, and are not run. */
   public Plan plan() {
     Plan.Builder plan = Plan.newBuilder().addStages(Stage.getDefaultInstance());
     for (ModelExchange.Reader reader : readers) {
       plan.addStages(Stage.newBuilder().setSingle(reader.single()).addAllReads(reader.reads()));
     }
     for (ModelExchange flow : flows) {
-      plan.addExchanges(
-          Exchange.newBuilder().setStage(flow.stage()).setDistribution(flow.distribution()));
+      Exchange.Builder exchange =
+          plan.addExchangesBuilder().setStage(flow.stage()).setDistribution(flow.distribution());
+      exchange.addTypesBuilder();
+      exchange.getSourceBuilder().getValuesBuilder().addTypesBuilder();
     }
     if (this == SKEWED_JOIN) {
       plan.getExchangesBuilder(0).setSpreadAgainst(1);
     }
     if (this == DIVISION_BY_ZERO) {
-      plan.getExchangesBuilder(0)
-          .getSourceBuilder()
-          .getProjectBuilder()
-          .addExpressionsBuilder()
-          .getCallBuilder()
-          .setOperator(Call.Operator.DIVIDE);
+      plan.getStagesBuilder(0).addShared(division());
     }
     for (String name : List.of("checksum", "contributions")) {
       plan.addColumns(Column.newBuilder().setName(name).setTypeName("bigint"));
+      plan.getResultBuilder().getValuesBuilder().addTypesBuilder();
     }
     return plan.build();
+  }
+
+  /** Shows a root that a value at a single site could make the plan fail. */
+  private static Relation division() {
+    Type number = Type.newBuilder().setKind(Type.Kind.BIGINT).build();
+    Expression column = Expression.newBuilder().setType(number).setColumn(0).build();
+    Project.Builder project = Project.newBuilder();
+    project.getInputBuilder().getValuesBuilder().addTypes(number);
+    project
+        .addExpressionsBuilder()
+        .setType(number)
+        .getCallBuilder()
+        .setOperator(Call.Operator.DIVIDE)
+        .addArguments(column)
+        .addArguments(column);
+    return Relation.newBuilder().setProject(project).build();
   }
 
   /** The rows of an exact answer, worked out in one place with no dataflow. */
