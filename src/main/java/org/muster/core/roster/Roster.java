@@ -122,6 +122,13 @@ public final class Roster {
     return dossier(site).map(Dossier::generation).orElse(0L);
   }
 
+  /** Whether the site has been admitted more than once, and so may have had another key. */
+  public boolean wasReadmitted(String site) {
+    boolean isFounder =
+        charter().getFoundersList().stream().anyMatch(founder -> founder.getSite().equals(site));
+    return generationOf(site) > (isFounder ? 0 : 1);
+  }
+
   /** The sequence of the site's latest move; 0 if it has not moved. */
   public long moveSequenceOf(String site) {
     return dossier(site).map(Dossier::moveSequence).orElse(0L);

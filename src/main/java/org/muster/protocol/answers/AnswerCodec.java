@@ -21,7 +21,9 @@ import java.util.zip.InflaterInputStream;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
+import org.muster.core.query.Manifest;
 import org.muster.core.query.PackedAnswer;
+import org.muster.core.query.Query;
 
 /**
  * Names an answer by its content, and packs it so that only those who know the name can read it.
@@ -80,6 +82,11 @@ public final class AnswerCodec {
             .build();
       }
     }
+  }
+
+  /** An answer that has no salt yet. */
+  public static PackedAnswer draft(Query query, Manifest manifest, ByteString rows) {
+    return pack(AnswerJson.write(query, manifest, rows), 0, 0, _ -> true);
   }
 
   /** Empty unless the answer decrypts to a text whose hash is its ID. */

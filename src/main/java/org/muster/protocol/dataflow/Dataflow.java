@@ -78,6 +78,7 @@ public final class Dataflow {
     calls.serve(Procedures.CARRY, new Carrier(context)::carry);
     calls.serve(Procedures.PROMISE, roots::promised);
     calls.serve(Procedures.REDUCE, custodies::reduce);
+    calls.serve(Procedures.ROUND, custodies::roundBegan);
     calls.serve(Procedures.SLICE, custodies::slice);
     calls.serve(Procedures.PROGRESS, roots::progress);
     calls.serve(Procedures.BUSY, backlogs::heard);

@@ -105,7 +105,8 @@ public final class Recovery {
       done.accept(true);
       return;
     }
-    Incarnation next = Incarnation.newBuilder().setNumber(incarnation.getNumber() + 1).build();
+    Incarnation next =
+        incarnation.toBuilder().setNumber(incarnation.getNumber() + 1).clearRecovering().build();
     file.save(
         next::toByteString,
         saved -> {
@@ -143,18 +144,37 @@ public final class Recovery {
     checked = true;
     updateStanding();
     // A witness that returns later than this is heard when it is next told of a snapshot.
-    loop.schedule(Announcer.REPEAT_EVERY_MILLIS, inquiry::stop);
+    loop.schedule(Announcer.REPEAT_EVERY_MILLIS, this::endInquiry);
     List<Runnable> waiting = List.copyOf(afterCheck);
     afterCheck.clear();
     announcer.announce(true, () -> waiting.forEach(Runnable::run));
     announcer.start();
   }
 
+  private void endInquiry() {
+    inquiry.stop();
+    if (hasNewKey()) {
+      incarnation = incarnation.toBuilder().setCheckedKey(overlay.keyOf(overlay.self())).build();
+      file.save(incarnation::toByteString, _ -> {});
+    }
+  }
+
+  /**
+   * The roster forgets a replaced key, so the notes that it signed cannot be verified. They must
+   * still be believed, or a site that lost its key with its disk would not notice the loss. So the
+   * site takes its witnesses' word until one inquiry under the new key is over. A witness that lies
+   * then costs the operator one acceptance.
+   */
+  private boolean hasNewKey() {
+    return !incarnation.getCheckedKey().equals(overlay.keyOf(overlay.self()))
+        && overlay.roster().wasReadmitted(overlay.self());
+  }
+
   /** Holds what a witness remembers against the disk. */
   private void compare(Note note) {
     if (note.getRun() == run
         || note.getIncarnation() < incarnation.getNumber()
-        || !NoteSignatures.isOwn(overlay, note)) {
+        || !(NoteSignatures.isOwn(overlay, note) || hasNewKey())) {
       return;
     }
     Mark noted = new Mark(note.getSequence(), note.getChain());
@@ -209,7 +229,7 @@ public final class Recovery {
 
   /** Should the save fail, the witnesses' notes lead to the same state after a restart. */
   private void become(long number, boolean recovering) {
-    incarnation = Incarnation.newBuilder().setNumber(number).setRecovering(recovering).build();
+    incarnation = incarnation.toBuilder().setNumber(number).setRecovering(recovering).build();
     file.save(incarnation::toByteString, _ -> {});
     updateStanding();
   }

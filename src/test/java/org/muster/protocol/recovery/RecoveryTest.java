@@ -17,8 +17,11 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.identity.SigningKey;
+import org.muster.core.roster.Records;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SeededPact;
+import org.muster.core.roster.SiteDetails;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.recovery.OwnBatches.Mark;
 import org.muster.testing.simulation.model.ModelNotary;
@@ -241,6 +244,36 @@ class RecoveryTest {
   }
 
   @Test
+  void aSiteThatComesBackWithANewKeyAndAnEmptyDiskNoticesItsLoss() {
+    Site site = startPact();
+    site.ingest();
+    site.wipe();
+    replaceKeyOf(site);
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+    assertThat(site.accept()).isTrue();
+    assertThat(site.restart()).isEqualTo(INTACT);
+  }
+
+  @Test
+  void aWitnessCannotInventANote() {
+    Site site = startPact();
+    site.ingest();
+    site.witnesses().getFirst().inventNotes();
+    assertThat(site.restart()).isEqualTo(INTACT);
+  }
+
+  @Test
+  void aWitnessCannotInventANoteOnceANewKeyHasBeenChecked() {
+    Site site = startPact();
+    site.ingest();
+    replaceKeyOf(site);
+    assertThat(site.restart()).isEqualTo(INTACT);
+    world.runFor(Announcer.REPEAT_EVERY_MILLIS);
+    site.witnesses().getFirst().inventNotes();
+    assertThat(site.restart()).isEqualTo(INTACT);
+  }
+
+  @Test
   void theOnlyMemberNeedsNoWitness() {
     roster = SeededPact.of(1).roster();
     assertThat(startPact().ingest()).isZero();
@@ -278,6 +311,16 @@ class RecoveryTest {
     Site first = Objects.requireNonNull(sites.get(SeededPact.siteName(0)));
     assertThat(first.standing()).isEqualTo(INTACT);
     return first;
+  }
+
+  private void replaceKeyOf(Site site) {
+    SeededPact stewards = SeededPact.of(sites.size());
+    SigningKey key = stewards.key("a new key");
+    SiteDetails details =
+        SeededPact.plainDetails(0).toBuilder().setPublicKey(key.publicKey()).build();
+    roster =
+        roster.with(
+            List.of(stewards.approve(new Records(stewards.charter()).request(details, 1, key))));
   }
 
   private Site join() {
@@ -326,6 +369,19 @@ class RecoveryTest {
 
     boolean accept() {
       return world.await(5_000, recovery::accept);
+    }
+
+    /** Comes back as a witness that tells every site that it had once got much further. */
+    void inventNotes() {
+      host.crash();
+      host.restart();
+      overlay =
+          new Overlay(
+              name, host.loop(), host.transport(), () -> roster, ModelNotary.of(roster, name));
+      Note invented = NoteSignatures.sign(overlay, Note.newBuilder().setSequence(1L << 40).build());
+      NoteReply lie = NoteReply.newBuilder().setEarlier(invented).build();
+      overlay.calls().serve(Witness.NOTE, (_, responder) -> responder.reply(lie));
+      overlay.start();
     }
 
     List<Site> witnesses() {

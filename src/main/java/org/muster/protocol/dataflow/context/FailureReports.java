@@ -75,7 +75,7 @@ public final class FailureReports {
   }
 
   /** An analyst is always told on whose word a query failed. */
-  public static String attributed(String message, String site) {
+  private static String attributed(String message, String site) {
     return message + " (reported by " + site + ")";
   }
 

@@ -67,7 +67,11 @@ public final class Contributor {
   public void contribute(ContributeRequest request, Responder<ContributeReply> responder) {
     context
         .signatures()
-        .open(request.getQuery(), responder, absent(MissingSite.Reason.DECLINED), absent(MissingSite.Reason.OUTDATED))
+        .open(
+            request.getQuery(),
+            responder,
+            absent(MissingSite.Reason.DECLINED),
+            absent(MissingSite.Reason.OUTDATED))
         .ifPresent(query -> consider(query, request, responder));
   }
 

@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.custodian;
 
+import com.google.protobuf.Empty;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -65,6 +66,14 @@ public final class Custodies {
     } else {
       custody.reduce(request, responder);
     }
+  }
+
+  public void roundBegan(ReduceRequest request, Responder<Empty> responder) {
+    Custody custody = custodiesByAttempt.get(new Attempt(responder.caller(), request.getAttempt()));
+    if (custody != null) {
+      custody.roundBegan(request.getRound());
+    }
+    responder.reply(Empty.getDefaultInstance());
   }
 
   public void slice(SliceRequest request, Responder<SliceReply> responder) {

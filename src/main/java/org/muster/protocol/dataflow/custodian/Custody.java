@@ -98,9 +98,13 @@ final class Custody {
     }
   }
 
+  void roundBegan(Round round) {
+    access.rootHasStarted(round);
+  }
+
   void reduce(ReduceRequest request, Responder<ReduceReply> responder) {
     Round round = request.getRound();
-    access.rootHasStarted(round);
+    roundBegan(round);
     int partitions = round.getLayout().getPartitions();
     int partition = request.getPartition();
     SealId own =

@@ -138,6 +138,16 @@ final class CellSeat implements Cancellable {
                 !liveness.suspects(site) && !liveness.hasJustArrived(site, Seats.WIDENING_MILLIS));
   }
 
+  /** The asking site has reached the root, so a seal that calls it unreachable is out of date. */
+  boolean missesAsker() {
+    return sealed().stream()
+        .flatMap(held -> held.seal().getMissingList().stream())
+        .anyMatch(
+            missing ->
+                missing.getReason() == Reason.UNREACHABLE
+                    && missing.getSite().equals(query.getAskingSite()));
+  }
+
   boolean isLookedAtAgain() {
     return !isFilled() && secondLooks > 0;
   }

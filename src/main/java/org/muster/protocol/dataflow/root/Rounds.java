@@ -199,11 +199,11 @@ final class Rounds implements Cancellable {
     }
     // A source gives a slice only to the reducer that the root has named to it.
     for (Part source : lineup.needed().subList(partitions, lineup.needed().size())) {
-      ReduceRequest notice = request.setPartition(-1).build();
+      ReduceRequest notice = ReduceRequest.newBuilder().setAttempt(attempt).setRound(round).build();
       calls.add(
           context
               .calls()
-              .call(source.custodian(), Procedures.REDUCE, notice, Calls.URGENT, _ -> {}));
+              .call(source.custodian(), Procedures.ROUND, notice, Calls.URGENT, _ -> {}));
     }
     if (lineup.prompt) {
       holdups.watch(lineup, request);

@@ -62,11 +62,11 @@ final class Seats {
   }
 
   /**
-   * Whether the root's own cell is about to be sealed again. After the root was cut off, the other
-   * cells' seals can get here sooner than its own wider one.
+   * Whether the cell of the root or of the asking peer is about to be sealed again. After one of
+   * them was cut off, the other cells' seals can get here sooner than that wider one.
    */
   boolean awaitsWiderHomeSeal() {
-    if (!seats.get(home).wasSealedInACut()) {
+    if (!seats.get(home).wasSealedInACut() && count(CellSeat::missesAsker) == 0) {
       return false;
     }
     homeOutdatedAt = Math.min(homeOutdatedAt, loop.now());

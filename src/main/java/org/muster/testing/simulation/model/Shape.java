@@ -14,13 +14,12 @@ import java.util.Locale;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Exchange;
-import org.muster.core.plan.Plan;
 import org.muster.core.plan.Expression;
+import org.muster.core.plan.Plan;
 import org.muster.core.plan.Project;
 import org.muster.core.plan.Relation;
-import org.muster.core.plan.Type;
-
 import org.muster.core.plan.Stage;
+import org.muster.core.plan.Type;
 import org.muster.core.query.CoveredSite;
 
 /**

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.muster.core.query.MissingSite;
 import org.muster.core.runtime.Cancellable;
+import org.muster.testing.simulation.hostile.Misconduct;
 import org.muster.testing.simulation.world.Flakiness;
 import org.muster.testing.simulation.world.Network;
 import org.muster.testing.simulation.world.SimulatedDisk;
@@ -110,6 +111,11 @@ public final class Faults {
   public Cancellable keepOut(Site site, MissingSite.Reason reason) {
     site.model().setAbsence(reason);
     return troubling(reason.name(), List.of(site), () -> site.model().setAbsence(null));
+  }
+
+  /** Until the repair, clients do not use the site, and nothing is expected of it. */
+  public Cancellable compromise(Site site, Set<Misconduct> misconduct) {
+    return repairedBy(misconduct + " at " + site, site.compromise(misconduct)::cancel);
   }
 
   /** The site comes back with the disk of that backup. */

@@ -15,7 +15,7 @@ public final class FramePurposes implements Network.Observer {
   }
 
   private static final ImmutableSet<String> PROCEDURES_OF_A_QUERY =
-      ImmutableSet.of("run", "collect", "contribute", "reduce", "slice", "keep");
+      ImmutableSet.of("run", "collect", "contribute", "reduce", "round", "slice", "keep");
 
   private final Listener listener;
   private final Map<Long, String> proceduresByCall = new HashMap<>();

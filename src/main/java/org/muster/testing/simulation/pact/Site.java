@@ -5,13 +5,18 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.Directory;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.transport.Transport;
 import org.muster.protocol.ProtocolStack;
+import org.muster.testing.simulation.hostile.HostileMember;
+import org.muster.testing.simulation.hostile.Misconduct;
 import org.muster.testing.simulation.model.ModelEngine;
 import org.muster.testing.simulation.model.ModelNotary;
 import org.muster.testing.simulation.model.ModelSite;
@@ -23,7 +28,11 @@ public final class Site {
   private static final long READY_POLL_MILLIS = 100;
   private static final long NEVER = Long.MAX_VALUE;
 
-  private record Running(Directory directory, ModelEngine engine, ProtocolStack stack) {}
+  private record Running(
+      Directory directory,
+      ModelEngine engine,
+      ProtocolStack stack,
+      @Nullable HostileMember hostile) {}
 
   private final Pact pact;
   private final Host host;
@@ -32,6 +41,7 @@ public final class Site {
   private final SiteHealth health;
   private final SiteHealth running;
   private @Nullable Running process;
+  private Set<Misconduct> misconduct = Set.of();
   private Cancellable downtime;
   private long firstReadyAt = NEVER;
   private long diskHarmedAt = -1;
@@ -73,6 +83,11 @@ public final class Site {
 
   public boolean wasMemberSince(long time) {
     return firstReadyAt < time && !expelled;
+  }
+
+  /** Present while it is compromised. */
+  public Optional<HostileMember> hostile() {
+    return Optional.ofNullable(process().hostile());
   }
 
   public boolean isExpelled() {
@@ -127,9 +142,14 @@ public final class Site {
       var storage =
           new ProtocolStack.Storage(
               host.disk().folder("roster"), answersDisk(), host.disk().folder("recovery"), model);
-      var stack =
-          new ProtocolStack(host.loop(), host.transport(), directory, notary, engine, storage);
-      process = new Running(directory, engine, stack);
+      HostileMember hostile =
+          misconduct.isEmpty() ? null : new HostileMember(host.transport(), misconduct);
+      Transport transport = hostile == null ? host.transport() : hostile;
+      var stack = new ProtocolStack(host.loop(), transport, directory, notary, engine, storage);
+      process = new Running(directory, engine, stack, hostile);
+      if (hostile != null) {
+        hostile.takeOver(stack.overlay());
+      }
       stack.start(List.of());
     } catch (IOException e) {
       throw new UncheckedIOException(name() + " cannot start", e);
@@ -154,6 +174,16 @@ public final class Site {
     host.pause();
     return () -> {
       host.resume();
+      absence.cancel();
+    };
+  }
+
+  /** Restarts it as a hostile member. Cancelling the result restarts it as an honest one. */
+  Cancellable compromise(Set<Misconduct> kinds) {
+    Cancellable absence = beginAbsence();
+    restartWith(kinds);
+    return () -> {
+      restartWith(Set.of());
       absence.cancel();
     };
   }
@@ -190,6 +220,12 @@ public final class Site {
       own.introduced(pact.site(site).process().directory().introduction());
     }
     return own.get().find(site).isPresent();
+  }
+
+  private void restartWith(Set<Misconduct> kinds) {
+    stop(false);
+    misconduct = kinds;
+    start();
   }
 
   private void pollReadiness() {

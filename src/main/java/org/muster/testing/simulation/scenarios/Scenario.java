@@ -15,7 +15,8 @@ public enum Scenario {
   OVERLOAD(Overload::run),
   ATTACK(Attack::run),
   GROWTH(Growth::run),
-  GROUP_LOSSES(GroupLosses::run);
+  GROUP_LOSSES(GroupLosses::run),
+  HOSTILE_MEMBER(Compromise::run);
 
   /** A run broke a promise, or threw. The message ends with the command that replays it. */
   public static final class Failure extends AssertionError {
