@@ -1,11 +1,14 @@
 package org.muster.protocol.dataflow.asking;
 
+import org.muster.core.roster.Member;
 import org.muster.protocol.dataflow.context.Context;
 import org.muster.protocol.overlay.Cells;
 
 /**
  * Draws a query's key so that its root is the track's own owner, and fit for the role. A stand-in
- * would have to dial every cell, and find out for itself which of their owners are gone.
+ * would have to dial every cell, and find out for itself which of their owners are gone. If no
+ * owner is fit, a peer always uses the same track, so that one stand-in has to learn that only
+ * once.
  */
 final class Keys {
   private static final int MOST_DRAWS = 8;
@@ -17,16 +20,17 @@ final class Keys {
 
   static long draw(Context context, Cells cells) {
     int home = cells.cellOf(context.overlay().self());
-    for (int draws = 1; ; draws++) {
+    for (int draws = 0; draws < MOST_DRAWS; draws++) {
       long key = context.loop().random().nextLong();
-      if (draws == MOST_DRAWS
-          || cells
-              .owner(cells.trackOf(key), home, _ -> true)
-              .filter(owner -> isFit(context, owner.site()))
-              .isPresent()) {
+      if (cells
+          .owner(cells.trackOf(key), home, _ -> true)
+          .filter(owner -> isFit(context, owner.site()))
+          .isPresent()) {
         return key;
       }
     }
+    int ownTrack = cells.trackOf(Member.idOf(context.overlay().self()));
+    return (context.loop().random().nextLong() & -cells.tracks()) | ownTrack;
   }
 
   private static boolean isFit(Context context, String site) {

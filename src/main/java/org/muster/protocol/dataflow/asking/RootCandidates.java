@@ -26,10 +26,13 @@ final class RootCandidates {
     }
   }
 
-  /** Empty while all that have not had their turn are suspected. */
+  /** Empty while all that have not had their turn are suspected or mute. */
   Optional<String> next() {
     for (Succession succession : byCell) {
       Optional<String> root = succession.next(context.sparing()::isBehindOthers);
+      while (root.filter(context.stragglers()::isMute).isPresent()) {
+        root = succession.next(context.sparing()::isBehindOthers);
+      }
       if (root.isPresent()) {
         return root;
       }

@@ -42,7 +42,8 @@ public final class Procedures {
 
   /** Tells an aggregator that runs no partition who may fetch its slices. */
   public static final Procedure<ReduceRequest, Empty> ROUND =
-      new Procedure<>("round", ReduceRequest.parser(), Empty.parser(), Vigilance.PATIENT).inAHurry();
+      new Procedure<>("round", ReduceRequest.parser(), Empty.parser(), Vigilance.PATIENT)
+          .inAHurry();
 
   public static final Procedure<SliceRequest, SliceReply> SLICE =
       new Procedure<>("slice", SliceRequest.parser(), SliceReply.parser(), Vigilance.PATIENT)
