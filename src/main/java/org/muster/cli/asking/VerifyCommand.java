@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Collection;
+import org.muster.core.query.Terms;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -62,15 +64,32 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "A site's configuration. If it sealed a cell, check the signatures it kept.")
   private @Nullable Path configuration;
 
+  @Option(names = "--sql", description = "Fail unless it answers this question.")
+  private @Nullable String sql;
+
+  @Option(names = "--min-coverage", description = "Fail unless it covers this share of the members.")
+  private double minCoverage;
+
+  @Option(names = "--require", paramLabel = "SITE", split = ",", description = "Fail unless it covers these sites.")
+  private List<String> requiredSites = new ArrayList<>();
+
+  @Option(names = "--all-members", description = "Fail unless it names every site whose key is known, and not only the founders. For a new answer, or keys that were saved with it.")
+  private boolean allMembers;
+
   @Override
   public Integer call() throws IOException {
     ByteString text = ByteString.copyFromUtf8(text().stripTrailing());
     JsonNode roster = roster();
-    Verifier verifier = new Verifier(text, keys(roster));
-    List<String> problems =
-        new ArrayList<>(
-            verifier.problems(
-                roster.path("founders").valueStream().map(JsonNode::asText).toList()));
+    Map<String, ByteString> keys = keys(roster);
+    Verifier verifier = new Verifier(text, keys);
+    Collection<String> members =
+        allMembers
+            ? keys.keySet()
+            : roster.path("founders").valueStream().map(JsonNode::asText).toList();
+    List<String> problems = new ArrayList<>(verifier.problems(members, terms()));
+    if (sql != null && !sql.strip().equals(verifier.answer().subject().sql().strip())) {
+      problems.add("It answers another question: " + verifier.answer().subject().sql());
+    }
     if (id != null && !id.equals(verifier.answer().id())) {
       problems.add("This is answer " + verifier.answer().id() + ", not " + id + ".");
     }
@@ -101,6 +120,10 @@ public final class VerifyCommand implements Callable<Integer> {
       out.printf("%s holds the signatures of %d sites that it sealed.%n", site.site(), receipts);
     }
     return ExitCode.OK;
+  }
+
+  private Terms terms() {
+    return Terms.newBuilder().setMinCoverage(minCoverage).addAllRequireSites(requiredSites).build();
   }
 
   private String text() throws IOException {

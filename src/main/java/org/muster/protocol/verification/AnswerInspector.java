@@ -79,8 +79,9 @@ public final class AnswerInspector {
     if (!answer.sites().stream().allMatch(roster::knows)) {
       return List.of("It names a site that was never admitted.");
     }
-    if (!meetsTerms(answer.manifest(), query)) {
-      return List.of("It does not meet the terms of the question.");
+    List<String> unmet = ManifestRules.unmetTerms(answer, query.getTerms());
+    if (!unmet.isEmpty()) {
+      return unmet;
     }
     return ManifestRules.problems(
         answer,
@@ -110,14 +111,5 @@ public final class AnswerInspector {
   /** A client's text can hold half of a surrogate pair, which does not survive being sent. */
   private static String asSent(String text) {
     return ByteString.copyFromUtf8(text).toStringUtf8();
-  }
-
-  private static boolean meetsTerms(Manifest manifest, Query query) {
-    List<CoveredSite> covered = manifest.getCoveredList();
-    Set<String> names = covered.stream().map(CoveredSite::getSite).collect(Collectors.toSet());
-    double coverage = (double) covered.size() / (covered.size() + manifest.getMissingCount());
-    return coverage >= query.getTerms().getMinCoverage()
-        && names.containsAll(query.getTerms().getRequireSitesList())
-        && covered.stream().allMatch(snapshot -> Snapshots.isAcceptable(snapshot, query));
   }
 }

@@ -9,6 +9,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import org.muster.core.query.Query;
+import org.muster.core.query.Terms;
+import org.muster.core.query.Snapshots;
+
 import org.muster.core.attestation.Claim;
 import org.muster.core.query.Attestation;
 import org.muster.core.query.CoveredSite;
@@ -54,6 +59,25 @@ public final class ManifestRules {
     rules.checkSeals(cellBits);
     rules.checkNames(members);
     return rules.problems;
+  }
+
+  /** Gives one sentence for each term that the answer does not meet. */
+  public static List<String> unmetTerms(SignedAnswer answer, Terms terms) {
+    List<CoveredSite> covered = answer.manifest().getCoveredList();
+    int members = answer.sites().size();
+    List<String> unmet = new ArrayList<>();
+    if (members == 0 || (double) covered.size() / members < terms.getMinCoverage()) {
+      unmet.add("It covers only " + covered.size() + " of " + members + " members.");
+    }
+    Set<String> names = covered.stream().map(CoveredSite::getSite).collect(Collectors.toSet());
+    terms.getRequireSitesList().stream()
+        .filter(site -> !names.contains(site))
+        .forEach(site -> unmet.add("It does not cover " + site + ", which is required."));
+    Query asked = Query.newBuilder().setTerms(terms).setAsOfMillis(answer.subject().asOfMillis()).build();
+    covered.stream()
+        .filter(snapshot -> !Snapshots.isAcceptable(snapshot, asked))
+        .forEach(snapshot -> unmet.add("The snapshot of " + snapshot.getSite() + " is stale or malformed."));
+    return unmet;
   }
 
   private void checkRoot() {

@@ -15,6 +15,7 @@ import org.muster.core.query.Attestation;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.Receipt;
+import org.muster.core.query.Terms;
 import org.muster.protocol.answers.AnswerCodec;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.verification.ManifestRules;
@@ -46,9 +47,10 @@ public final class Verifier {
   /**
    * One sentence each. None, if the answer is sound.
    *
-   * @param founders members since the pact began, whom every manifest must name
+   * @param members sites that are known to have been members when the question was asked
+   * @param terms what the reader demands of it; an answer does not record what its asker did
    */
-  public List<String> problems(Collection<String> founders) {
+  public List<String> problems(Collection<String> members, Terms terms) {
     List<String> problems = new ArrayList<>();
     if (AnswerCodec.provenId(text).isEmpty()) {
       problems.add("The text has been changed: its hash is not its ID.");
@@ -59,7 +61,8 @@ public final class Verifier {
             site -> keys.getOrDefault(site, ByteString.EMPTY),
             Claim::isSigned,
             Cells.plausibleBits(answer.sites().size()).lowerEndpoint(),
-            founders.stream()));
+            members.stream()));
+    problems.addAll(ManifestRules.unmetTerms(answer, terms));
     return problems;
   }
 

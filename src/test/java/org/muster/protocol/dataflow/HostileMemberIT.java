@@ -197,10 +197,11 @@ class HostileMemberIT {
 
   /** Has the victim act as custodian, and gives its first seal in which the insider has replied. */
   private static Seal collect() {
+    SignedQuery query = insider.sign(query(harmless()));
     var request =
         CollectRequest.newBuilder()
             .setAttempt(ThreadLocalRandom.current().nextLong())
-            .setQuery(insider.sign(query(harmless())))
+            .setQuery(query).setAppointment(insider.appoint(query, victim.site()))
             .setSealWithinMillis(60_000);
     while (true) {
       Seal seal = insider.call(victim, Procedures.COLLECT, request.build()).getSeal();

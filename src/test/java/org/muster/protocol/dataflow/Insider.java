@@ -8,6 +8,10 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.Set;
+import org.muster.testing.simulation.hostile.HostileMember;
+import org.muster.protocol.dataflow.context.Appointments;
+import org.muster.protocol.dataflow.wire.Appointment;
 import org.muster.core.identity.Notary;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.plan.checks.PlanVersion;
@@ -40,6 +44,7 @@ final class Insider implements AutoCloseable {
   private final EventLoops loops = new EventLoops(1);
   private final NettyLoop loop = loops.newLoop();
   private final NettyTransport transport;
+  private final HostileMember hostile;
   private final Overlay overlay;
   private final Notary notary;
   private volatile Function<Query, Contribution> lie = _ -> Contribution.getDefaultInstance();
@@ -56,7 +61,8 @@ final class Insider implements AutoCloseable {
             Tls.create(),
             new Credentials(notary, directory),
             LinkSettings.listeningOn(SiteConfiguration.socket(site.links().listen())));
-    overlay = new Overlay(site.site(), loop, transport, directory, notary);
+    hostile = new HostileMember(transport, Set.of());
+    overlay = new Overlay(site.site(), loop, hostile, directory, notary);
     QuerySignatures signatures = new QuerySignatures(overlay, notary, PlanVersion.CURRENT);
     overlay
         .calls()
@@ -71,11 +77,24 @@ final class Insider implements AutoCloseable {
                         ContributeReply.getDefaultInstance())
                     .map(query -> ContributeReply.newBuilder().setContribution(lie.apply(query)))
                     .ifPresent(reply -> responder.reply(reply.build())));
-    loop.execute(overlay::start);
+    loop.execute(() -> {
+ hostile.takeOver(overlay);
+ overlay.start();
+});
   }
 
   String site() {
     return overlay.self();
+  }
+
+  HostileMember hostile() {
+    return hostile;
+  }
+
+  /** As the query's asker and root, which only the smallest pacts let one peer be. */
+  Appointment appoint(SignedQuery query, String aggregator) {
+    Appointments appointments = new Appointments(overlay);
+    return appointments.ofAggregator(query, appointments.ofRoot(query, site()), aggregator);
   }
 
   void contributeWith(Function<Query, Contribution> contribution) {
@@ -91,7 +110,7 @@ final class Insider implements AutoCloseable {
   }
 
   Contribution demand(PactSite victim, SignedQuery query) {
-    ContributeRequest request = ContributeRequest.newBuilder().setQuery(query).build();
+    ContributeRequest request = ContributeRequest.newBuilder().setQuery(query).setAppointment(appoint(query, site())).build();
     return call(victim, Procedures.CONTRIBUTE, request).getContribution();
   }
 

@@ -147,8 +147,98 @@ class DeliberateBugsTest {
             .under(Scenario.JOIN_KEY_SKEW));
   }
 
+  /** Each takes out one defence, which only a hostile member can show to be missing. */
+  static Stream<Bug> missingDefences() {
+    return Stream.of(
+            Bug.of(
+                "a relayed frame's origin is believed",
+                "hostile member",
+                "overlay/Router.java",
+                "!proofs.accepts(relay, relayed)",
+                "false"),
+            Bug.of(
+                "a witness's note is believed",
+                "hostile member",
+                "recovery/Recovery.java",
+                "NoteSignatures.isOwn(overlay, note)",
+                "true"),
+            Bug.of(
+                "the asking peer does not compare the answer with its question",
+                "complete manifest|exact over the manifest",
+                "verification/AnswerInspector.java",
+                "!answers(answer, query)",
+                "false"),
+            Bug.of(
+                "the asking peer does not check the terms",
+                "complete manifest|refused below coverage",
+                "verification/AnswerInspector.java",
+                "!unmet.isEmpty()",
+                "false"),
+            Bug.of(
+                "a manifest need not name the roster",
+                "complete manifest",
+                "verification/ManifestRules.java",
+                "rules.checkNames(members);",
+                ""),
+            Bug.of(
+                "a seal in an answer may cover any cell",
+                "complete manifest",
+                "verification/ManifestRules.java",
+                "!Cells.areMates(site, seal.getSite(), cellBits)",
+                "false"),
+            Bug.of(
+                "a root takes a seal for sites of any cell",
+                "hostile member|complete manifest|site-\\d+ threw",
+                "dataflow/context/Attestations.java",
+                "return keepsToItsCell(custodian, query, seal)",
+                "return true"),
+            Bug.of(
+                "a contribution's signature is not checked",
+                "complete manifest",
+                "dataflow/context/Attestations.java",
+                "!claim.isSigned(notary, overlay.keyOf(site), rows.getSignature())",
+                "false"),
+            Bug.of(
+                "a site gives its rows to anyone who shows a signed query",
+                "hostile member",
+                "dataflow/context/Appointments.java",
+                "|| isFirstOwner(site, query)",
+                "|| !site.equals(query.getAskingSite())"),
+            Bug.of(
+                "an asker may appoint itself",
+                "hostile member",
+                "dataflow/context/Appointments.java",
+                "members() < SMALLEST_ENFORCING_PACT",
+                "true"),
+            Bug.of(
+                "an aggregator gives any slice to any caller",
+                "hostile member",
+                "dataflow/custodian/Custody.java",
+                "access.whenAllowed(request, responder, () -> serve(request, responder));",
+                "serve(request, responder);"),
+            Bug.of(
+                "one site's word fails a query",
+                "exact over the manifest",
+                "dataflow/context/FailureReports.java",
+                "reporters.size() >= ENOUGH",
+                "true"),
+            Bug.of(
+                "one root's word ends a query",
+                "exact over the manifest|hostile member",
+                "dataflow/asking/Asking.java",
+                "if (believed)",
+                "if (true)"),
+            Bug.of(
+                "the asker chooses its place in the queues",
+                "hostile member",
+                "dataflow/root/Roots.java",
+                "Precedence.assign(query, place)",
+                "query"))
+        .map(bug -> bug.under(Scenario.HOSTILE_MEMBER));
+  }
+
   @ParameterizedTest
-  @MethodSource("bugs")
+  @MethodSource({"bugs", "missingDefences"})
   @SuppressWarnings("unchecked")
   void isCaught(Bug bug, @TempDir Path folder) throws Exception {
     try (Mutant mutant = Mutant.compile(bug.edits(), folder)) {

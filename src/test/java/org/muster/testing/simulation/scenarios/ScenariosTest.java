@@ -20,6 +20,13 @@ class ScenariosTest {
   }
 
   @Test
+  void aHostileMemberCostsNoAnswerAndGainsNothing() throws InterruptedException {
+    int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
+    Sweep sweep = Sweep.run(Scenario.HOSTILE_MEMBER, Setup.of(1), 40, threads, _ -> {});
+    assertThat(sweep.failures()).extracting(Throwable::getMessage).isEmpty();
+  }
+
+  @Test
   void aSeedRunTwiceGivesTheSameTraceAndAnotherSeedDoesNot() {
     List<Long> traces = new ArrayList<>();
     for (int seed = 1; seed <= 5; seed++) {
