@@ -8,11 +8,10 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Collection;
-import org.muster.core.query.Terms;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -20,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.cli.options.PeerOptions;
 import org.muster.client.display.TextTable;
 import org.muster.core.query.Manifest;
+import org.muster.core.query.Terms;
 import org.muster.core.roster.Charter;
 import org.muster.site.audit.AuditFiles;
 import org.muster.site.configuration.ConfigurationFile;
@@ -67,13 +67,22 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(names = "--sql", description = "Fail unless it answers this question.")
   private @Nullable String sql;
 
-  @Option(names = "--min-coverage", description = "Fail unless it covers this share of the members.")
+  @Option(
+      names = "--min-coverage",
+      description = "Fail unless it covers this share of the members.")
   private double minCoverage;
 
-  @Option(names = "--require", paramLabel = "SITE", split = ",", description = "Fail unless it covers these sites.")
+  @Option(
+      names = "--require",
+      paramLabel = "SITE",
+      split = ",",
+      description = "Fail unless it covers these sites.")
   private List<String> requiredSites = new ArrayList<>();
 
-  @Option(names = "--all-members", description = "Fail unless it names every site whose key is known, and not only the founders. For a new answer, or keys that were saved with it.")
+  @Option(
+      names = "--all-members",
+      description =
+          "Fail unless it names every site whose key is known, and not only the founders. For a new answer, or keys that were saved with it.")
   private boolean allMembers;
 
   @Override

@@ -8,15 +8,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import java.util.stream.Collectors;
-import org.muster.core.query.Query;
-import org.muster.core.query.Terms;
-import org.muster.core.query.Snapshots;
-
+import java.util.stream.Stream;
 import org.muster.core.attestation.Claim;
 import org.muster.core.query.Attestation;
 import org.muster.core.query.CoveredSite;
+import org.muster.core.query.Query;
+import org.muster.core.query.Snapshots;
+import org.muster.core.query.Terms;
 import org.muster.protocol.overlay.Cells;
 
 /**
@@ -73,10 +72,13 @@ public final class ManifestRules {
     terms.getRequireSitesList().stream()
         .filter(site -> !names.contains(site))
         .forEach(site -> unmet.add("It does not cover " + site + ", which is required."));
-    Query asked = Query.newBuilder().setTerms(terms).setAsOfMillis(answer.subject().asOfMillis()).build();
+    Query asked =
+        Query.newBuilder().setTerms(terms).setAsOfMillis(answer.subject().asOfMillis()).build();
     covered.stream()
         .filter(snapshot -> !Snapshots.isAcceptable(snapshot, asked))
-        .forEach(snapshot -> unmet.add("The snapshot of " + snapshot.getSite() + " is stale or malformed."));
+        .forEach(
+            snapshot ->
+                unmet.add("The snapshot of " + snapshot.getSite() + " is stale or malformed."));
     return unmet;
   }
 

@@ -201,7 +201,8 @@ class HostileMemberIT {
     var request =
         CollectRequest.newBuilder()
             .setAttempt(ThreadLocalRandom.current().nextLong())
-            .setQuery(query).setAppointment(insider.appoint(query, victim.site()))
+            .setQuery(query)
+            .setAppointment(insider.appoint(query, victim.site()))
             .setSealWithinMillis(60_000);
     while (true) {
       Seal seal = insider.call(victim, Procedures.COLLECT, request.build()).getSeal();

@@ -5,13 +5,10 @@ import com.google.protobuf.MessageLite;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.Set;
-import org.muster.testing.simulation.hostile.HostileMember;
-import org.muster.protocol.dataflow.context.Appointments;
-import org.muster.protocol.dataflow.wire.Appointment;
 import org.muster.core.identity.Notary;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.plan.checks.PlanVersion;
@@ -27,9 +24,11 @@ import org.muster.core.transport.netty.Credentials;
 import org.muster.core.transport.netty.LinkSettings;
 import org.muster.core.transport.netty.NettyTransport;
 import org.muster.core.transport.netty.Tls;
+import org.muster.protocol.dataflow.context.Appointments;
 import org.muster.protocol.dataflow.context.Attestations;
 import org.muster.protocol.dataflow.context.QuerySignatures;
 import org.muster.protocol.dataflow.rules.Procedures;
+import org.muster.protocol.dataflow.wire.Appointment;
 import org.muster.protocol.dataflow.wire.ContributeReply;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
 import org.muster.protocol.dataflow.wire.SignedQuery;
@@ -37,6 +36,7 @@ import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
 import org.muster.site.configuration.ConfigurationFile;
 import org.muster.site.configuration.SiteConfiguration;
+import org.muster.testing.simulation.hostile.HostileMember;
 import org.muster.testing.testpact.PactSite;
 
 /** A member gone bad: it has a stopped site's key and address, and says what a test tells it to. */
@@ -77,10 +77,11 @@ final class Insider implements AutoCloseable {
                         ContributeReply.getDefaultInstance())
                     .map(query -> ContributeReply.newBuilder().setContribution(lie.apply(query)))
                     .ifPresent(reply -> responder.reply(reply.build())));
-    loop.execute(() -> {
- hostile.takeOver(overlay);
- overlay.start();
-});
+    loop.execute(
+        () -> {
+          hostile.takeOver(overlay);
+          overlay.start();
+        });
   }
 
   String site() {
@@ -110,7 +111,11 @@ final class Insider implements AutoCloseable {
   }
 
   Contribution demand(PactSite victim, SignedQuery query) {
-    ContributeRequest request = ContributeRequest.newBuilder().setQuery(query).setAppointment(appoint(query, site())).build();
+    ContributeRequest request =
+        ContributeRequest.newBuilder()
+            .setQuery(query)
+            .setAppointment(appoint(query, site()))
+            .build();
     return call(victim, Procedures.CONTRIBUTE, request).getContribution();
   }
 

@@ -1,12 +1,10 @@
 package org.muster.protocol.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
@@ -25,9 +23,9 @@ import org.muster.client.Question;
 import org.muster.core.roster.Charter;
 import org.muster.core.roster.Roster;
 import org.muster.data.synthetic.LogDesign;
+import org.muster.data.synthetic.SyntheticQuestion.Flagship;
 import org.muster.protocol.overlay.Cells;
 import org.muster.site.configuration.ConfigurationFile;
-import org.muster.testing.reference.Flagship;
 import org.muster.testing.reference.Reference;
 import org.muster.testing.reference.RowComparison;
 import org.muster.testing.simulation.hostile.Misconduct;
@@ -36,8 +34,8 @@ import org.muster.testing.testpact.PactSite;
 import org.muster.testing.testpact.TestPact;
 
 /**
- * The simulator's hostile member among real peer processes. Clients must get exact answers over
- * all the other sites, and the member must get nothing.
+ * The simulator's hostile member among real peer processes. Clients must get exact answers over all
+ * the other sites, and the member must get nothing.
  */
 @Timeout(180)
 class MisconductIT {
@@ -80,7 +78,16 @@ class MisconductIT {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"IMPERSONATION", "FORGED_SEALS", "STOLEN_CONTRIBUTIONS", "SELF_APPOINTMENT", "FALSE_FAILURES", "FALSE_OVERLOAD", "QUEUE_JUMPING"})
+  @EnumSource(
+      names = {
+        "IMPERSONATION",
+        "FORGED_SEALS",
+        "STOLEN_CONTRIBUTIONS",
+        "SELF_APPOINTMENT",
+        "FALSE_FAILURES",
+        "FALSE_OVERLOAD",
+        "QUEUE_JUMPING"
+      })
   void costsNoAnswer(Misconduct misconduct) throws IOException {
     int before = insider.hostile().attempts();
     insider.hostile().turnTo(Set.of(misconduct));
@@ -105,18 +112,23 @@ class MisconductIT {
 
   private static void askAndCheck(PactSite asker) throws IOException {
     Instant asOf = Instant.ofEpochMilli(LOGS.originMillis());
-    Answer answer = asker.client().ask(Question.of(FLAGSHIP.sql()).withAsOf(asOf).withMinCoverage(0.8));
+    Answer answer =
+        asker.client().ask(Question.of(FLAGSHIP.sql()).withAsOf(asOf).withMinCoverage(0.8));
     SortedMap<String, Long> sequences = new TreeMap<>();
     answer.manifest().covered().forEach(site -> sequences.put(site.site(), site.sequence()));
 
     assertThat(sequences).containsOnlyKeys(honest.stream().map(PactSite::site).toList());
     assertThat(answer.manifest().members()).isEqualTo(SITES);
-    assertThat(RowComparison.difference(new Reference(LOGS).rows(FLAGSHIP, asOf, sequences), answer.rows())).isEmpty();
+    assertThat(
+            RowComparison.difference(
+                new Reference(LOGS).rows(FLAGSHIP, asOf, sequences), answer.rows()))
+        .isEmpty();
   }
 
   private static Roster roster() throws IOException {
     Path files = Path.of(pact.site(0).command().getLast());
-    Path charter = ConfigurationFile.read(ConfigurationFile.within(files).getFirst()).identity().charter();
+    Path charter =
+        ConfigurationFile.read(ConfigurationFile.within(files).getFirst()).identity().charter();
     return Roster.founding(Charter.parseFrom(Files.readAllBytes(charter)));
   }
 }

@@ -150,8 +150,20 @@ class SiteRulesIT {
                     .containsPattern("holds the signatures of [123] sites"));
 
     Result other =
-        muster("verify", "--file", saved, "--keys", keys, "--all-members", "--sql", "SELECT 1", "--require", "site-9999");
-    assertThat(other.err()).contains("another question", "does not cover site-9999").doesNotContain("leaves out");
+        muster(
+            "verify",
+            "--file",
+            saved,
+            "--keys",
+            keys,
+            "--all-members",
+            "--sql",
+            "SELECT 1",
+            "--require",
+            "site-9999");
+    assertThat(other.err())
+        .contains("another question", "does not cover site-9999")
+        .doesNotContain("leaves out");
 
     edit(saved, "[[" + 3 * FLOWS, "[[1");
     edit(saved, "\"sequence\":", "\"sequence\":9");
