@@ -73,8 +73,8 @@ public final class VerifyCommand implements Callable<Integer> {
   private double minCoverage;
 
   @Option(
-      names = "--require",
-      paramLabel = "SITE",
+      names = "--require-sites",
+      paramLabel = "<site>",
       split = ",",
       description = "Fail unless it covers these sites.")
   private List<String> requiredSites = new ArrayList<>();

@@ -159,7 +159,7 @@ class SiteRulesIT {
             "--all-members",
             "--sql",
             "SELECT 1",
-            "--require",
+            "--require-sites",
             "site-9999");
     assertThat(other.err())
         .contains("another question", "does not cover site-9999")

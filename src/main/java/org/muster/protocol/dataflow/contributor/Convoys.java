@@ -194,13 +194,14 @@ public final class Convoys {
 
   /**
    * Custodians are on fast links, and have links to one another since they share this cell. The
-   * choice is random so that one that fails is not tried for ever.
+   * choice is random so that one that fails is not tried for ever. A peer that asked one of the queries must not see its rows.
    */
   private Optional<String> carrierFor(List<Load> loads) {
     List<String> custodians =
         loads.stream()
             .map(load -> load.custodian.caller())
             .filter(context.overlay().liveness()::isLinkedDirectly)
+            .filter(site -> loads.stream().noneMatch(load -> load.query.getAskingSite().equals(site)))
             .toList();
     return custodians.isEmpty()
         ? Optional.empty()

@@ -16,6 +16,7 @@ import org.muster.testing.simulation.scenarios.Mutant.Edit;
  */
 class DeliberateBugsTest {
   private static final int MOST_SEEDS = 1_000;
+  private static final String INSPECTOR = "verification/AnswerInspector.java";
 
   /**
    * @param caughtBy a pattern for the name of the checker that fails first
@@ -48,7 +49,7 @@ class DeliberateBugsTest {
                 "dataflow/root/Seats.java",
                 "step < seats.size()",
                 "step <= seats.size()")
-            .and("dataflow/rules/Choice.java", "covered.containsKey(site.getSite())))", "false))"),
+            .and("dataflow/rules/Choice.java", "covered.containsKey(site.getSite())))", "false))").and("verification/ManifestRules.java", "rules.checkSeals(cellBits);", ""),
         Bug.of(
             "a custodian merges contributions twice",
             "counted once",
@@ -100,7 +101,7 @@ class DeliberateBugsTest {
             "refused below coverage",
             "dataflow/rules/Choice.java",
             "new ArrayList<>(terms.getRequireSitesList())",
-            "new ArrayList<>()"),
+            "new ArrayList<>()").and(INSPECTOR, "!unmet.isEmpty()", "false"),
         Bug.of(
             "the ID is given after the first copy",
             "same answer forever",
@@ -165,13 +166,13 @@ class DeliberateBugsTest {
             Bug.of(
                 "the asking peer does not compare the answer with its question",
                 "complete manifest|exact over the manifest",
-                "verification/AnswerInspector.java",
+                INSPECTOR,
                 "!answers(answer, query)",
                 "false"),
             Bug.of(
                 "the asking peer does not check the terms",
                 "complete manifest|refused below coverage",
-                "verification/AnswerInspector.java",
+                INSPECTOR,
                 "!unmet.isEmpty()",
                 "false"),
             Bug.of(
