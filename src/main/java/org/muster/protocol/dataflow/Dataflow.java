@@ -40,6 +40,7 @@ import org.muster.protocol.overlay.RosterSync;
 public final class Dataflow {
   private final Context context;
   private final AnswerCheck answerCheck;
+  private final Archive archive;
   private final Roots roots;
   private final Custodies custodies;
   private final Contributor contributor;
@@ -68,6 +69,7 @@ public final class Dataflow {
             new Counters(),
             new HashSet<>());
     this.answerCheck = answerCheck;
+    this.archive = archive;
     this.roots = new Roots(context, archive);
     this.custodies = new Custodies(context, knowsItsCell);
     this.contributor = new Contributor(context);
@@ -106,7 +108,7 @@ public final class Dataflow {
 
   /** Gives an outcome within half a second of the remaining time, unless it is cancelled. */
   public Asking ask(PlannedQuestion question, long remainingMillis, Consumer<Outcome> done) {
-    Asking asking = new Asking(context, answerCheck, question, remainingMillis, done);
+    Asking asking = new Asking(context, answerCheck, archive, question, remainingMillis, done);
     asking.start();
     return asking;
   }

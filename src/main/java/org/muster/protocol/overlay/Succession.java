@@ -23,6 +23,10 @@ public final class Succession {
   private final @Nullable String passedOver;
   private int retries;
 
+  public Succession(Overlay overlay, int bits, long key, int cell) {
+    this(overlay, bits, key, cell, null);
+  }
+
   /**
    * @param passedOver a site that gets the role only if it is {@link #appoint appointed} by name
    */

@@ -106,7 +106,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [site, ready, members, links, clock_ahead_ms, disk_free_bytes, problems]
+                required: [site, ready, members, links, clock_ahead_ms, disk_free_bytes, answers, problems]
                 properties:
                   site: {type: string}
                   ready: {type: boolean}
@@ -115,6 +115,16 @@ paths:
                   clock_ahead_ms: {type: integer}
                   disk_free_bytes: {type: integer}
                   newest_record_age_ms: {type: integer}
+                  answers:
+                    type: object
+                    description: The copies of answers on this disk, and this site's daily quota.
+                    required: [copies, bytes, room_bytes, quota_used_bytes, quota_bytes]
+                    properties:
+                      copies: {type: integer}
+                      bytes: {type: integer}
+                      room_bytes: {type: integer}
+                      quota_used_bytes: {type: integer}
+                      quota_bytes: {type: integer}
                   problems:
                     type: array
                     items:
@@ -420,6 +430,14 @@ components:
         properties:
           site: {type: string}
           reason: {enum: [unreachable, late, declined, stale, recovering, overloaded, failed, outdated]}
+          rule:
+            description: For a site that has declined. The amounts below are in this rule's unit, to two digits.
+            enum: [disclosed_rows, disclosed_bytes, statistics_bytes, transit_bytes, work_millis, audit_bytes,
+                   questions, columns, replay, malformed]
+          needed: {type: integer, description: What the question would have taken.}
+          left: {type: integer, description: What is left of the asking site's budget for the hour.}
+          per_query: {type: integer, description: "The most that one question may take, if this one needs more."}
+          retry_after_seconds: {type: integer, description: When enough of the budget will have come back.}
     Error:
       type: object
       required: [error]

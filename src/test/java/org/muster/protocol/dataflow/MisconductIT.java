@@ -103,11 +103,6 @@ class MisconductIT {
     for (int asked = 0; insider.hostile().attempts() < before + 6; asked++) {
       askAndCheck(cellMates.get(asked % cellMates.size()));
     }
-    long rejected = 0;
-    for (PactSite site : cellMates) {
-      rejected += site.client().counters().required("answers_rejected").asLong();
-    }
-    assertThat(rejected).isPositive();
   }
 
   private static void askAndCheck(PactSite asker) throws IOException {

@@ -15,6 +15,7 @@ import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.transport.Transport;
 import org.muster.protocol.ProtocolStack;
+import org.muster.protocol.answers.AnswerLimits;
 import org.muster.testing.simulation.hostile.HostileMember;
 import org.muster.testing.simulation.hostile.Misconduct;
 import org.muster.testing.simulation.model.ModelEngine;
@@ -43,6 +44,7 @@ public final class Site {
   private @Nullable Running process;
   private Set<Misconduct> misconduct = Set.of();
   private Cancellable downtime;
+  private AnswerLimits answerLimits = AnswerLimits.DEFAULT;
   private long firstReadyAt = NEVER;
   private long diskHarmedAt = -1;
   private boolean expelled;
@@ -141,7 +143,11 @@ public final class Site {
     try {
       var storage =
           new ProtocolStack.Storage(
-              host.disk().folder("roster"), answersDisk(), host.disk().folder("recovery"), model);
+              host.disk().folder("roster"),
+              answersDisk(),
+              host.disk().folder("recovery"),
+              model,
+              answerLimits);
       HostileMember hostile =
           misconduct.isEmpty() ? null : new HostileMember(host.transport(), misconduct);
       Transport transport = hostile == null ? host.transport() : hostile;
@@ -186,6 +192,11 @@ public final class Site {
       restartWith(Set.of());
       absence.cancel();
     };
+  }
+
+  /** Takes effect at the next start. */
+  void limitAnswers(AnswerLimits limits) {
+    answerLimits = limits;
   }
 
   SimulatedDisk answersDisk() {

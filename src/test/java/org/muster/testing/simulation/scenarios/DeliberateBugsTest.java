@@ -49,7 +49,8 @@ class DeliberateBugsTest {
                 "dataflow/root/Seats.java",
                 "step < seats.size()",
                 "step <= seats.size()")
-            .and("dataflow/rules/Choice.java", "covered.containsKey(site.getSite())))", "false))").and("verification/ManifestRules.java", "rules.checkSeals(cellBits);", ""),
+            .and("dataflow/rules/Choice.java", "covered.containsKey(site.getSite())))", "false))")
+            .and("verification/ManifestRules.java", "rules.checkSeals(cellBits);", ""),
         Bug.of(
             "a custodian merges contributions twice",
             "counted once",
@@ -97,17 +98,19 @@ class DeliberateBugsTest {
             "if (!covered.containsKey(member.site()))",
             "if (false)"),
         Bug.of(
-            "required sites are ignored",
-            "refused below coverage",
-            "dataflow/rules/Choice.java",
-            "new ArrayList<>(terms.getRequireSitesList())",
-            "new ArrayList<>()").and(INSPECTOR, "!unmet.isEmpty()", "false"),
+                "required sites are ignored",
+                "refused below coverage",
+                "dataflow/rules/Choice.java",
+                "new ArrayList<>(terms.getRequireSitesList())",
+                "new ArrayList<>()")
+            .and(INSPECTOR, "!unmet.isEmpty()", "false"),
         Bug.of(
-            "the ID is given after the first copy",
-            "same answer forever",
-            "answers/Placing.java",
-            ">= keepers.safeCopies()",
-            ">= 1"),
+                "the ID is given after the first copy",
+                "same answer forever",
+                "answers/Placing.java",
+                "receipts.size() >= keepers.safeCopies()",
+                "receipts.size() >= 1")
+            .and("answers/Storing.java", ">= keepers.safeCopies()", ">= 1"),
         Bug.of(
             "a keeper acknowledges before its copy is synced",
             "same answer forever",
@@ -136,7 +139,7 @@ class DeliberateBugsTest {
                 "lost copies are not repaired",
                 "progress",
                 "answers/Pulls.java",
-                "wanted.addAll(lacking);",
+                "wanted.addAll(shuffled);",
                 "")
             .under(Scenario.DURABILITY),
         Bug.of(
