@@ -77,6 +77,7 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [fresh-machine.md](fresh-machine.md): the README's commands, for a new user on two cores
 - [snapshot-race.md](snapshot-race.md): the one bug that gave wrong answers under load
 - [needless-refusals.md](needless-refusals.md): questions refused just after a restart, and a special case that was needed
+- [speaking-for-oneself.md](speaking-for-oneself.md): a member that forges, replays and takes rows without a role
 - [mute-members.md](mute-members.md): a member that is linked and says nothing
 - [reviewing-the-fast-paths.md](reviewing-the-fast-paths.md): a second reader on the work for the surge
 
