@@ -15,7 +15,11 @@ import org.muster.testing.simulation.promises.BrokenPromise;
  */
 final class Compromise {
   private static final String NAME = "hostile member";
-  private static final double QUERIES_PER_SECOND = 2;
+  private static final double QUERIES_PER_SECOND = 1;
+
+  /** A site hears from its witnesses once a minute. */
+  private static final int SECONDS = 80;
+
   private static final double[] SCALES = {0.001, 0.05, 0.5};
 
   private Compromise() {}
@@ -30,7 +34,7 @@ final class Compromise {
     HostileMember member = site.hostile().orElseThrow();
 
     Tally tally = new Tally(trial);
-    new Load(trial).openLoop(QUERIES_PER_SECOND, run.millis(40));
+    new Load(trial).openLoop(QUERIES_PER_SECOND, run.millis(SECONDS));
     tally.close();
     trial.note("%s made %,d attempts at %s", site, member.attempts(), misconduct);
     tally.report("with a hostile member");

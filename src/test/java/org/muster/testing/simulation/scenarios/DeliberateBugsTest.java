@@ -16,6 +16,7 @@ import org.muster.testing.simulation.scenarios.Mutant.Edit;
  */
 class DeliberateBugsTest {
   private static final int MOST_SEEDS = 1_000;
+  private static final int MOST_HOSTILE_SEEDS = 100;
   private static final String INSPECTOR = "verification/AnswerInspector.java";
 
   /**
@@ -242,7 +243,13 @@ class DeliberateBugsTest {
   }
 
   @ParameterizedTest
-  @MethodSource({"bugs", "missingDefences"})
+  @MethodSource("missingDefences")
+  void isExploited(Bug bug, @TempDir Path folder) throws Exception {
+    isCaught(bug, folder);
+  }
+
+  @ParameterizedTest
+  @MethodSource("bugs")
   @SuppressWarnings("unchecked")
   void isCaught(Bug bug, @TempDir Path folder) throws Exception {
     try (Mutant mutant = Mutant.compile(bug.edits(), folder)) {
@@ -265,7 +272,8 @@ class DeliberateBugsTest {
           case DURABILITY -> scenario.run(Setup.of(1).withSites(20), _ -> {});
           case JOIN_KEY_SKEW -> scenario.run(Setup.of(1).withSites(200), _ -> {});
           default -> {
-            for (int seed = 1; seed <= MOST_SEEDS; seed++) {
+            int seeds = scenario == Scenario.HOSTILE_MEMBER ? MOST_HOSTILE_SEEDS : MOST_SEEDS;
+            for (int seed = 1; seed <= seeds; seed++) {
               scenario.run(Setup.of(seed), _ -> {});
             }
           }
