@@ -1,5 +1,7 @@
 package org.muster.protocol.dataflow.asking;
 
+import java.util.Optional;
+import java.util.function.Predicate;
 import org.muster.core.roster.Member;
 import org.muster.protocol.dataflow.context.Context;
 import org.muster.protocol.overlay.Cells;
@@ -7,8 +9,8 @@ import org.muster.protocol.overlay.Cells;
 /**
  * Draws a query's key so that its root is the track's own owner, and fit for the role. A stand-in
  * would have to dial every cell, and find out for itself which of their owners are gone. If no
- * owner is fit, a peer always uses the same track, so that one stand-in has to learn that only
- * once.
+ * owner can lead at all, a peer always uses the same track, so that one stand-in has to learn that
+ * only once.
  */
 final class Keys {
   private static final int MOST_DRAWS = 8;
@@ -19,27 +21,41 @@ final class Keys {
   private Keys() {}
 
   static long draw(Context context, Cells cells) {
+    return drawFor(context, cells, site -> canLead(context, site) && isFit(context, site))
+        .or(() -> drawFor(context, cells, site -> canLead(context, site)))
+        .orElseGet(() -> drawOnOwnTrack(context, cells));
+  }
+
+  private static Optional<Long> drawFor(Context context, Cells cells, Predicate<String> isWanted) {
     int home = cells.cellOf(context.overlay().self());
     for (int draws = 0; draws < MOST_DRAWS; draws++) {
       long key = context.loop().random().nextLong();
       if (cells
           .owner(cells.trackOf(key), home, _ -> true)
-          .filter(owner -> isFit(context, owner.site()))
+          .map(Member::site)
+          .filter(isWanted)
           .isPresent()) {
-        return key;
+        return Optional.of(key);
       }
     }
-    int ownTrack = cells.trackOf(Member.idOf(context.overlay().self()));
-    return (context.loop().random().nextLong() & -cells.tracks()) | ownTrack;
+    return Optional.empty();
+  }
+
+  private static long drawOnOwnTrack(Context context, Cells cells) {
+    int track = cells.trackOf(Member.idOf(context.overlay().self()));
+    return (context.loop().random().nextLong() & -cells.tracks()) | track;
+  }
+
+  private static boolean canLead(Context context, String site) {
+    return site.equals(context.overlay().self())
+        ? context.appointments().mayLeadOwnQueries()
+        : !context.stragglers().isMute(site);
   }
 
   private static boolean isFit(Context context, String site) {
     var liveness = context.overlay().liveness();
-    return (site.equals(context.overlay().self())
-            ? context.appointments().mayLeadOwnQueries()
-            : liveness.isLinked(site))
+    return (site.equals(context.overlay().self()) || liveness.isLinked(site))
         && !liveness.hasJustArrived(site, NEWCOMER_MILLIS)
-        && !context.stragglers().isMute(site)
         && !context.sparing().isBehindOthers(site);
   }
 }
