@@ -65,7 +65,11 @@ record Lies(Overlay overlay) {
         if (draw(2) == 0) {
           outcome.setOverloaded("The pact is overloaded.");
         } else {
-          outcome.getRefusalBuilder().setMessage("Nobody replied.").setReached(1).addAllMissing(othersMissing());
+          outcome
+              .getRefusalBuilder()
+              .setMessage("Nobody replied.")
+              .setReached(1)
+              .addAllMissing(othersMissing());
         }
       }
       default -> {
