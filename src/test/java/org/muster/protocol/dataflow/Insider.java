@@ -5,10 +5,13 @@ import com.google.protobuf.MessageLite;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.muster.core.identity.Notary;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.plan.checks.PlanVersion;
@@ -17,6 +20,7 @@ import org.muster.core.query.Query;
 import org.muster.core.roster.Charter;
 import org.muster.core.roster.Directory;
 import org.muster.core.roster.Roster;
+import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.netty.EventLoops;
 import org.muster.core.runtime.netty.NettyLoop;
 import org.muster.core.transport.Frame;
@@ -36,6 +40,7 @@ import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
 import org.muster.site.configuration.ConfigurationFile;
 import org.muster.site.configuration.SiteConfiguration;
+import org.muster.site.enrolment.Papers;
 import org.muster.testing.simulation.hostile.HostileMember;
 import org.muster.testing.testpact.PactSite;
 
@@ -55,6 +60,7 @@ final class Insider implements AutoCloseable {
     notary = SigningKey.read(site.identity().key()).notary();
     Charter charter = Charter.parseFrom(Files.readAllBytes(site.identity().charter()));
     Directory directory = new Directory(site.site(), Roster.founding(charter));
+    directory.learn(admissionsUnder(folder.resolve("..")));
     transport =
         NettyTransport.listen(
             loop,
@@ -82,6 +88,17 @@ final class Insider implements AutoCloseable {
           hostile.takeOver(overlay);
           overlay.start();
         });
+  }
+
+  /** The insider takes no part in gossip, so it reads the members from the pact's files. */
+  private static List<SiteRecords> admissionsUnder(Path processes) throws IOException {
+    List<SiteRecords> admissions = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(processes, 2)) {
+      for (Path file : files.filter(one -> one.toString().endsWith(".admission")).toList()) {
+        admissions.add(Papers.records(file));
+      }
+    }
+    return admissions;
   }
 
   String site() {

@@ -427,6 +427,7 @@ class RecoveryTest {
       }
       overlay.start();
       recovery.start();
+      recovery.check();
     }
 
     private Mark markAt(int sequence) {

@@ -5,6 +5,7 @@ import com.google.common.collect.Table;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Progress;
@@ -39,6 +40,7 @@ public final class Roots {
 
   private final Context context;
   private final Archive archive;
+  private final BooleanSupplier caughtUp;
 
   /**
    * By key and asking site. Every member learns a query's key, and could use it for one of its own.
@@ -48,8 +50,9 @@ public final class Roots {
   /** By signature. If a reply is lost, running the query again would often be too late. */
   private final SoftTable<ByteString, Outcome> outcomes;
 
-  public Roots(Context context, Archive archive) {
+  public Roots(Context context, Archive archive, BooleanSupplier caughtUp) {
     this.context = context;
+    this.caughtUp = caughtUp;
     this.archive = archive;
     this.outcomes = new SoftTable<>(context.loop(), _ -> {});
   }
@@ -91,6 +94,11 @@ public final class Roots {
     } else if (rootsByKey.contains(query.getKey(), asker)
         || !context.appointments().agreesOnCells(query)) {
       responder.putOff();
+    } else if (!caughtUp.getAsBoolean()
+        && !query.getAskingSite().equals(context.overlay().self())) {
+      // After a lost disk its roster may lack most members, whom its refusal would not name.
+      // The asking peer is the last resort, so it cannot pass its own query on.
+      responder.reply(Root.RESIGNATION);
     } else if (request.getMayResign()
         && context.admission().isItselfTooFarBehind(request.getRemainingMillis())) {
       responder.reply(Root.RESIGNATION);

@@ -11,11 +11,13 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.Directory;
+import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.transport.Transport;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.answers.AnswerLimits;
+import org.muster.protocol.membership.StoredRoster;
 import org.muster.testing.simulation.hostile.HostileMember;
 import org.muster.testing.simulation.hostile.Misconduct;
 import org.muster.testing.simulation.model.ModelEngine;
@@ -39,6 +41,7 @@ public final class Site {
   private final Host host;
   private final ModelSite model;
   private final List<SiteRecords> admission;
+  private final List<String> contacts;
   private final SiteHealth health;
   private final SiteHealth running;
   private @Nullable Running process;
@@ -50,7 +53,8 @@ public final class Site {
   private boolean expelled;
   private boolean destroyed;
 
-  Site(Pact pact, Host host, ModelSite model, List<SiteRecords> admission) {
+  Site(Pact pact, Host host, ModelSite model, List<SiteRecords> admission, List<String> contacts) {
+    this.contacts = contacts;
     this.pact = pact;
     this.host = host;
     this.model = model;
@@ -126,16 +130,34 @@ public final class Site {
     return process().stack();
   }
 
+  List<SiteRecords> admission() {
+    return admission;
+  }
+
   boolean isAwake() {
     return host.isUp() && !host.isPaused();
   }
 
   void start() {
+    start(pact.keys().roster());
+  }
+
+  /** The first start of a site whose disk has the roster already. Sharing it saves parsing it. */
+  void startAsEarlierMember() {
+    try {
+      StoredRoster.write(rosterDisk(), new Directory(name(), pact.firstRoster()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    start(pact.firstRoster());
+  }
+
+  private void start(Roster known) {
     if (destroyed) {
       return;
     }
     host.restart();
-    Directory directory = new Directory(name(), pact.keys().roster());
+    Directory directory = new Directory(name(), known);
     directory.learn(admission);
     host.transport().restrict(site -> directory.get().find(site).isPresent(), this::greetedBy);
     ModelEngine engine = new ModelEngine(model, host.loop());
@@ -143,11 +165,7 @@ public final class Site {
     try {
       var storage =
           new ProtocolStack.Storage(
-              host.disk().folder("roster"),
-              answersDisk(),
-              host.disk().folder("recovery"),
-              model,
-              answerLimits);
+              rosterDisk(), answersDisk(), host.disk().folder("recovery"), model, answerLimits);
       HostileMember hostile =
           misconduct.isEmpty() ? null : new HostileMember(host.transport(), misconduct);
       Transport transport = hostile == null ? host.transport() : hostile;
@@ -156,7 +174,7 @@ public final class Site {
       if (hostile != null) {
         hostile.takeOver(stack.overlay());
       }
-      stack.start(List.of());
+      stack.start(contacts);
     } catch (IOException e) {
       throw new UncheckedIOException(name() + " cannot start", e);
     }
@@ -224,11 +242,18 @@ public final class Site {
     stack().membership().publish(records, _ -> {});
   }
 
-  /** Stands for the handshake, in which a newcomer shows its admission. */
+  /**
+   * Stands for the handshake, in which a newcomer shows its admission, and a site that has departed
+   * is shown its records.
+   */
   private boolean greetedBy(String site) {
     Directory own = process().directory();
     if (own.get().find(site).isEmpty()) {
-      own.introduced(pact.site(site).process().directory().introduction());
+      Directory theirs = pact.site(site).process().directory();
+      own.introduced(theirs.introduction());
+      if (own.get().hasDeparted(site)) {
+        theirs.learn(own.get().recordsOf(site).stream().toList());
+      }
     }
     return own.get().find(site).isPresent();
   }
@@ -237,6 +262,10 @@ public final class Site {
     stop(false);
     misconduct = kinds;
     start();
+  }
+
+  private SimulatedDisk rosterDisk() {
+    return host.disk().folder("roster");
   }
 
   private void pollReadiness() {
