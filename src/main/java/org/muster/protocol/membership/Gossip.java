@@ -95,7 +95,7 @@ final class Gossip {
 
   /** Asks the site itself, whatever digests it or others have claimed. */
   void learnFrom(String site, Consumer<Boolean> done) {
-    reconcile(site, 0, done);
+    pull(site, 0, done);
   }
 
   /** Says whether the records were genuine. Signatures are checked off the loop. */
