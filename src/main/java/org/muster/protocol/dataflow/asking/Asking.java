@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Precedence;
@@ -68,6 +69,7 @@ public final class Asking implements Cancellable {
   private final Map<Outcome.KindCase, Outcome> unconfirmed = new EnumMap<>(Outcome.KindCase.class);
 
   private Cancellable search = Cancellable.NOTHING;
+  private @Nullable Outcome ownRefusal;
   private boolean hasTriedSelf;
   private boolean oneHasResigned;
   private boolean hasBeenPut;
@@ -191,7 +193,17 @@ public final class Asking implements Cancellable {
       oneHasResigned = true;
       putAt(context.overlay().self());
     }
-    search = context.loop().schedule(SEARCH_GAP_MILLIS, this::appointRoot);
+    search = context.loop().schedule(SEARCH_GAP_MILLIS, this::searchAgain);
+  }
+
+  /** A root that resigned because it had only just started may be ready by now. */
+  private void searchAgain() {
+    if (!hasOtherLiveRoot()) {
+      candidates
+          .next()
+          .or(candidates::nextResigned)
+          .ifPresentOrElse(this::putAt, this::appointRoot);
+    }
   }
 
   private void putAt(String root) {
@@ -222,7 +234,10 @@ public final class Asking implements Cancellable {
             } else if (outcome.getRefusal().getResigned()) {
               // If the next is cut off too then so is this peer, and that root's refusal will say
               // so.
-              oneHasResigned |= !outcome.getRefusal().getOutdated();
+              if (!outcome.getRefusal().getOutdated()) {
+                oneHasResigned = true;
+                candidates.resigned(root);
+              }
               lose(root);
             } else {
               weigh(root, outcome);
@@ -287,6 +302,11 @@ public final class Asking implements Cancellable {
       // A root that was paused refuses on waking, while its successor may yet answer.
       return;
     }
+    if (outcome.hasRefusal() && isOwn && hasTriedSelf) {
+      // Others do not follow this peer, so its refusal stands only if no root is found in time.
+      ownRefusal = outcome;
+      return;
+    }
     boolean believed =
         (isOwn && context.appointments().mayLeadOwnQueries())
             || unconfirmed.containsKey(outcome.getKindCase())
@@ -336,6 +356,7 @@ public final class Asking implements Cancellable {
     finish(
         unconfirmed.values().stream()
             .findFirst()
+            .or(() -> Optional.ofNullable(ownRefusal))
             .orElseGet(
                 () ->
                     Outcome.newBuilder()

@@ -1,8 +1,10 @@
 package org.muster.protocol.dataflow.asking;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import org.muster.protocol.dataflow.context.Context;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Succession;
@@ -14,6 +16,7 @@ import org.muster.protocol.overlay.Succession;
 final class RootCandidates {
   private final Context context;
   private final List<Succession> byCell = new ArrayList<>();
+  private final Queue<String> resigned = new ArrayDeque<>();
 
   RootCandidates(Context context, Cells cells, long key) {
     this.context = context;
@@ -24,6 +27,15 @@ final class RootCandidates {
       int cell = (home + step) % cells.count();
       byCell.add(new Succession(context.overlay(), cells.bits(), key, cell, mayLead ? null : self));
     }
+  }
+
+  void resigned(String root) {
+    resigned.add(root);
+  }
+
+  /** Gives the one that resigned longest ago another turn. */
+  Optional<String> nextResigned() {
+    return Optional.ofNullable(resigned.poll());
   }
 
   /** Empty while all that have not had their turn are suspected or mute. */
