@@ -72,7 +72,7 @@ public final class Founding {
     boolean isNew = !Files.exists(folder);
     Files.createDirectories(folder);
     Files.write(folder.resolve("charter"), pact.charter().toByteArray());
-    List<String> command = PeerCommandLine.of(folder, numbers.size(), design);
+    List<String> command = PeerCommandLine.of(folder, numbers, design);
     List<PactSite> sites = new ArrayList<>();
     for (int number : numbers) {
       SiteDetails details = details(number);

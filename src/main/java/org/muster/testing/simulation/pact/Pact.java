@@ -29,6 +29,9 @@ public final class Pact {
   private static final int START_SPREAD_MILLIS = 2_000;
   private static final int DRAWS = 100;
 
+  /** One site in so many has not been upgraded. */
+  private static final int OLDER_EVERY = 7;
+
   private final World world;
   private final PactSize profile;
   private final SeededPact keys;
@@ -171,6 +174,9 @@ public final class Pact {
             enrolment.contactsOf(number).stream()
                 .map(other -> details(other).getAddress())
                 .toList());
+    if (number % OLDER_EVERY == OLDER_EVERY - 1) {
+      site.model().runPreviousPlanVersion();
+    }
     sites.add(site);
     sitesByName.put(name, site);
     return site;
