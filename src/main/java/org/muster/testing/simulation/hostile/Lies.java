@@ -100,6 +100,7 @@ record Lies(Overlay overlay) {
   private Optional<MessageLite> asSite(Query query, Misconduct kind) {
     ContributeReply.Builder reply = ContributeReply.newBuilder();
     switch (kind) {
+      case IMPOSSIBLE_ROWS -> reply.setContribution(impossibleRows(query));
       case FORGED_CONTRIBUTIONS ->
           reply.setContribution(forgedContribution(query)).addOtherMembers(STRANGER);
       case FALSE_FAILURES -> {
@@ -118,6 +119,16 @@ record Lies(Overlay overlay) {
     return kind == Misconduct.FALSE_NOTES
         ? Optional.of(NoteReply.newBuilder().setEarlier(invented).build())
         : Optional.empty();
+  }
+
+  private Contribution impossibleRows(Query query) {
+    Contribution.Builder contribution = Contribution.newBuilder();
+    Contribution.Rows.Builder rows = contribution.getRowsBuilder();
+    rows.setSnapshot(snapshotOf(overlay.self()))
+        .getBundleBuilder()
+        .addBatchesBuilder()
+        .setRows(-1_000);
+    return new Attestations(overlay, overlay.notary()).signed(query, contribution.build());
   }
 
   private Contribution forgedContribution(Query query) {

@@ -12,6 +12,8 @@ public enum Misconduct {
   FORGED_SEALS,
   /** Contributes in another site's name, without a signature, or with word of invented members. */
   FORGED_CONTRIBUTIONS,
+  /** Signs, in its own name, rows that no log could have produced. */
+  IMPOSSIBLE_ROWS,
   /** Gives the answer, seal or contribution of an earlier query. */
   REPLAYS,
   /** Passes other members' queries on to every site, and asks for their rows. */

@@ -204,6 +204,12 @@ class DeliberateBugsTest {
                 "!claim.isSigned(notary, overlay.keyOf(site), rows.getSignature())",
                 "false"),
             Bug.of(
+                "a site whose rows were rejected stays in the seal",
+                "complete manifest",
+                "dataflow/custodian/CellCollection.java",
+                "merged.rejected().isEmpty()",
+                "true"),
+            Bug.of(
                 "a site gives its rows to anyone who shows a signed query",
                 "hostile member",
                 "dataflow/context/Appointments.java",
