@@ -79,6 +79,11 @@ public final class Roster {
     return dossier(site).filter(dossier -> dossier.member == null).isPresent();
   }
 
+  /** Whether the site is a member, or was one. */
+  public boolean knows(String site) {
+    return dossier(site).isPresent();
+  }
+
   /** The sites whose last known address this is, departed ones too. It looks at every site. */
   public List<String> sitesAt(String address) {
     return buckets.stream().flatMap(bucket -> bucket.sitesAt(address)).toList();
@@ -132,6 +137,13 @@ public final class Roster {
   /** Counts the site's admissions; 0 while it has the key that the charter names. */
   public long generationOf(String site) {
     return dossier(site).map(Dossier::generation).orElse(0L);
+  }
+
+  /** Whether the site has been admitted more than once, and so may have had another key. */
+  public boolean wasReadmitted(String site) {
+    boolean isFounder =
+        charter().getFoundersList().stream().anyMatch(founder -> founder.getSite().equals(site));
+    return generationOf(site) > (isFounder ? 0 : 1);
   }
 
   /** The sequence of the site's latest move; 0 if it has not moved. */

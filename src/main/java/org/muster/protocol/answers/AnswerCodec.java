@@ -20,7 +20,9 @@ import java.util.zip.InflaterInputStream;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
+import org.muster.core.query.Manifest;
 import org.muster.core.query.PackedAnswer;
+import org.muster.core.query.Query;
 
 /**
  * Names an answer by its content, and packs it so that only those who know the name can read it.
@@ -70,7 +72,13 @@ public final class AnswerCodec {
     return tryOpen(answer).map(text -> packRest(text.substring(HEAD_BYTES), saltHigh, saltLow));
   }
 
-  static Optional<ByteString> tryOpen(PackedAnswer answer) {
+  /** An answer as a root sends it. The asking peer gives it its real salt. */
+  public static PackedAnswer draft(Query query, Manifest manifest, ByteString rows) {
+    return pack(AnswerJson.write(query, manifest, rows), 0, 0);
+  }
+
+  /** Empty unless the answer decrypts to a text whose hash is its ID. */
+  public static Optional<ByteString> tryOpen(PackedAnswer answer) {
     try {
       byte[] compressed =
           cipher(Cipher.DECRYPT_MODE, answer.getId()).doFinal(answer.getCiphertext().toByteArray());

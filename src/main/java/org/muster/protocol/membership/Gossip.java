@@ -93,6 +93,11 @@ final class Gossip {
     }
   }
 
+  /** Asks the site itself, whatever digests it or others have claimed. */
+  void learnFrom(String site, Consumer<Boolean> done) {
+    pull(site, 0, done);
+  }
+
   /** Says whether the records were genuine. Signatures are checked off the loop. */
   void learn(String from, List<SiteRecords> records, Consumer<Boolean> done) {
     if (records.isEmpty()) {

@@ -16,6 +16,8 @@ import org.muster.testing.simulation.scenarios.Mutant.Edit;
  */
 class DeliberateBugsTest {
   private static final int MOST_SEEDS = 1_000;
+  private static final int MOST_HOSTILE_SEEDS = 100;
+  private static final String INSPECTOR = "verification/AnswerInspector.java";
 
   /**
    * @param caughtBy a pattern for the name of the checker that fails first
@@ -48,7 +50,8 @@ class DeliberateBugsTest {
                 "dataflow/root/Seats.java",
                 "step < seats.size()",
                 "step <= seats.size()")
-            .and("dataflow/rules/Choice.java", "covered.containsKey(site.getSite())))", "false))"),
+            .and("dataflow/rules/Choice.java", "covered.containsKey(site.getSite())))", "false))")
+            .and("verification/ManifestRules.java", "rules.checkSeals(cellBits);", ""),
         Bug.of(
             "a custodian merges contributions twice",
             "counted once",
@@ -96,11 +99,12 @@ class DeliberateBugsTest {
             "if (!covered.containsKey(member.site()))",
             "if (false)"),
         Bug.of(
-            "required sites are ignored",
-            "refused below coverage",
-            "dataflow/rules/Choice.java",
-            "new ArrayList<>(terms.getRequireSitesList())",
-            "new ArrayList<>()"),
+                "required sites are ignored",
+                "refused below coverage",
+                "dataflow/rules/Choice.java",
+                "new ArrayList<>(terms.getRequireSitesList())",
+                "new ArrayList<>()")
+            .and(INSPECTOR, "!unmet.isEmpty()", "false"),
         Bug.of(
                 "the ID is given after the first copy",
                 "same answer forever",
@@ -148,6 +152,108 @@ class DeliberateBugsTest {
             .under(Scenario.JOIN_KEY_SKEW));
   }
 
+  /** Each takes out one defence, which only a hostile member can show to be missing. */
+  static Stream<Bug> missingDefences() {
+    return Stream.of(
+            Bug.of(
+                "a relayed frame's origin is believed",
+                "hostile member",
+                "overlay/Router.java",
+                "!proofs.accepts(relay, relayed)",
+                "false"),
+            Bug.of(
+                "a witness's note is believed",
+                "hostile member",
+                "recovery/Recovery.java",
+                "NoteSignatures.isOwn(overlay, note)",
+                "true"),
+            Bug.of(
+                "the asking peer does not compare the answer with its question",
+                "complete manifest|exact over the manifest",
+                INSPECTOR,
+                "!answers(answer, query)",
+                "false"),
+            Bug.of(
+                "the asking peer does not check the terms",
+                "complete manifest|refused below coverage",
+                INSPECTOR,
+                "!unmet.isEmpty()",
+                "false"),
+            Bug.of(
+                "a manifest need not name the roster",
+                "complete manifest",
+                "verification/ManifestRules.java",
+                "rules.checkNames(members);",
+                ""),
+            Bug.of(
+                "a seal in an answer may cover any cell",
+                "complete manifest",
+                "verification/ManifestRules.java",
+                "!Cells.areMates(site, seal.getSite(), cellBits)",
+                "false"),
+            Bug.of(
+                "a root takes a seal for sites of any cell",
+                "hostile member|complete manifest|site-\\d+ threw",
+                "dataflow/context/Attestations.java",
+                "return keepsToItsCell(custodian, query, seal)",
+                "return true"),
+            Bug.of(
+                "a contribution's signature is not checked",
+                "complete manifest",
+                "dataflow/context/Attestations.java",
+                "!claim.isSigned(notary, overlay.keyOf(site), rows.getSignature())",
+                "false"),
+            Bug.of(
+                "a site whose rows were rejected stays in the seal",
+                "complete manifest",
+                "dataflow/custodian/CellCollection.java",
+                "merged.rejected().isEmpty()",
+                "true"),
+            Bug.of(
+                "a site gives its rows to anyone who shows a signed query",
+                "hostile member",
+                "dataflow/context/Appointments.java",
+                "|| isFirstOwner(site, query)",
+                "|| !site.equals(query.getAskingSite())"),
+            Bug.of(
+                "an asker may appoint itself",
+                "hostile member",
+                "dataflow/context/Appointments.java",
+                "members() < SMALLEST_ENFORCING_PACT",
+                "true"),
+            Bug.of(
+                "an aggregator gives any slice to any caller",
+                "hostile member",
+                "dataflow/custodian/Custody.java",
+                "access.whenAllowed(request, responder, () -> serve(request, responder));",
+                "serve(request, responder);"),
+            Bug.of(
+                "one site's word fails a query",
+                "exact over the manifest",
+                "dataflow/context/FailureReports.java",
+                "reporters.size() >= ENOUGH",
+                "true"),
+            Bug.of(
+                "one root's word ends a query",
+                "exact over the manifest|hostile member",
+                "dataflow/asking/Asking.java",
+                "if (believed)",
+                "if (true)"),
+            Bug.of(
+                "the asker chooses its place in the queues",
+                "hostile member",
+                "dataflow/root/Roots.java",
+                "Precedence.assign(query, place)",
+                "query"))
+        .map(bug -> bug.under(Scenario.HOSTILE_MEMBER));
+  }
+
+  @ParameterizedTest
+  @MethodSource("missingDefences")
+  void isExploited(Bug bug, @TempDir Path folder) throws Exception {
+    isCaught(bug, folder);
+  }
+
   @ParameterizedTest
   @MethodSource("bugs")
   @SuppressWarnings("unchecked")
@@ -172,7 +278,8 @@ class DeliberateBugsTest {
           case DURABILITY -> scenario.run(Setup.of(1).withSites(20), _ -> {});
           case JOIN_KEY_SKEW -> scenario.run(Setup.of(1).withSites(200), _ -> {});
           default -> {
-            for (int seed = 1; seed <= MOST_SEEDS; seed++) {
+            int seeds = scenario == Scenario.HOSTILE_MEMBER ? MOST_HOSTILE_SEEDS : MOST_SEEDS;
+            for (int seed = 1; seed <= seeds; seed++) {
               scenario.run(Setup.of(seed), _ -> {});
             }
           }
