@@ -70,28 +70,6 @@ public final class AnswerCodec {
     return tryOpen(answer).map(text -> packRest(text.substring(HEAD_BYTES), saltHigh, saltLow));
   }
 
-  /** As above, with the first salt from that one on that gives a suitable ID. */
-  static Optional<PackedAnswer> repack(
-      PackedAnswer answer,
-      long saltHigh,
-      long saltLow,
-      java.util.function.Predicate<String> suits) {
-    return tryOpen(answer)
-        .map(
-            text -> {
-              ByteString rest = text.substring(HEAD_BYTES);
-              String digest = digest(rest);
-              long low = saltLow;
-              while (!suits.test(
-                  id(
-                      HexFormat.of().toHexDigits(saltHigh) + HexFormat.of().toHexDigits(low),
-                      digest))) {
-                low++;
-              }
-              return packRest(rest, saltHigh, low);
-            });
-  }
-
   static Optional<ByteString> tryOpen(PackedAnswer answer) {
     try {
       byte[] compressed =

@@ -130,21 +130,6 @@ public final class Answers implements Archive {
     return scope;
   }
 
-  @Override
-  public void prepare(Query query) {
-    Cells cells = Cells.of(overlay.roster());
-    new org.muster.protocol.overlay.Succession(
-            overlay, query.getCellBits(), Storing.ownTrack(overlay, cells), cellFor(query))
-        .next(_ -> false)
-        .filter(site -> !site.equals(overlay.self()))
-        .ifPresent(site -> overlay.liveness().check(site, 0));
-  }
-
-  private static int cellFor(Query query) {
-    return com.google.common.hash.Hashing.murmur3_128().hashLong(query.getKey()).asInt()
-        & ((1 << query.getCellBits()) - 1);
-  }
-
   /** Salts the answer anew. Whoever knows an ID can sign copies for it, and the root must not. */
   @Override
   public Cancellable store(
@@ -153,15 +138,7 @@ public final class Answers implements Archive {
     long saltLow = overlay.loop().random().nextLong();
     Scope scope = new Scope();
     offload(
-        () ->
-            AnswerCodec.repack(
-                    answer,
-                    saltHigh,
-                    saltLow,
-                    id ->
-                        Keepers.shelfOf(Copies.unsignedLocator(id)) >>> (12 - query.getCellBits())
-                            == cellFor(query))
-                .map(Prepared::of),
+        () -> AnswerCodec.repack(answer, saltHigh, saltLow).map(Prepared::of),
         scope,
         prepared -> {
           if (prepared.isEmpty()) {

@@ -69,7 +69,7 @@ final class Storing implements Cancellable {
     Cells cells = Cells.of(overlay.roster());
     List<String> replicas = keepers.nearest(shelf, Keepers.COPIES);
     int cell = replicas.isEmpty() ? 0 : cells.cellOf(replicas.getFirst());
-    this.coordinators = new Succession(overlay, cells.bits(), ownTrack(overlay, cells), cell);
+    this.coordinators = new Succession(overlay, cells.bits(), ownTrack(cells), cell);
     this.remoteLeft = canCoordinate(replicas) ? 0 : MOST_REMOTE_COORDINATORS;
   }
 
@@ -105,7 +105,7 @@ final class Storing implements Cancellable {
   }
 
   /** A peer that owns no track always uses the same one, so that its links are used again. */
-  static long ownTrack(Overlay overlay, Cells cells) {
+  private long ownTrack(Cells cells) {
     int home = cells.cellOf(overlay.self());
     return IntStream.range(0, cells.tracks())
         .filter(

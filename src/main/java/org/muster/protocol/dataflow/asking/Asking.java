@@ -122,7 +122,6 @@ public final class Asking implements Cancellable {
     context.counters().add(Counter.QUERIES_ASKED, 1);
     long patience = Math.max(0, giveUpAt - context.loop().now());
     scope.add(context.loop().schedule(patience, this::giveUp));
-    archive.prepare(query);
     scope.add(() -> progressCall.cancel());
     scope.add(() -> context.keysAwaitingEcho().remove(query.getKey()));
     appointRoot();

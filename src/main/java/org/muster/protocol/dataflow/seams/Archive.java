@@ -9,9 +9,6 @@ import org.muster.core.runtime.Cancellable;
 
 /** Where answers are kept. */
 public interface Archive {
-  /** At the asking peer, as the query starts: opens the link that storing its answer will need. */
-  default void prepare(Query query) {}
-
   /** At the root: makes the answer that is sent to the asking peer. */
   Cancellable pack(Query query, Manifest manifest, ByteString rows, Consumer<PackedAnswer> packed);
 
