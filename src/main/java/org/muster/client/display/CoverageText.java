@@ -21,7 +21,7 @@ public final class CoverageText {
 
   private CoverageText() {}
 
-  /** The line that goes with every answer, and under it who is missing, by reason. */
+  /** The line that goes with every answer, and under it who is missing and any warnings. */
   public static String summary(Answer answer) {
     Manifest manifest = answer.manifest();
     return String.format(
@@ -30,7 +30,13 @@ public final class CoverageText {
             share(manifest.covered().size(), manifest.members()),
             manifest.missing().size(),
             answer.id())
-        + missing(manifest.missing());
+        + missing(manifest.missing())
+        + DeclineText.summary(manifest.missing()).stream()
+            .map(line -> "  " + TextTable.harmless(line) + "\n")
+            .collect(joining())
+        + answer.warnings().stream()
+            .map(warning -> TextTable.harmless("warning: " + warning.message()) + "\n")
+            .collect(joining());
   }
 
   /** Rounded down, so that only the whole reads as 100%. */
@@ -59,13 +65,14 @@ public final class CoverageText {
   public static String manifest(Manifest manifest) {
     List<List<String>> rows = new ArrayList<>();
     for (Missing site : manifest.missing()) {
-      rows.add(List.of(site.site(), "MISSING: " + site.reason(), "", "", ""));
+      rows.add(
+          List.of(site.site(), "MISSING: " + site.reason() + DeclineText.brief(site), "", "", ""));
     }
     for (Answer.Covered site : manifest.covered()) {
       rows.add(
           List.of(
               site.site(),
-              "covered",
+              site.masked() ? "covered, masked" : "covered",
               Long.toString(site.sequence()),
               Objects.requireNonNullElse(site.newestRecord(), ""),
               site.snapshot()));

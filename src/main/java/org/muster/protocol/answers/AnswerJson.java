@@ -7,12 +7,13 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
-import java.util.Locale;
+import java.util.Map;
 import org.muster.core.plan.Column;
 import org.muster.core.query.Attestation;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.MissingSite;
+import org.muster.core.query.MissingSites;
 import org.muster.core.query.Query;
 import org.muster.core.schema.Timestamps;
 
@@ -41,6 +42,14 @@ final class AnswerJson {
       json.writeEndArray();
       json.writeFieldName("rows");
       json.writeRawValue(rows.toStringUtf8());
+      json.writeArrayFieldStart("warnings");
+      for (AnswerWarnings.Warning warning : AnswerWarnings.of(query.getPlan(), manifest)) {
+        json.writeStartObject();
+        json.writeStringField("code", warning.code());
+        json.writeStringField("message", warning.message());
+        json.writeEndObject();
+      }
+      json.writeEndArray();
       json.writeFieldName("manifest");
       write(manifest, json);
       json.writeEndObject();
@@ -65,14 +74,18 @@ final class AnswerJson {
       json.writeStringField(
           "retained_from",
           site.hasRetainedFromMillis() ? Timestamps.format(site.getRetainedFromMillis()) : null);
+      if (site.getMasked()) {
+        json.writeBooleanField("masked", true);
+      }
       json.writeEndObject();
     }
     json.writeEndArray();
     json.writeArrayFieldStart("missing");
     for (MissingSite site : manifest.getMissingList()) {
       json.writeStartObject();
-      json.writeStringField("site", site.getSite());
-      json.writeStringField("reason", site.getReason().name().toLowerCase(Locale.ROOT));
+      for (Map.Entry<String, Object> field : MissingSites.fields(site).entrySet()) {
+        json.writeObjectField(field.getKey(), field.getValue());
+      }
       json.writeEndObject();
     }
     json.writeEndArray();

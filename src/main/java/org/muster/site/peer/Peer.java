@@ -31,6 +31,7 @@ import org.muster.site.access.Callers;
 import org.muster.site.access.ClientTls;
 import org.muster.site.access.TokenFile;
 import org.muster.site.api.Pages;
+import org.muster.site.api.PseudonymCalls;
 import org.muster.site.api.QueryCalls;
 import org.muster.site.api.Routes;
 import org.muster.site.api.SiteCalls;
@@ -43,6 +44,7 @@ import org.muster.site.health.HealthCalls;
 import org.muster.site.http.HttpServer;
 import org.muster.site.policy.Bookkeeper;
 import org.muster.site.policy.GuardedEngine;
+import org.muster.site.policy.Resource;
 import org.muster.site.postgres.PostgresServer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,7 +72,8 @@ final class Peer implements Closeable {
     try {
       SiteIdentity identity = SiteIdentity.read(configuration, commons);
       SiteProfile profile =
-          new SiteProfile(configuration.site(), identity.kind(), identity.region());
+          new SiteProfile(
+              configuration.site(), identity.kind(), identity.region(), identity.pseudonyms());
       engine = new DuckDbEngine(loop, commons.workers, store, profile);
       Bookkeeper books = SiteRules.openBooks(configuration, loop);
       closer.register(books::close);
@@ -79,7 +82,8 @@ final class Peer implements Closeable {
       NettyTransport transport = listenToPeers(identity);
       ProtocolStack stack = protocol(identity, transport, books);
       stack.keepReceiptsWith(books::sealed);
-      questions = new PeerQuestions(loop, stack, commons);
+      questions =
+          new PeerQuestions(loop, stack, commons, books.policy().limits(Resource.DISCLOSED_ROWS));
       List<String> contacts =
           Objects.requireNonNullElse(configuration.links().contacts(), List.of());
       Checkup checkup =
@@ -89,7 +93,9 @@ final class Peer implements Closeable {
       logs.keepTidy(checkup::confirmedTime);
 
       Callers callers = new Callers(configuration.api().tokenSha256(), TokenFile.of(configuration));
-      serveHttp(new Routes(callers), stack, transport, checkup);
+      Routes routes = new Routes(callers);
+      PseudonymCalls.addTo(routes, identity.pseudonyms());
+      serveHttp(routes, stack, transport, checkup);
       serveSql(callers);
     } catch (IOException failure) {
       closer.close();
@@ -128,8 +134,7 @@ final class Peer implements Closeable {
 
   private ProtocolStack protocol(SiteIdentity identity, NettyTransport transport, Bookkeeper books)
       throws IOException {
-    Engine guarded =
-        new GuardedEngine(loop, engine, engine::contribute, SiteRules.policy(configuration), books);
+    Engine guarded = new GuardedEngine(loop, engine, engine::contribute, books);
     ProtocolStack.Storage storage =
         new ProtocolStack.Storage(
             disk("roster"),

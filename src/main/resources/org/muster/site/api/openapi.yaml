@@ -312,6 +312,24 @@ paths:
               schema: {$ref: "#/components/schemas/Answer"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/pseudonyms/{address}:
+    get:
+      summary: Resolve one of this site's own hosts, given its address or its pseudonym.
+      parameters:
+        - {name: address, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The host. Anything that is not a masked host of this site gets 404.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [address, pseudonym]
+                properties:
+                  address: {type: string}
+                  pseudonym: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+
 components:
   securitySchemes:
     token: {type: http, scheme: bearer, description: A token of this peer's site.}
@@ -383,6 +401,14 @@ components:
         asked_by: {type: string}
         columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
         rows: {type: array, maxItems: 100000, items: {type: array}}
+        warnings:
+          type: array
+          items:
+            type: object
+            required: [code, message]
+            properties:
+              code: {type: string, description: So far only `masked`.}
+              message: {type: string}
         manifest:
           type: object
           description: Every member is in exactly one of the lists.
@@ -400,6 +426,7 @@ components:
                   sequence: {type: integer}
                   newest_record: {type: [string, "null"], format: date-time}
                   retained_from: {type: [string, "null"], format: date-time}
+                  masked: {type: boolean, description: Present if the site showed its own hosts as pseudonyms.}
             missing: {$ref: "#/components/schemas/Missing"}
             seals: {type: array, items: {type: object}, description: Custodians' signatures.}
             root: {type: object, description: The root's signature. See `muster verify`.}
@@ -426,6 +453,14 @@ components:
         properties:
           site: {type: string}
           reason: {enum: [unreachable, late, declined, stale, recovering, overloaded, failed, outdated]}
+          rule:
+            description: For a site that has declined. The amounts below are in this rule's unit, to two digits.
+            enum: [disclosed_rows, disclosed_bytes, statistics_bytes, transit_bytes, work_millis, audit_bytes,
+                   questions, columns, replay, malformed]
+          needed: {type: integer, description: What the question would have taken.}
+          left: {type: integer, description: What is left of the asking site's budget for the hour.}
+          per_query: {type: integer, description: "The most that one question may take, if this one needs more."}
+          retry_after_seconds: {type: integer, description: When enough of the budget will have come back.}
     Error:
       type: object
       required: [error]

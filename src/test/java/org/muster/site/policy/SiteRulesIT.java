@@ -54,9 +54,8 @@ class SiteRulesIT {
         configuration(hospital),
         "unlimited = true",
         """
-        own_networks = ["10.0.0.0/8"]
         columns = { "flows.src_port" = "never" }
-        per_query = { summary_rows = 100 }
+        per_query = { disclosed_bytes = 1000 }
         """);
     pact.start();
     for (PactSite site : pact.sites()) {
@@ -76,15 +75,15 @@ class SiteRulesIT {
     assertThat(subnets.manifest().missing()).isEmpty();
 
     Answer hosts = ask("SELECT count(DISTINCT dst_ip), count(*) FROM flows WHERE proto = 6");
-    assertThat(hosts.manifest().missing()).containsExactly(declined(hospital));
-    assertThat(hosts.rows().toString()).isEqualTo("[[10, " + 2 * FLOWS + "]]");
-    assertThat(ask("SELECT count(*) FROM flows WHERE src_port = 53").manifest().missing())
-        .containsExactly(declined(hospital));
-    assertThat(ask("SELECT bytes, count(*) FROM flows GROUP BY 1").manifest().missing())
-        .containsExactly(declined(hospital));
+    assertThat(declining(hosts)).isEmpty();
+    assertThat(hosts.rows().toString()).isEqualTo("[[10, " + 3 * FLOWS + "]]");
+    assertThat(declining(ask("SELECT count(*) FROM flows WHERE src_port = 53")))
+        .containsExactly(hospital.site());
+    assertThat(declining(ask("SELECT bytes, count(*) FROM flows GROUP BY 1")))
+        .containsExactly(hospital.site());
 
     Answer raw = ask("SELECT DISTINCT ts, src_ip, dst_ip FROM flows WHERE proto = 6");
-    assertThat(raw.manifest().missing()).containsExactly(declined(usual), declined(hospital));
+    assertThat(declining(raw)).containsExactly(usual.site(), hospital.site());
     assertThat(raw.rows()).hasSize(FLOWS);
 
     await()
@@ -94,10 +93,9 @@ class SiteRulesIT {
                 assertThat(muster("audit", "--config", configuration(hospital)).out())
                     .contains(
                         "operator at " + open.site(),
-                        "1 summary_rows from [flows.dst_ip]",
-                        "declined: it would release this site's own host 10.1.2.",
+                        "from [flows.dst_ip]",
                         "declined: flows.src_port may be used never",
-                        "summary_rows, and may have 100",
+                        "disclosed_bytes, and may have 1000",
                         "SELECT DISTINCT ts, src_ip, dst_ip"));
   }
 
@@ -217,8 +215,11 @@ class SiteRulesIT {
     return open.client().ask(Question.of(sql).withMinCoverage(0.3));
   }
 
-  private static Answer.Missing declined(PactSite site) {
-    return new Answer.Missing(site.site(), "declined");
+  /** The sites that are missing, all of which must have declined. */
+  private static List<String> declining(Answer answer) {
+    List<Answer.Missing> missing = answer.manifest().missing();
+    assertThat(missing).allMatch(site -> site.reason().equals("declined"));
+    return missing.stream().map(Answer.Missing::site).toList();
   }
 
   private static Result through(PactSite site, Object... arguments) throws Exception {

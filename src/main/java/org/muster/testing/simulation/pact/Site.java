@@ -9,10 +9,12 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.Directory;
+import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.answers.AnswerLimits;
+import org.muster.protocol.membership.StoredRoster;
 import org.muster.testing.simulation.model.ModelEngine;
 import org.muster.testing.simulation.model.ModelNotary;
 import org.muster.testing.simulation.model.ModelSite;
@@ -30,6 +32,7 @@ public final class Site {
   private final Host host;
   private final ModelSite model;
   private final List<SiteRecords> admission;
+  private final List<String> contacts;
   private final SiteHealth health;
   private final SiteHealth running;
   private @Nullable Running process;
@@ -40,7 +43,8 @@ public final class Site {
   private boolean expelled;
   private boolean destroyed;
 
-  Site(Pact pact, Host host, ModelSite model, List<SiteRecords> admission) {
+  Site(Pact pact, Host host, ModelSite model, List<SiteRecords> admission, List<String> contacts) {
+    this.contacts = contacts;
     this.pact = pact;
     this.host = host;
     this.model = model;
@@ -111,16 +115,34 @@ public final class Site {
     return process().stack();
   }
 
+  List<SiteRecords> admission() {
+    return admission;
+  }
+
   boolean isAwake() {
     return host.isUp() && !host.isPaused();
   }
 
   void start() {
+    start(pact.keys().roster());
+  }
+
+  /** The first start of a site whose disk has the roster already. Sharing it saves parsing it. */
+  void startAsEarlierMember() {
+    try {
+      StoredRoster.write(rosterDisk(), new Directory(name(), pact.firstRoster()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    start(pact.firstRoster());
+  }
+
+  private void start(Roster known) {
     if (destroyed) {
       return;
     }
     host.restart();
-    Directory directory = new Directory(name(), pact.keys().roster());
+    Directory directory = new Directory(name(), known);
     directory.learn(admission);
     host.transport().restrict(site -> directory.get().find(site).isPresent(), this::greetedBy);
     ModelEngine engine = new ModelEngine(model, host.loop());
@@ -128,15 +150,11 @@ public final class Site {
     try {
       var storage =
           new ProtocolStack.Storage(
-              host.disk().folder("roster"),
-              answersDisk(),
-              host.disk().folder("recovery"),
-              model,
-              answerLimits);
+              rosterDisk(), answersDisk(), host.disk().folder("recovery"), model, answerLimits);
       var stack =
           new ProtocolStack(host.loop(), host.transport(), directory, notary, engine, storage);
       process = new Running(directory, engine, stack);
-      stack.start(List.of());
+      stack.start(contacts);
     } catch (IOException e) {
       throw new UncheckedIOException(name() + " cannot start", e);
     }
@@ -194,13 +212,24 @@ public final class Site {
     stack().membership().publish(records, _ -> {});
   }
 
-  /** Stands for the handshake, in which a newcomer shows its admission. */
+  /**
+   * Stands for the handshake, in which a newcomer shows its admission, and a site that has departed
+   * is shown its records.
+   */
   private boolean greetedBy(String site) {
     Directory own = process().directory();
     if (own.get().find(site).isEmpty()) {
-      own.introduced(pact.site(site).process().directory().introduction());
+      Directory theirs = pact.site(site).process().directory();
+      own.introduced(theirs.introduction());
+      if (own.get().hasDeparted(site)) {
+        theirs.learn(own.get().recordsOf(site).stream().toList());
+      }
     }
     return own.get().find(site).isPresent();
+  }
+
+  private SimulatedDisk rosterDisk() {
+    return host.disk().folder("roster");
   }
 
   private void pollReadiness() {
