@@ -37,6 +37,7 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [growth.md](growth.md): the tail from 300 to 10,000 sites: rounds that start ahead, and deputies
 - [hot-keys.md](hot-keys.md): a join whose rows crowd on a few keys
 - [keeping-answers.md](keeping-answers.md): IDs, keepers and repair
+- [spreading-answers.md](spreading-answers.md): replicas over the whole pact, signed receipts, quotas and the reserve, and what they cost
 - [convoys.md](convoys.md): getting a surge through thin links
 - [filter-pass.md](filter-pass.md): a first pass that only filters, built and left out
 - [healing.md](healing.md): spreading the end of a partition, in eight forms

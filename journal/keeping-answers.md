@@ -41,7 +41,7 @@ than eight, and twice the disk.
 ## What went wrong
 
 - Keepers picked by a hash lie behind cold links, so the root [tries salts](tracks.md#keepers) until they
-  are in its own cell. Busy cells now keep more.
+  are in its own cell. Busy cells then kept more, so this was [later undone](spreading-answers.md).
 - A root that was cut off while storing [noticed nothing](simulator-findings.md).
 - Repair [waited for ever](mute-members.md) on a member that was linked and mute.
 - We took a checksum of a copy's bytes to be enough. A file that held another answer's bytes, as after a bad restore,

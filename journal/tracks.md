@@ -57,7 +57,7 @@ strict tiers instead: a thin site owns a track only if no fast one in its cell i
 
 An answer's keepers follow from its hash, so they would be anywhere, behind cold links. But the ID
 has a salt. The root tries salts until the answer falls in its own cell: 64 short hashes on average.
-The cost is that cells with busy analysts keep more answers.
+The cost is that cells with busy analysts keep more answers, which is why this was [later undone](spreading-answers.md).
 
 ## A trap avoided
 
