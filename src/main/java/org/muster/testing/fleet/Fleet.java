@@ -100,7 +100,15 @@ public record Fleet(
   public PactDesign design(@Nullable LogDesign logs, List<String> javaOptions) {
     PactDesign.Network network = emulatedLinks ? PactDesign.Network.WIDE_AREA : null;
     return new PactDesign(
-        Long.toString(seed), enrolment(), sitesPerProcess, true, logs, network, javaOptions, false);
+        Long.toString(seed),
+        enrolment(),
+        sitesPerProcess,
+        true,
+        logs,
+        network,
+        javaOptions,
+        false,
+        0);
   }
 
   Founding.Endpoints endpoints(int site) {
