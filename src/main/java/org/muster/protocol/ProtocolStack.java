@@ -28,6 +28,7 @@ import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.recovery.OwnBatches;
 import org.muster.protocol.recovery.Recovery;
 import org.muster.protocol.recovery.Standing;
+import org.muster.protocol.verification.AnswerInspector;
 
 /** Everything that one peer says to others. Once it has started, use it only on its loop. */
 public final class ProtocolStack {
@@ -62,7 +63,13 @@ public final class ProtocolStack {
             loop, engine, () -> membership.isReady() && recovery.standing() == Standing.INTACT);
     this.dataflow =
         new Dataflow(
-            overlay, notary, gated, answers, () -> membership.isReady() && overlay.isSettled());
+            overlay,
+            notary,
+            gated,
+            answers,
+            new AnswerInspector(overlay, membership::learnFrom)::check,
+            membership::learnFrom,
+            () -> membership.isReady() && overlay.isSettled());
     dataflow.countBacklog(answers::backlogMillis);
   }
 

@@ -125,8 +125,7 @@ public final class Answers implements Archive {
   public Cancellable pack(
       Query query, Manifest manifest, ByteString rows, Consumer<PackedAnswer> packed) {
     Scope scope = new Scope();
-    // The asking peer gives the answer its real salt.
-    offload(() -> AnswerCodec.pack(AnswerJson.write(query, manifest, rows), 0, 0), scope, packed);
+    offload(() -> AnswerCodec.draft(query, manifest, rows), scope, packed);
     return scope;
   }
 

@@ -60,7 +60,8 @@ public final class AnnouncedRows {
    */
   public static OptionalInt correction(String failure) {
     Matcher length = LENGTH.matcher(failure);
-    if (!length.matches()) {
+    // The name of the peer that reported it follows.
+    if (!length.lookingAt()) {
       return OptionalInt.empty();
     }
     int rows = Integer.parseInt(length.group(1));

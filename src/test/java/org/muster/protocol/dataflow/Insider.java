@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -27,9 +28,11 @@ import org.muster.core.transport.netty.Credentials;
 import org.muster.core.transport.netty.LinkSettings;
 import org.muster.core.transport.netty.NettyTransport;
 import org.muster.core.transport.netty.Tls;
+import org.muster.protocol.dataflow.context.Appointments;
 import org.muster.protocol.dataflow.context.Attestations;
 import org.muster.protocol.dataflow.context.QuerySignatures;
 import org.muster.protocol.dataflow.rules.Procedures;
+import org.muster.protocol.dataflow.wire.Appointment;
 import org.muster.protocol.dataflow.wire.ContributeReply;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
 import org.muster.protocol.dataflow.wire.SignedQuery;
@@ -38,6 +41,7 @@ import org.muster.protocol.overlay.Procedure;
 import org.muster.site.configuration.ConfigurationFile;
 import org.muster.site.configuration.SiteConfiguration;
 import org.muster.site.enrolment.Papers;
+import org.muster.testing.simulation.hostile.HostileMember;
 import org.muster.testing.testpact.PactSite;
 
 /** A member gone bad: it has a stopped site's key and address, and says what a test tells it to. */
@@ -45,6 +49,7 @@ final class Insider implements AutoCloseable {
   private final EventLoops loops = new EventLoops(1);
   private final NettyLoop loop = loops.newLoop();
   private final NettyTransport transport;
+  private final HostileMember hostile;
   private final Overlay overlay;
   private final Notary notary;
   private volatile Function<Query, Contribution> lie = _ -> Contribution.getDefaultInstance();
@@ -62,7 +67,8 @@ final class Insider implements AutoCloseable {
             Tls.create(),
             new Credentials(notary, directory),
             LinkSettings.listeningOn(SiteConfiguration.socket(site.links().listen())));
-    overlay = new Overlay(site.site(), loop, transport, directory, notary);
+    hostile = new HostileMember(transport, Set.of());
+    overlay = new Overlay(site.site(), loop, hostile, directory, notary);
     QuerySignatures signatures = new QuerySignatures(overlay, notary, PlanVersion.CURRENT);
     overlay
         .calls()
@@ -77,7 +83,11 @@ final class Insider implements AutoCloseable {
                         ContributeReply.getDefaultInstance())
                     .map(query -> ContributeReply.newBuilder().setContribution(lie.apply(query)))
                     .ifPresent(reply -> responder.reply(reply.build())));
-    loop.execute(overlay::start);
+    loop.execute(
+        () -> {
+          hostile.takeOver(overlay);
+          overlay.start();
+        });
   }
 
   /** The insider takes no part in gossip, so it reads the members from the pact's files. */
@@ -95,6 +105,16 @@ final class Insider implements AutoCloseable {
     return overlay.self();
   }
 
+  HostileMember hostile() {
+    return hostile;
+  }
+
+  /** As the query's asker and root, which only the smallest pacts let one peer be. */
+  Appointment appoint(SignedQuery query, String aggregator) {
+    Appointments appointments = new Appointments(overlay);
+    return appointments.ofAggregator(query, appointments.ofRoot(query, site()), aggregator);
+  }
+
   void contributeWith(Function<Query, Contribution> contribution) {
     lie = contribution;
   }
@@ -108,7 +128,11 @@ final class Insider implements AutoCloseable {
   }
 
   Contribution demand(PactSite victim, SignedQuery query) {
-    ContributeRequest request = ContributeRequest.newBuilder().setQuery(query).build();
+    ContributeRequest request =
+        ContributeRequest.newBuilder()
+            .setQuery(query)
+            .setAppointment(appoint(query, site()))
+            .build();
     return call(victim, Procedures.CONTRIBUTE, request).getContribution();
   }
 

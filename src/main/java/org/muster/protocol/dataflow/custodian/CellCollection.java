@@ -74,6 +74,8 @@ final class CellCollection implements Turnout.Listener {
         ContributeRequest.newBuilder()
             .setQuery(order.getQuery())
             .addAllRosterSummary(order.getRosterSummaryList())
+            .setAppointment(order.getAppointment())
+            .setPrecedence(order.getPrecedence())
             .build();
     this.startedAt = job.context().loop().now();
     this.allowedMillis =
@@ -116,7 +118,9 @@ final class CellCollection implements Turnout.Listener {
     if (before < HEAVY_ROWS && rowsIn >= HEAVY_ROWS) {
       onHeavy.run();
     }
-    otherMembers.addAll(reply.getOtherMembersList());
+    reply.getOtherMembersList().stream()
+        .filter(job.context().overlay().roster()::knows)
+        .forEach(otherMembers::add);
     if (Analysis.isWanted(job.query().getPlan())) {
       efforts.add(Analysis.effort(0, site, takenMillis(), List.of(), List.of(rows.getBundle())));
     }
@@ -172,7 +176,7 @@ final class CellCollection implements Turnout.Listener {
     Seal.Builder seal =
         job.context().attestations().seal(job.query(), covered).addAllOtherMembers(otherMembers);
     seal.addAllMissing(turnout.missing());
-    seal.addAllEfforts(efforts);
+    seal.addAllEfforts(efforts).addAllFailures(turnout.failures());
     if (submissions.isEmpty() && !merges.isEmpty()) {
       // Only a reason for being missing has changed.
       onSeal.accept(seal, merges.getFirst());

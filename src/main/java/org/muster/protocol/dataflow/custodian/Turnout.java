@@ -1,5 +1,7 @@
 package org.muster.protocol.dataflow.custodian;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -14,9 +16,11 @@ import org.muster.core.query.MissingSites;
 import org.muster.core.roster.Member;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
+import org.muster.protocol.dataflow.context.FailureReports;
 import org.muster.protocol.dataflow.rules.Procedures;
 import org.muster.protocol.dataflow.wire.ContributeReply;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
+import org.muster.protocol.dataflow.wire.FailureReport;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.ReplyListener;
 
@@ -49,6 +53,7 @@ final class Turnout implements Cancellable {
   /** Those whose call is open, or whose reply is final. */
   private final Set<String> asked = new HashSet<>();
 
+  private final List<FailureReport> failures = new ArrayList<>();
   private final Scope calls = new Scope();
   private final Scope laterCalls = new Scope();
 
@@ -79,6 +84,10 @@ final class Turnout implements Cancellable {
     return missing.entrySet().stream()
         .map(site -> MissingSites.of(site.getKey(), site.getValue(), declines.get(site.getKey())))
         .toList();
+  }
+
+  List<FailureReport> failures() {
+    return Collections.unmodifiableList(failures);
   }
 
   /** The site's rows were taken, and have since been found to be impossible. */
@@ -126,10 +135,29 @@ final class Turnout implements Cancellable {
     @Override
     public void replied(ContributeReply reply) {
       job.context().stragglers().replied(site);
+      if (reply.getOtherMembersList().stream().allMatch(job.context().overlay().roster()::knows)) {
+        take(reply);
+        return;
+      }
+      // Invented members would lower every answer's coverage, so the site must prove them.
+      job.learnFrom(
+          site,
+          learnt -> {
+            if (learnt) {
+              take(reply);
+            } else {
+              asked.remove(site);
+              silent();
+            }
+          });
+    }
+
+    private void take(ContributeReply reply) {
       Contribution contribution = reply.getContribution();
-      if (contribution.hasFailure()) {
-        job.failQuery(contribution.getFailure());
-      } else if (contribution.hasRows() && listener.contributed(site, reply)) {
+      if (failures.size() < FailureReports.ENOUGH) {
+        job.context().failures().reportOf(job.query(), site, contribution).ifPresent(failures::add);
+      }
+      if (contribution.hasRows() && listener.contributed(site, reply)) {
         missing.remove(site);
         listener.changed(true);
       } else {
@@ -140,7 +168,7 @@ final class Turnout implements Cancellable {
         if (reason == Reason.RECOVERING) {
           asked.remove(site);
         }
-        listener.changed(missing.put(site, reason) != reason);
+        listener.changed(missing.put(site, reason) != reason || contribution.hasFailure());
       }
     }
 

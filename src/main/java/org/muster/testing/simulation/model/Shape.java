@@ -147,11 +147,30 @@ public enum Shape {
     if (this == SKEWED_JOIN) {
       plan.getExchangesBuilder(0).setSpreadAgainst(1);
     }
+    if (this == DIVISION_BY_ZERO) {
+      plan.getStagesBuilder(0).addShared(division());
+    }
     for (String name : List.of("checksum", "contributions")) {
       plan.addColumns(Column.newBuilder().setName(name).setTypeName("bigint"));
       plan.getResultBuilder().getValuesBuilder().addTypesBuilder();
     }
     return plan.build();
+  }
+
+  /** Shows a root that a value at a single site could make the plan fail. */
+  private static Relation division() {
+    Type number = Type.newBuilder().setKind(Type.Kind.BIGINT).build();
+    Expression column = Expression.newBuilder().setType(number).setColumn(0).build();
+    Project.Builder project = Project.newBuilder();
+    project.getInputBuilder().getValuesBuilder().addTypes(number);
+    project
+        .addExpressionsBuilder()
+        .setType(number)
+        .getCallBuilder()
+        .setOperator(Call.Operator.DIVIDE)
+        .addArguments(column)
+        .addArguments(column);
+    return Relation.newBuilder().setProject(project).build();
   }
 
   /** The rows of an exact answer, worked out in one place with no dataflow. */
