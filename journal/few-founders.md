@@ -46,6 +46,10 @@ Readiness wanted each neighbour to be linked or suspected, and one behind a rela
 neighbour is reachable. In a pact of eight, each of three peers restarted with each of its seven links cut in turn.
 Before, all three got stuck. Now all 21 restarts were ready, most in about 4 s.
 
+The same fault had kept 12 of 12 sites that could only dial out, in a pact of 40, from being ready after 94 s. Now they
+were all ready and covered after 22 s. That is one run of restarts in a founded pact. Nothing helps such a site to
+join, or tells others not to dial it, so it is still not supported.
+
 ## What few founders then showed
 
 The simulator, the drills, the benchmark, the integration tests and `checks/` now have at most three founders. Up to
