@@ -14,6 +14,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.data.engine.rows.QueryException;
 import org.muster.data.sql.reference.LoadedPact;
 import org.muster.data.sql.reference.Postgres;
@@ -100,6 +102,28 @@ final class SqlFilesTest {
                       assertThat(expected.rows()).as(sql).isNotEmpty();
                       assertThat(pact.ask(sql, 3).differenceFrom(expected, true)).as(sql).isEmpty();
                     }));
+  }
+
+  /** Testing the networks in turn would outlast a deadline, so the list must be joined with. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT src_ip, count(*) FROM flows WHERE src_ip <<= ANY (ARRAY[%s]::inet[]) GROUP BY 1",
+        "SELECT DISTINCT src_ip, src_ip << ANY (ARRAY[NULL, %s]::cidr[]) FROM flows",
+        "SELECT count(*) FILTER (WHERE NOT src_ip <<= ANY (ARRAY[%s]::cidr[])) FROM flows",
+        "SELECT network FROM blocklist WHERE network && ANY (ARRAY[%s]::cidr[])"
+      })
+  void looksUpFiveThousandNetworks(String template) throws SQLException {
+    String sql =
+        template.formatted(
+            Stream.concat(
+                    Stream.of("203.0.0.0/16", "203.0.113.7", "2001:db8::/32"),
+                    IntStream.range(3, 5_000)
+                        .mapToObj(i -> "45.%d.%d.0/24".formatted(i / 256, i % 256)))
+                .collect(Collectors.joining("', '", "'", "'")));
+
+    assertThat(pact.ask(sql, 3).differenceFrom(reference.ask(sql), false)).isEmpty();
+    assertThat(pact.ask("EXPLAIN " + sql, 1).lines()).anyMatch(line -> line.contains("Join"));
   }
 
   @Test

@@ -106,9 +106,13 @@ final class CastBinder {
     if (isToArray(cast)) {
       throw new Rejection("an array is supported only in ANY, ALL and unnest");
     }
-    return cast.is("written_type", "cidr")
-        ? network(cast.child("child"), binder)
-        : cast(binder.bind(cast.child("child")), TypeName.of(cast));
+    Syntax operand = cast.child("child");
+    TypeName type = TypeName.of(cast);
+    if (type.name().equals("float8") && operand.has("written_number")) {
+      // Such a number may be too large, or too long, to be read as a numeric first.
+      return cast(LiteralBinder.asWritten(operand, SqlType.DOUBLE), type);
+    }
+    return type.name().equals("cidr") ? network(operand, binder) : cast(binder.bind(operand), type);
   }
 
   /** The written type is then that of the elements. The rest of the parser's type is not needed. */

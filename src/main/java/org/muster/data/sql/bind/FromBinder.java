@@ -114,7 +114,9 @@ final class FromBinder {
     List<NameScope.Column> columns = new ArrayList<>();
     Map<Variable, Term> presence = new LinkedHashMap<>();
     if (scope.statement().mayCountRowsOf(table)) {
-      columns.add(NameScope.Column.presenceOf(table, Terms.assign(presence, Constant.TRUE)));
+      // The whole row of a function is its one value, which may be NULL.
+      Term present = from.is("type", "TABLE_FUNCTION") ? query.values().getFirst() : Constant.TRUE;
+      columns.add(NameScope.Column.presenceOf(table, Terms.assign(presence, present)));
     }
     for (int i = 0; i < names.size(); i++) {
       columns.add(

@@ -47,7 +47,9 @@ final class Intervals {
    * A cast such as {@code ::interval minute}. It gives a number its unit, and drops finer parts.
    */
   static Term inUnit(Term term, String unit) {
-    if (term instanceof Constant constant && constant.value() instanceof String amount) {
+    if (term instanceof Constant constant
+        && constant.type().equals(SqlType.UNKNOWN)
+        && constant.value() instanceof String amount) {
       if (!amount.matches("\\s*[-+]?[\\d.]+\\s*")) {
         throw new Rejection(
             "with a unit after it, an interval must be a number, as in INTERVAL '15' MINUTE");

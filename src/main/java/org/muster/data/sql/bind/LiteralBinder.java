@@ -32,12 +32,17 @@ final class LiteralBinder {
                   digits(value.child("value")),
                   Integer.parseInt(type.child("type_info").text("scale"))));
       // To PostgreSQL, 1e6 is a numeric.
-      case "DOUBLE" ->
-          ValueText.parse(
-              (value.text("value").startsWith("-") ? "-" : "") + constant.text("written_number"),
-              SqlType.WHOLE);
+      case "DOUBLE" -> asWritten(constant, SqlType.WHOLE);
       default -> throw constant.reject("this kind of constant is not supported");
     };
+  }
+
+  /** A number that the parser has rounded to a double, read again from the query's text. */
+  static Constant asWritten(Syntax constant, SqlType type) {
+    Syntax value = constant.child("value");
+    value.markRead();
+    String sign = value.text("value").startsWith("-") ? "-" : "";
+    return ValueText.parse(sign + constant.text("written_number"), type);
   }
 
   /** The elements of '{a,b}'. */

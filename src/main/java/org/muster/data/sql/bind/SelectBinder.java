@@ -87,8 +87,9 @@ final class SelectBinder {
       node = ofGroups.filter(node, placed(select.child("having"), regroup, having));
     }
     List<Order> order = grouped ? List.of() : source.order();
-    return project(
-        windows.attach(ofResults.attach(node), regroup, order), order, terms, regroup, modifiers);
+    List<Order> resultOrder = windows.orderAfter(order);
+    node = windows.attach(ofResults.attach(node), regroup, order);
+    return project(node, resultOrder, terms, regroup, modifiers);
   }
 
   /** Computes the select list, and then applies DISTINCT, ORDER BY and LIMIT. */

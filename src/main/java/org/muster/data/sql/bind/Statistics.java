@@ -94,9 +94,12 @@ final class Statistics {
               Arithmetic.subtract(aggregates.count(x), ONE));
       case "regr_slope" -> ratio(covariance, covariance(x, x));
       case "regr_intercept" ->
-          Arithmetic.subtract(
-              aggregates.average(y),
-              Arithmetic.multiply(ratio(covariance, covariance(x, x)), aggregates.average(x)));
+          // Sums, unlike averages, have lost no digits before they are subtracted.
+          ratio(
+              Arithmetic.subtract(
+                  aggregates.sum(y),
+                  Arithmetic.multiply(ratio(covariance, covariance(x, x)), aggregates.sum(x))),
+              aggregates.count(x));
       case "regr_r2" ->
           Terms.onlyIf(
               Comparisons.compare(Operator.GREATER, covariance(x, x), ZERO),

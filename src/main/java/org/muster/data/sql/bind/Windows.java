@@ -1,6 +1,7 @@
 package org.muster.data.sql.bind;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -73,6 +74,23 @@ final class Windows {
           return functions.computeIfAbsent(
               WindowFunction.of(measure, order, frame), WindowFunction::newColumn);
         });
+  }
+
+  /**
+   * The order of the rows once the windows are attached. A window such as {@code OVER ()} puts tied
+   * rows in some order, and a LIMIT above it must follow that one. Call this before {@link
+   * #attach}.
+   */
+  List<Order> orderAfter(List<Order> rowOrder) {
+    Map<WindowFunction, Variable> overAll = byPartition.getOrDefault(List.of(), new HashMap<>());
+    if (overAll.keySet().stream()
+        .noneMatch(
+            call -> call.order().isEmpty() && !Ties.breakBy(call, rowOrder).order().isEmpty())) {
+      return rowOrder;
+    }
+    Variable position =
+        overAll.computeIfAbsent(WindowFunction.rowNumber(List.of()), WindowFunction::newColumn);
+    return Stream.concat(rowOrder.stream(), Stream.of(Order.ascending(position))).toList();
   }
 
   Node attach(Node rows, UnaryOperator<Term> regroup, List<Order> rowOrder) {

@@ -38,16 +38,18 @@ public record Constant(SqlType type, @Nullable Object value) implements Term {
     return new Constant(SqlType.TEXT, value);
   }
 
-  /** An exact numeric if it fits in one, and otherwise an inexact one that loses no digit. */
+  /**
+   * An exact numeric if it fits in one. A tiny fraction is an inexact one, if that loses no digit.
+   */
   public static Constant numeric(BigDecimal value) {
     int scale = Math.max(0, value.scale());
     if (scale <= SqlType.MAX_SCALE
         && value.precision() - value.scale() + scale <= SqlType.MAX_DIGITS) {
       return new Constant(SqlType.numeric(scale), value.setScale(scale));
     }
-    if (value.stripTrailingZeros().precision() > SqlType.INEXACT_DIGITS) {
+    if (scale == 0 || value.stripTrailingZeros().precision() > SqlType.INEXACT_DIGITS) {
       throw new Rejection(
-          "a numeric has at most 38 digits, 18 of them after the point; round this one, or write it as float8 '...'");
+          "a numeric has at most 38 digits, 18 of them after the point; round this one, or cast it to double precision");
     }
     return new Constant(SqlType.QUOTIENT, value.doubleValue());
   }

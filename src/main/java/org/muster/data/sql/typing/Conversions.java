@@ -1,8 +1,10 @@
 package org.muster.data.sql.typing;
 
+import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.muster.core.plan.Call.Operator;
 import org.muster.data.sql.syntax.Rejection;
 import org.muster.data.sql.tree.Constant;
 import org.muster.data.sql.tree.Folding;
@@ -13,6 +15,9 @@ import org.muster.data.sql.tree.ValueText;
 
 /** PostgreSQL's rules for which type goes with which. */
 public final class Conversions {
+  /** A double holds every whole number below this. */
+  private static final double WHOLE_DOUBLES = 0x1p53;
+
   private Conversions() {}
 
   /** A literal whose context gives it no type is text. */
@@ -48,7 +53,26 @@ public final class Conversions {
               .map(term -> term.type().isAddress() ? cast(term, SqlType.PREFIXED) : term)
               .toList());
     }
-    return convertAll(terms);
+    List<Term> converted = convertAll(terms);
+    return Streams.zip(terms.stream(), converted.stream(), Conversions::requireAllDigits).toList();
+  }
+
+  /** An exact number must not lose whole digits because it shares a column with a quotient. */
+  private static Term requireAllDigits(Term written, Term converted) {
+    boolean fits =
+        written instanceof Constant constant && constant.type().isExact()
+            ? constant.isNull() || constant.asDecimal().abs().doubleValue() < WHOLE_DOUBLES
+            : !written.type().isExact() || written.type().equals(SqlType.INTEGER);
+    if (fits || !converted.type().equals(SqlType.QUOTIENT)) {
+      return converted;
+    }
+    return Terms.failIf(
+        Terms.test(
+            Operator.GREATER_OR_EQUAL,
+            Terms.compute(Operator.ABS, Terms.cast(written, SqlType.DOUBLE)),
+            Constant.floating(WHOLE_DOUBLES)),
+        "a number of over 15 digits cannot share a column with a quotient; round the quotient, as in round(x, 2)",
+        converted);
   }
 
   /** Converts values that are compared. A whole constant does not make a column wider. */

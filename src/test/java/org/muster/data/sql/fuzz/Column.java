@@ -19,6 +19,11 @@ record Column(String sql, Kind kind) {
     INEXACT
   }
 
+  /** The alias that qualifies this column. */
+  String table() {
+    return sql.substring(0, sql.indexOf('.'));
+  }
+
   static List<Column> only(Kind kind, List<Column> columns) {
     return columns.stream().filter(column -> column.kind == kind).toList();
   }

@@ -81,7 +81,12 @@ final class DifferentialTest {
           "family",
           "masklen",
           "host",
-          "subnet");
+          "subnet",
+          ".*)",
+          " OVER ()",
+          "::interval",
+          " * INTERVAL",
+          " / 3.0 * 3");
 
   private enum Outcome {
     ROWS,

@@ -46,6 +46,7 @@ final class Expressions {
           (~ {INTEGER}); ({INTEGER} >> 2); ({INTEGER} << 3); length({TEXT}); position('e' IN {TEXT}); family({ADDRESS})
           masklen({NETWORK}); {BOOLEAN}::integer; mod({INTEGER}, 10); ({INTEGER} / 4.0)::integer; right({SITE}, 4)::integer
           extract(minute FROM {TIME})::integer; width_bucket({INTEGER}, 0, 1000, 4); ({TIME}::date - DATE '2077-01-01')
+          ({INTEGER} / 3.0 * 1.5)::integer
           """,
           Kind.BIGINT,
           """
@@ -58,6 +59,8 @@ final class Expressions {
           floor({NUMERIC}); ceil({NUMERIC}); trunc({NUMERIC}, 1); abs({NUMERIC}); sign({NUMERIC}); round({NUMERIC}, -2); ({NUMERIC} % 7)
           round({INTEGER} / 8.0, 2); round(100.0 * {INTEGER} / nullif({INTEGER}, 0), 1); extract(epoch FROM {TIME} - {TIME})
           extract(hour FROM {TIME}); extract(second FROM {TIME}); extract(dow FROM {TIME}); extract(year FROM {TIME})
+          extract(hour FROM {INTEGER} * INTERVAL '7 minutes'); extract(day FROM ({TIME} - {TIME}) * 500); floor({INTEGER} / 3.0 * 3)
+          extract(hour FROM INTERVAL '1 day' - {INTEGER} * INTERVAL '1 minute'); ceil({BIGINT} / 7.0 * 7); {INTEGER}::numeric(18, 3)
           """,
           Kind.TEXT,
           """
@@ -66,12 +69,13 @@ final class Expressions {
           trim(BOTH 'dy' FROM {TEXT}); split_part(host({ADDRESS}), '.', 2); host({ADDRESS}); {ADDRESS}::text; {NETWORK}::text
           CAST({BIGINT} AS text); lpad({TEXT}, 6, '*'); reverse({TEXT}); md5({TEXT}); to_hex({INTEGER}); {TIME}::text; {SITE}
           to_char({TIME}, 'YYYY-MM-DD HH24:MI'); regexp_replace({TEXT}, '[aeo]+', '_', 'g'); substring({TEXT} FROM '[a-z]+-([a-z]+)')
+          ({INTEGER} * INTERVAL '1 hour')::text; ({TIME} - {TIME})::interval(0)::text; {TEXT}::varchar(3)::text
           """,
           Kind.TIME,
           """
           time_bucket(INTERVAL '5' MINUTE, {TIME}); date_trunc('minute', {TIME}); date_trunc('hour', {TIME}); date_trunc('week', {TIME})
           date_trunc('month', {TIME}); ({TIME} + INTERVAL '90 seconds'); ({TIME} - {INTEGER} * INTERVAL '1 millisecond')
-          date_bin('7 minutes', {TIME}, TIMESTAMP '2077-01-01 00:01:00')
+          date_bin('7 minutes', {TIME}, TIMESTAMP '2077-01-01 00:01:00'); ({TIME} - '15'::interval minute)
           """,
           Kind.ADDRESS,
           "host({NETWORK})::inet; {NETWORK}::inet; coalesce({ADDRESS}, '0.0.0.0')",
@@ -87,11 +91,13 @@ final class Expressions {
           ({ADDRESS} = '203.0.113.7'); ({ADDRESS} IN ('9.9.9.9', '2001:db8::1', '203.0.113.7')); ({INTEGER} = ANY (ARRAY[22, 6]))
           (({INTEGER}, {SITE}) < (22, 'site-0002')); ({INTEGER} / 3.0 >= 2); ({BIGINT} > 1e2); (date_trunc('month', {TIME}) <> {TIME})
           ({ADDRESS} BETWEEN '10.0.0.0' AND '203.0.113.7'); ({ADDRESS} <<= ANY (ARRAY[cidr '10.0.0.0/8', '203.0.0.0/16']))
+          ({INTEGER} / 3.0 * 3 = {INTEGER}); ({TEXT} || 'è' ~* 'E$|È')
           """,
           Kind.INEXACT,
           """
           ({BIGINT} / 3.0); ({INTEGER}::float8 / 7); sqrt(abs({INTEGER})); ln(abs({BIGINT}) + 2); power({INTEGER} % 9, 2)
           ({NUMERIC} / nullif({INTEGER}, 0)); log(abs({NUMERIC}) + 2); date_part('epoch', {TIME})
+          (extract(epoch FROM {TIME}) / 60 - extract(epoch FROM {TIME}) / 60)
           """);
 
   private static final Map<Kind, String> AGGREGATES =
@@ -103,9 +109,14 @@ final class Expressions {
           count(*)#; count(*)#; count({TEXT})#; count({INTEGER})#; sum({INTEGER})#; count(DISTINCT {SITE})#; count(DISTINCT {SITE})#
           count(DISTINCT {ADDRESS})#; count(DISTINCT {ADDRESS})#; count(DISTINCT {INTEGER})#; sum(DISTINCT {INTEGER})#
           count(DISTINCT ({SITE}, {INTEGER}))#; percentile_disc(0.5) WITHIN GROUP (ORDER BY {BIGINT} DESC)#
+          count({TABLE}.*)#; count({TABLE}.*)#
           """,
           Kind.NUMERIC,
-          "sum({BIGINT})#; sum({BIGINT})#; sum({NUMERIC})#; round(avg({INTEGER})#, 2); extract(epoch FROM sum({TIME} - {TIME})#)",
+          """
+          sum({BIGINT})#; sum({BIGINT})#; sum({NUMERIC})#; round(avg({INTEGER})#, 2); extract(epoch FROM sum({TIME} - {TIME})#)
+          extract(hour FROM sum({INTEGER} * INTERVAL '1 minute')#); extract(day FROM sum({TIME} - {TIME} + INTERVAL '9 hours')#)
+          floor(avg({INTEGER})# * count(*))
+          """,
           Kind.TEXT,
           "string_agg(DISTINCT {SITE}, ',')#; mode() WITHIN GROUP (ORDER BY {TEXT})#",
           Kind.BOOLEAN,
@@ -115,6 +126,7 @@ final class Expressions {
           avg({INTEGER})#; avg({BIGINT})#; avg(DISTINCT {INTEGER})#; stddev({INTEGER})#; variance({INTEGER})#; var_pop({INTEGER} * 0.5)#
           stddev_pop(extract(epoch FROM {TIME}))#; percentile_cont(0.25) WITHIN GROUP (ORDER BY {BIGINT})#; var_samp({INTEGER}::float8)#
           stddev({BIGINT} % 10000000000)#; stddev_pop({BIGINT} % 400000000)#
+          (avg(extract(epoch FROM {TIME}))# - min(extract(epoch FROM {TIME})))
           """);
 
   private final Random random;
@@ -168,6 +180,7 @@ final class Expressions {
         && (kind == Kind.BOOLEAN || kind == Kind.INEXACT || chance(80))) {
       template = pick(requireNonNull(AGGREGATES.get(kind)));
     }
+    template = template.replace("{TABLE}", pick(scope).table());
     return fill(template.replace("#", chance(20) ? " FILTER (WHERE {BOOLEAN})" : ""), scope, 1);
   }
 

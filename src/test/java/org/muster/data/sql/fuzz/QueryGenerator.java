@@ -97,6 +97,9 @@ final class QueryGenerator {
       return "(%s) %s (%s)"
           .formatted(query(kinds, outer, depth - 1), operation, query(kinds, outer, depth - 1));
     }
+    if (depth >= 0 && chance(6)) {
+      return overOrderedRows(kinds, outer, depth);
+    }
     return depth >= 0 && chance(12) ? windowed(kinds, outer, depth) : select(kinds, outer, depth);
   }
 
@@ -207,7 +210,8 @@ final class QueryGenerator {
                 "",
                 "",
                 " ROWS BETWEEN 2 PRECEDING AND CURRENT ROW",
-                " ROWS BETWEEN 1 PRECEDING AND UNBOUNDED FOLLOWING"));
+                " ROWS BETWEEN 1 PRECEDING AND UNBOUNDED FOLLOWING",
+                " ROWS BETWEEN 9223372036854775807 PRECEDING AND 1 FOLLOWING"));
     String ranged =
         Column.only(Kind.TIME, source.columns).stream()
             .map(
@@ -243,6 +247,26 @@ final class QueryGenerator {
         named(values).replace("OVER w", "OVER " + name).replace("OVER r", "OVER (" + ranged + ")");
     return "SELECT %s FROM %s WINDOW %s AS (%s%s)"
         .formatted(results, source.sql, name, window, frame);
+  }
+
+  /** A query with no ORDER BY of its own, whose result depends on that of its subquery. */
+  private String overOrderedRows(List<Kind> kinds, List<Column> outer, int depth) {
+    String ordered = body(kinds, outer, depth - 1) + orderBy(kinds.size(), chance(30));
+    Source source = derived(ordered, kinds);
+    boolean grouped = chance(30);
+    List<String> values = new ArrayList<>();
+    for (Column column : source.columns) {
+      String windows = "{}; lag({}) OVER (); first_value({}) OVER (); last_value({}) OVER ()";
+      String choices =
+          switch (column.kind()) {
+            case TEXT, SITE -> grouped ? "string_agg({}, ',')" : windows;
+            case BIGINT -> grouped ? "count(*)" : "row_number() OVER (); " + windows;
+            default -> grouped ? expressions.constant(column.kind()) : windows;
+          };
+      values.add(expressions.pick(choices).replace("{}", column.sql()));
+    }
+    return "SELECT * FROM (SELECT %s FROM %s%s) o"
+        .formatted(named(values), source.sql, chance(40) ? " LIMIT 3" : "");
   }
 
   private String value(Kind kind, List<Column> scope, int depth) {
