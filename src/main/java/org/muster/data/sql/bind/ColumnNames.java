@@ -6,7 +6,6 @@ import org.muster.data.sql.syntax.Syntax;
 
 /** The names that PostgreSQL gives to result columns. */
 final class ColumnNames {
-
   private ColumnNames() {}
 
   static String of(Syntax item) {

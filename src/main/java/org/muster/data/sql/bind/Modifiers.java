@@ -178,7 +178,6 @@ final class Modifiers {
     if (count.asLong() < 0) {
       throw syntax.reject("LIMIT and OFFSET must not be negative");
     }
-
     return Math.min(count.asLong(), MORE_THAN_ANY_INPUT);
   }
 }

@@ -60,7 +60,6 @@ public final class QueryBinder {
             });
         yield modifiers.apply(combined, term -> term, Map.of());
       }
-
       default -> throw query.reject("this kind of query is not supported");
     };
   }

@@ -22,7 +22,6 @@ final class PushFilter implements Rule {
       case Node.Project project ->
           project.mapInputs(
               input -> new Node.Filter(input, condition.substitute(project.assignments())));
-
       case Node.Union union ->
           union.mapBranches(
               branch ->

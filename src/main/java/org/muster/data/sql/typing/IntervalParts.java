@@ -1,5 +1,7 @@
 package org.muster.data.sql.typing;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.muster.core.plan.Call.Operator;
@@ -94,6 +96,9 @@ public final class IntervalParts {
     if (!interval.type().isInterval() || !(interval instanceof Apply call)) {
       return Optional.empty();
     }
+    if (call.is(Operator.CASE)) {
+      return daysOfBranches(call);
+    }
     Optional<Term> first = knownDays(call.argument(0));
     return switch (call.operator()) {
       case CAST -> first.or(() -> scaledDays(uncast(call.argument(0))));
@@ -104,9 +109,21 @@ public final class IntervalParts {
       case SUBTRACT ->
           first.flatMap(
               days -> knownDays(call.argument(1)).map(less -> Arithmetic.subtract(days, less)));
-
       default -> Optional.empty();
     };
+  }
+
+  private static Optional<Term> daysOfBranches(Apply choice) {
+    List<Term> arguments = new ArrayList<>();
+    for (Term argument : choice.arguments()) {
+      Optional<Term> days =
+          argument.type().isInterval() ? knownDays(argument) : Optional.of(argument);
+      if (days.isEmpty()) {
+        return Optional.empty();
+      }
+      arguments.add(days.orElseThrow());
+    }
+    return Optional.of(Apply.of(Operator.CASE, SqlType.BIGINT, arguments));
   }
 
   /**
