@@ -48,6 +48,7 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [sql-front-end.md](sql-front-end.md): why not Calcite
 - [plans-that-send-little.md](plans-that-send-little.md): the planner's rewrites
 - [agreeing-with-postgres.md](agreeing-with-postgres.md), [unseen-questions.md](unseen-questions.md): what fuzzing and fresh questions found
+- [wrong-values.md](wrong-values.md): answering as PostgreSQL does, or rejecting, where values differed
 - [site-store.md](site-store.md): batches and snapshots
 - [long-history.md](long-history.md): what 50 GB at a site costs a question
 - [long-questions.md](long-questions.md): keeping long questions from holding up short ones, and stopping cancelled work
