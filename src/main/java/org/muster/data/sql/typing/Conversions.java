@@ -60,9 +60,9 @@ public final class Conversions {
   /** An exact number must not lose whole digits because it shares a column with a quotient. */
   private static Term requireAllDigits(Term written, Term converted) {
     boolean fits =
-        written instanceof Constant constant && constant.type().isExact()
-            ? constant.isNull() || constant.asDecimal().abs().doubleValue() < WHOLE_DOUBLES
-            : !written.type().isExact() || written.type().equals(SqlType.INTEGER);
+        (written instanceof Constant constant && constant.type().isExact())
+            ? (constant.isNull() || constant.asDecimal().abs().doubleValue() < WHOLE_DOUBLES)
+            : (!written.type().isExact() || written.type().equals(SqlType.INTEGER));
     if (fits || !converted.type().equals(SqlType.QUOTIENT)) {
       return converted;
     }
