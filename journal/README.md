@@ -42,6 +42,7 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [healing.md](healing.md): spreading the end of a partition, in eight forms
 - [links.md](links.md): TLS, framing and pacing
 - [roster.md](roster.md), [roll-calls.md](roll-calls.md): membership with no operator
+- [few-founders.md](few-founders.md): joining a pact that has outlived its founders, and what all-founder tests had hidden
 - [witnesses.md](witnesses.md): noticing that a disk has gone back in time
 
 **SQL and rows**
@@ -60,6 +61,7 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [wrong-clocks.md](wrong-clocks.md): a bug that lost acknowledged logs
 - [ruinous-questions.md](ruinous-questions.md): questions that swelled or occupied every peer
 - [site-rules.md](site-rules.md): policy, audit and signatures
+- [masking.md](masking.md): showing a site's own hosts as pseudonyms, instead of declining
 - [analyst-tools.md](analyst-tools.md), [postgres-protocol.md](postgres-protocol.md): the clients
 - [peer-footprint.md](peer-footprint.md): what a peer's JVM costs
 - [collectors.md](collectors.md): why a starved peer replied late, and four collectors compared

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * The records that still matter about one site. Immutable.
  *
  * <p>{@link #merge} keeps the highest of each kind under a total order, so it is commutative,
- * associative and idempotent. That is why rosters converge, and why they do not grow with history.
+ * associative and idempotent. That is why rosters converge, and why one site's records stay few. A
+ * site that has departed keeps its dossier for ever.
  */
 final class Dossier {
   /** A record and what it says. */
@@ -102,6 +103,14 @@ final class Dossier {
 
   boolean hasRecords() {
     return fingerprint != 0;
+  }
+
+  /** Whether this is the site's address, or was when it departed. */
+  boolean isAt(String address) {
+    if (move != null) {
+      return move.statement().getMove().getAddress().equals(address);
+    }
+    return details != null && details.getAddress().equals(address);
   }
 
   long generation() {

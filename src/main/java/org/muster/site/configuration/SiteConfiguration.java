@@ -15,7 +15,8 @@ public record SiteConfiguration(
     @Comment("This site's name in the pact.") String site,
     @Comment("All that the peer stores. Keep this file and the key outside it.") Path stateDir,
     @Comment("Where the process writes its ID.") @Nullable Path pidFile,
-    @Comment("This site's own networks, as in [\"192.0.2.0/24\"]. They give rows a direction.")
+    @Comment(
+            "This site's own, as in [\"192.0.2.0/24\"]. They give rows a direction, and are masked.")
         @Nullable List<IpNetwork> networks,
     @Comment("Who this site is.") Identity identity,
     @Comment("Traffic with the other sites.") Links links,
@@ -48,7 +49,8 @@ public record SiteConfiguration(
       @Comment("Other sites dial the address in the roster, which must lead here.")
           HostAndPort listen,
       @Comment("The most to send each second, over all links.") @Nullable Integer uplinkMegabits,
-      @Comment("Members to try when joining, should the charter's founders have moved.")
+      @Comment(
+              "Members from which to learn the roster, when joining or after a lost disk. Name three.")
           @Nullable List<String> contacts) {
     public Links {
       checkArgument(uplinkMegabits == null || uplinkMegabits > 0, "The uplink must be above 0");
@@ -80,9 +82,8 @@ public record SiteConfiguration(
           @Nullable Boolean unlimited,
       @Comment("As in { \"firewall.rule\" = \"never\", \"flows.dst_ip\" = \"/24 /48\" }.")
           @Nullable Map<String, String> columns,
-      @Comment("Addresses in these networks leave only as subnets.")
-          @Nullable List<String> ownNetworks,
-      @Comment("How fine those subnets may be. Default: \"/24 /48\".") @Nullable String ownSubnets,
+      @Comment("Whether hosts in `networks` are shown as pseudonyms. Default: unless unlimited.")
+          @Nullable Boolean mask,
       @Comment(
               "Any of disclosed_rows, disclosed_bytes, statistics_bytes, transit_bytes and work_millis.")
           @Nullable Map<String, Long> perQuery,
@@ -92,8 +93,8 @@ public record SiteConfiguration(
           @Nullable Integer memoryMegabytes,
       @Comment("How much of the audit log is kept. Default: 2048.")
           @Nullable Integer auditMegabytes) {
-    public static final Rules STANDARD = new Rules(null, null, null, null, null, null, null, null);
-    public static final Rules UNLIMITED = new Rules(true, null, null, null, null, null, null, null);
+    public static final Rules STANDARD = new Rules(null, null, null, null, null, null, null);
+    public static final Rules UNLIMITED = new Rules(true, null, null, null, null, null, null);
 
     public Rules {
       checkArgument(
