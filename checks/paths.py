@@ -10,7 +10,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-DATAFLOW, ENGINE = "org.muster.protocol.dataflow.", "org.muster.data.engine."
+DATAFLOW, ENGINE = "org.muster.protocol.dataflow.", "org.muster.engine."
 COUNTED = {
     "convoys handed over": DATAFLOW + "custodian.Carrier::handOver",
     "convoys given up on": DATAFLOW + "contributor.Convoys$Journey::silent",

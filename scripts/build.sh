@@ -7,7 +7,7 @@ builds=$root/target/builds
 hash_sources() (
   cd "$root"
   hash=$(command -v sha256sum || command -v shasum)
-  find pom.xml src/main docs -type f \( ! -path 'docs/*' -o -name cookbook.md \) -print0 | LC_ALL=C sort -z | xargs -0 "$hash" | "$hash" | cut -c1-12
+  find pom.xml muster-*/pom.xml muster-*/src/main docs -type f \( ! -path 'docs/*' -o -name cookbook.md \) -print0 | LC_ALL=C sort -z | xargs -0 "$hash" | "$hash" | cut -c1-12
 )
 
 # Keeps the three newest builds, and any that a process is running.
@@ -25,12 +25,9 @@ build() {
   echo "Building Muster ..." >&2
   # All of it: code generated for a message that has since gone would not compile.
   rm -rf "$work"
-  (cd "$root" && mvn -q -B -Dquick -Dmaven.test.skip -Dbuild.folder="$work" package) >"$builds/log" 2>&1 </dev/null \
+  (cd "$root" && mvn -q -B -T 1C -Dquick -Dmaven.test.skip -Dbuild.folder="$work" package) >"$builds/log" 2>&1 </dev/null \
     || { cat "$builds/log" >&2; echo "The build failed." >&2; exit 1; }
-  rm -rf "$builds/next"
-  mkdir "$builds/next"
-  mv "$work/muster.jar" "$work/lib" "$builds/next"
-  mv "$builds/next" "$MUSTER_BUILD"
+  mv "$work/program" "$MUSTER_BUILD"
   prune_builds
 }
 

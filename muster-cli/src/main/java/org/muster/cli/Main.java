@@ -1,0 +1,146 @@
+package org.muster.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.muster.cli.asking.FetchCommand;
+import org.muster.cli.asking.ProfileCommand;
+import org.muster.cli.asking.QueryCommand;
+import org.muster.cli.asking.ResolveCommand;
+import org.muster.cli.asking.ShellCommand;
+import org.muster.cli.asking.VerifyCommand;
+import org.muster.cli.enrolling.PactCommand;
+import org.muster.cli.enrolling.SiteCommand;
+import org.muster.cli.enrolling.StewardCommand;
+import org.muster.cli.operating.AuditCommand;
+import org.muster.cli.operating.ImportCommand;
+import org.muster.cli.operating.MembersCommand;
+import org.muster.cli.operating.PeerCommand;
+import org.muster.cli.operating.ReplayCommand;
+import org.muster.cli.operating.StatusCommand;
+import org.muster.cli.operating.TokenCommand;
+import org.muster.client.display.Durations;
+import org.muster.core.roster.InvalidRecordException;
+import picocli.AutoComplete;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/**
+ * The {@code muster} program.
+ *
+ * <p>A command reports trouble that its user can mend by throwing an {@link IOException} whose
+ * message says what to do. That is printed alone. Any other exception is a bug, and shows its
+ * trace.
+ */
+@Command(
+    name = "muster",
+    description = "Exact SQL across the sites of a pact, with no operator.",
+    mixinStandardHelpOptions = true,
+    version = "Muster 0.1.0",
+    scope = ScopeType.INHERIT)
+public final class Main {
+  /** In the order in which the help lists them. */
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          ShellCommand.class,
+          QueryCommand.class,
+          FetchCommand.class,
+          ResolveCommand.class,
+          ImportCommand.class,
+          VerifyCommand.class,
+          ReplayCommand.class,
+          AuditCommand.class,
+          TokenCommand.class,
+          ProfileCommand.class,
+          PeerCommand.class,
+          StatusCommand.class,
+          MembersCommand.class,
+          SiteCommand.class,
+          StewardCommand.class,
+          PactCommand.class,
+          AutoComplete.GenerateCompletion.class);
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    run(List.of(), arguments);
+  }
+
+  /** Runs the program with some commands added to the released ones, and exits. */
+  public static void run(List<Class<?>> added, String[] arguments) {
+    CommandLine program = new CommandLine(new Main());
+    commandsFor(Stream.concat(COMMANDS.stream(), added.stream()).toList(), arguments)
+        .forEach(program::addSubcommand);
+    System.exit(
+        program
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .registerConverter(Duration.class, Main::duration)
+            .setOut(new PrintWriter(System.out, true, UTF_8))
+            .setExpandAtFiles(false)
+            .setOverwrittenOptionsAllowed(true)
+            .setParameterExceptionHandler(Main::reportMisuse)
+            .setExecutionExceptionHandler(Main::reportTrouble)
+            .execute(arguments));
+  }
+
+  /** Reading every command's options takes a quarter of a second, and most runs need one's. */
+  private static List<Class<?>> commandsFor(List<Class<?>> all, String[] arguments) {
+    List<Class<?>> named =
+        all.stream()
+            .filter(command -> command != AutoComplete.GenerateCompletion.class)
+            .filter(
+                command ->
+                    arguments.length > 0
+                        && command.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    return named.isEmpty() ? all : named;
+  }
+
+  private static Duration duration(String text) {
+    try {
+      return Durations.parse(text);
+    } catch (IllegalArgumentException malformed) {
+      throw new TypeConversionException(malformed.getMessage());
+    }
+  }
+
+  private static int reportMisuse(ParameterException misuse, String[] arguments) {
+    CommandLine command = misuse.getCommandLine();
+    command.getErr().println(misuse.getMessage());
+    if (!UnmatchedArgumentException.printSuggestions(misuse, command.getErr())) {
+      command.getErr().println("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
+    }
+    return ExitCode.USAGE;
+  }
+
+  private static int reportTrouble(Exception trouble, CommandLine command, ParseResult parsed)
+      throws Exception {
+    Exception cause = trouble instanceof UncheckedIOException wrap ? wrap.getCause() : trouble;
+    String sentence =
+        switch (cause) {
+          case NoSuchFileException missing -> "There is no file " + missing.getFile() + ".";
+          case FileAlreadyExistsException present ->
+              present.getFile() + " exists already: move it away first.";
+          case InvalidRecordException invalid -> "That will not do: " + invalid.getMessage() + ".";
+          case AccessDeniedException denied -> "You have no access to " + denied.getFile() + ".";
+          case IOException other -> other.getMessage();
+          case null, default -> throw trouble;
+        };
+    command.getErr().println(sentence);
+    return ExitCode.SOFTWARE;
+  }
+}

@@ -1,0 +1,180 @@
+package org.muster.cli.asking;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.muster.cli.options.PeerOptions;
+import org.muster.client.display.TextTable;
+import org.muster.core.query.Manifest;
+import org.muster.core.query.Terms;
+import org.muster.core.roster.Charter;
+import org.muster.peer.audit.AuditFiles;
+import org.muster.peer.configuration.ConfigurationFile;
+import org.muster.peer.configuration.SiteConfiguration;
+import org.muster.peer.verification.Verifier;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "verify",
+    description = {
+      "Check an answer's hash and its manifest's signatures. Exits with 1 if anything is wrong.",
+      "With --file, and --keys or --charter, it needs no peer."
+    })
+public final class VerifyCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private PeerOptions peer;
+
+  @Parameters(paramLabel = "ID", arity = "0..1", description = "The answer's ID.")
+  private @Nullable String id;
+
+  @Option(names = "--file", description = "The answer, saved with `muster fetch --format json`.")
+  private @Nullable Path file;
+
+  @Option(names = "--keys", description = "The sites' keys, saved with --save-keys.")
+  private @Nullable Path keysFile;
+
+  @Option(names = "--charter", description = "The pact's charter, for its founders' keys.")
+  private @Nullable Path charter;
+
+  @Option(names = "--save-keys", description = "Save the keys that the peer knows to this file.")
+  private @Nullable Path savedKeys;
+
+  @Option(
+      names = "--config",
+      description = "A site's configuration. If it sealed a cell, check the signatures it kept.")
+  private @Nullable Path configuration;
+
+  @Option(names = "--sql", description = "Fail unless it answers this question.")
+  private @Nullable String sql;
+
+  @Option(
+      names = "--min-coverage",
+      description = "Fail unless it covers this share of the members.")
+  private double minCoverage;
+
+  @Option(
+      names = "--require-sites",
+      paramLabel = "<site>",
+      split = ",",
+      description = "Fail unless it covers these sites.")
+  private List<String> requiredSites = new ArrayList<>();
+
+  @Option(
+      names = "--all-members",
+      description =
+          "Fail unless it names every site whose key is known, and not only the founders. For a new answer, or keys that were saved with it.")
+  private boolean allMembers;
+
+  @Override
+  public Integer call() throws IOException {
+    ByteString text = ByteString.copyFromUtf8(text().stripTrailing());
+    JsonNode roster = roster();
+    Map<String, ByteString> keys = keys(roster);
+    Verifier verifier = new Verifier(text, keys);
+    Collection<String> members =
+        allMembers
+            ? keys.keySet()
+            : roster.path("founders").valueStream().map(JsonNode::asText).toList();
+    List<String> problems = new ArrayList<>(verifier.problems(members, terms()));
+    if (sql != null && !sql.strip().equals(verifier.answer().subject().sql().strip())) {
+      problems.add("It answers another question: " + verifier.answer().subject().sql());
+    }
+    if (id != null && !id.equals(verifier.answer().id())) {
+      problems.add("This is answer " + verifier.answer().id() + ", not " + id + ".");
+    }
+    if (!problems.isEmpty()) {
+      problems.forEach(problem -> spec.commandLine().getErr().println(TextTable.harmless(problem)));
+      return ExitCode.SOFTWARE;
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    Manifest manifest = verifier.answer().manifest();
+    out.printf(
+        "Answer %s is sound: its hash is its ID, %s signed its rows, and %d custodians signed for"
+            + " its %,d covered sites.%n",
+        verifier.answer().id(),
+        manifest.getRoot().getSite(),
+        manifest.getSealsCount(),
+        manifest.getCoveredCount());
+    Set<String> named = new HashSet<>(verifier.answer().sites());
+    long unnamed =
+        roster.path("keys").propertyStream().filter(site -> !named.contains(site.getKey())).count();
+    if (unnamed > 0) {
+      out.printf(
+          "It does not name %,d of the present members. That is right only if they joined after it was asked.%n",
+          unnamed);
+    }
+    if (configuration != null) {
+      SiteConfiguration site = ConfigurationFile.read(configuration);
+      int receipts = verifier.receiptsHeldBy(site.site(), AuditFiles.under(site.stateDir()));
+      out.printf("%s holds the signatures of %d sites that it sealed.%n", site.site(), receipts);
+    }
+    return ExitCode.OK;
+  }
+
+  private Terms terms() {
+    return Terms.newBuilder().setMinCoverage(minCoverage).addAllRequireSites(requiredSites).build();
+  }
+
+  private String text() throws IOException {
+    if (file != null) {
+      return Files.readString(file);
+    }
+    if (id == null) {
+      throw new ParameterException(spec.commandLine(), "Give an answer's ID, or --file.");
+    }
+    return peer.client().fetch(id).json();
+  }
+
+  /**
+   * The members' keys and who of them are founders, as a peer gives them. Empty with only a
+   * charter.
+   */
+  private JsonNode roster() throws IOException {
+    if (keysFile != null) {
+      return new ObjectMapper().readTree(Files.readString(keysFile));
+    }
+    if (charter != null) {
+      return new ObjectMapper().createObjectNode();
+    }
+    JsonNode known = peer.client().get("/v1/keys");
+    if (savedKeys != null) {
+      Files.writeString(savedKeys, known.toPrettyString() + "\n");
+    }
+    return known;
+  }
+
+  private Map<String, ByteString> keys(JsonNode roster) throws IOException {
+    Map<String, ByteString> keys = new HashMap<>();
+    if (charter != null) {
+      Charter.parseFrom(Files.readAllBytes(charter))
+          .getFoundersList()
+          .forEach(founder -> keys.put(founder.getSite(), founder.getPublicKey()));
+    }
+    for (Map.Entry<String, JsonNode> site : roster.path("keys").properties()) {
+      if (site.getValue().isTextual()) {
+        keys.put(site.getKey(), ByteString.copyFrom(site.getValue().binaryValue()));
+      }
+    }
+    return keys;
+  }
+}

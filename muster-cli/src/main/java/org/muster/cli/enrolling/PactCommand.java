@@ -1,0 +1,100 @@
+package org.muster.cli.enrolling;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.muster.cli.options.PeerOptions;
+import org.muster.core.roster.Charter;
+import org.muster.core.roster.CharterRules;
+import org.muster.core.roster.Roster;
+import org.muster.core.roster.SignedRecord;
+import org.muster.peer.enrolment.Papers;
+import org.muster.peer.enrolment.Wording;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "pact", description = "Found a pact, read its papers, and publish records.")
+public final class PactCommand {
+  @Spec private CommandSpec spec;
+
+  @Command(description = "Write a new pact's charter, as ./charter.")
+  void found(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--steward",
+              required = true,
+              paramLabel = "FILE",
+              description = "From `muster steward init`; one for each steward.")
+          List<Path> stewards,
+      @Option(
+              names = "--signatures",
+              required = true,
+              paramLabel = "M",
+              description = "How many stewards must sign an admission or an expulsion.")
+          int signatures,
+      @Option(
+              names = "--founder",
+              required = true,
+              paramLabel = "FILE",
+              description = "From `muster site init`; one for each founding site.")
+          List<Path> founders)
+      throws IOException {
+    Charter.Builder draft =
+        Charter.newBuilder()
+            .setVersion(CharterRules.VERSION)
+            .setName(name)
+            .setSignaturesNeeded(signatures);
+    for (Path steward : stewards) {
+      draft.addStewards(Papers.steward(steward));
+    }
+    for (Path founder : founders) {
+      draft.addFounders(Papers.site(founder));
+    }
+    Charter charter = Roster.founding(draft.build()).charter();
+    Files.write(Path.of("charter"), charter.toByteArray(), StandardOpenOption.CREATE_NEW);
+    out().println(Wording.of(charter));
+  }
+
+  @Command(description = "Say what a record means, or without one, what the charter does.")
+  void show(
+      @Option(names = "--charter", defaultValue = "charter", description = "Default: ./charter.")
+          Path charterFile,
+      @Parameters(paramLabel = "RECORD", arity = "0..1") @Nullable Path file)
+      throws IOException {
+    Charter charter = Papers.charter(charterFile).charter();
+    if (file == null) {
+      out().println(Wording.of(charter));
+      return;
+    }
+    for (SignedRecord record : Papers.records(file).getRecordsList()) {
+      out().println(Wording.of(record, charter));
+    }
+  }
+
+  @Command(description = "Have a peer spread a signed record, such as an expulsion.")
+  void publish(@Mixin PeerOptions peer, @Parameters(paramLabel = "RECORD") Path file)
+      throws IOException {
+    byte[] records = Papers.records(file).toByteArray();
+    JsonNode reply = peer.client().call("POST", "/v1/roster", BodyPublishers.ofByteArray(records));
+    out()
+        .printf(
+            "Published. %s is %s; members: %d.%n",
+            reply.path("site").asText(),
+            reply.path("member").asBoolean() ? "a member" : "no longer a member",
+            reply.path("members").asInt());
+  }
+
+  private PrintWriter out() {
+    return spec.commandLine().getOut();
+  }
+}

@@ -1,0 +1,80 @@
+package org.muster.cli.enrolling;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import org.muster.cli.options.PeerOptions;
+import org.muster.core.roster.Member;
+import org.muster.core.roster.Records;
+import org.muster.core.roster.SignedRecord;
+import org.muster.peer.enrolment.Papers;
+import org.muster.peer.enrolment.SiteFolder;
+import org.muster.peer.enrolment.Wording;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "site",
+    description = "Set a site up, join a pact, change address or key, or resign.",
+    subcommands = SiteInitCommand.class)
+public final class SiteCommand {
+  private static final String CONFIGURATION = "CONFIGURATION";
+
+  @Spec private CommandSpec spec;
+
+  @Command(description = "Write a request to join, for stewards to sign.")
+  void request(
+      @Parameters(paramLabel = CONFIGURATION) Path configuration,
+      @Option(names = "--new-key", description = "Make a key to replace one that is lost or old.")
+          boolean newKey)
+      throws IOException {
+    SiteFolder folder = new SiteFolder(configuration);
+    SignedRecord request = folder.request(newKey);
+    Path file = Path.of(folder.site() + ".request");
+    Papers.write(file, Records.alone(request));
+    out().println(Wording.of(Records.statementOf(request).getAdmission().getDetails()));
+    out().println("Send " + file + " to the stewards, and read them this key by another channel.");
+  }
+
+  @Command(description = "Take in the request that stewards have signed.")
+  void join(
+      @Parameters(paramLabel = CONFIGURATION) Path configuration,
+      @Parameters(paramLabel = "REQUEST") Path request)
+      throws IOException {
+    Member member = new SiteFolder(configuration).join(Papers.records(request));
+    out().println(member.site() + " is admitted. Start its peer, or restart it, to tell the pact.");
+  }
+
+  @Command(description = "Sign a new address for this site. It needs no steward.")
+  void move(
+      @Parameters(paramLabel = CONFIGURATION) Path configuration,
+      @Parameters(paramLabel = "HOST:PORT") String address,
+      @Option(names = "--link-megabits", description = "The link's capacity, if that changes too.")
+          int megabits)
+      throws IOException {
+    new SiteFolder(configuration).move(address, megabits);
+    out().println("Check that links.listen fits " + address + ", then restart the peer.");
+  }
+
+  @Command(description = "Sign this site's resignation. It takes effect once it is published.")
+  void resign(@Parameters(paramLabel = CONFIGURATION) Path configuration) throws IOException {
+    SiteFolder folder = new SiteFolder(configuration);
+    Path file = Path.of(folder.site() + ".resignation");
+    Papers.write(file, folder.resignation());
+    out().println("To leave the pact, run `muster pact publish " + file + "` at any member.");
+  }
+
+  @Command(name = "accept-loss", description = "Be counted again after this site's disk lost logs.")
+  void acceptLoss(@Mixin PeerOptions peer) throws IOException {
+    peer.client().acceptLoss();
+    out().println("Accepted. The site is counted with the logs that it has now.");
+  }
+
+  private PrintWriter out() {
+    return spec.commandLine().getOut();
+  }
+}

@@ -1,0 +1,139 @@
+package org.muster.cli.operating;
+
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.muster.cli.options.PeerOptions;
+import org.muster.client.MusterClient;
+import org.muster.client.display.StatusLine;
+import org.muster.core.schema.FirewallEvent;
+import org.muster.core.schema.Schema;
+import org.muster.ingest.DropReason;
+import org.muster.ingest.RecordTally;
+import org.muster.ingest.files.Importer;
+import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.lines.LineOptions;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "import",
+    description = "Load log files or blocklists into a site. They may be compressed.",
+    footer = "%nAn import that was cut short can be run again: no row is stored twice.")
+public final class ImportCommand implements Callable<Integer> {
+
+  @Spec private CommandSpec spec;
+  @Mixin private PeerOptions peer;
+
+  @Option(
+      names = "--format",
+      required = true,
+      description =
+          "zeek, suricata, netfilter (also ufw), pf, netflow (also ipfix), csv, parquet, or"
+              + " blocklist, which replaces the site's list with the union of the files.")
+  private String format;
+
+  @Option(
+      names = "--time-zone",
+      description = "For syslog times that have none. Default: this machine's.")
+  private ZoneId zone = ZoneId.systemDefault();
+
+  @Option(
+      names = "--default-action",
+      description = "For netfilter lines whose prefix names no verdict. Default: report them.")
+  private @Nullable String defaultAction;
+
+  @Parameters(paramLabel = "FILE", arity = "1..*")
+  private List<Path> files;
+
+  @Override
+  public Integer call() throws IOException {
+    LogFormat known = checkUsage();
+    RecordTally tally = importAll(known);
+    spec.commandLine().getOut().println(tally.summary());
+    // An empty blocklist is a list too, and has replaced the site's.
+    if (tally.stored() + tally.alreadyStored() > 0 || known == LogFormat.BLOCKLIST) {
+      return ExitCode.OK;
+    }
+    spec.commandLine().getErr().printf("Nothing was stored: %s.%n", whyNothing(known, tally));
+    return ExitCode.SOFTWARE;
+  }
+
+  private static String whyNothing(LogFormat known, RecordTally tally) {
+    if (tally.malformed().containsKey(DropReason.NO_VERDICT)) {
+      return "the lines name no verdict. If they all had the same one, give it with --default-action";
+    }
+    return tally.skipped() + tally.malformedInAll() == 0
+        ? "the files hold no records"
+        : "no record is a flow or a firewall event in the format "
+            + known
+            + ". Check --format against docs/ingest.md";
+  }
+
+  private RecordTally importAll(LogFormat known) throws IOException {
+    long totalBytes = totalBytes();
+    MusterClient client = peer.client();
+    try (StatusLine status = new StatusLine(spec.commandLine().getErr(), StatusLine.isTerminal())) {
+      Importer importer =
+          new Importer(
+              known,
+              (table, csv, key) ->
+                  client.ingestIfNew(Schema.name(table), BodyPublishers.ofByteArray(csv), key),
+              status::note);
+      status.follow(() -> progress(importer, totalBytes));
+      for (Path file : files) {
+        // No line is later than the file's last change, which gives a syslog line its year.
+        Clock clock = Clock.fixed(Files.getLastModifiedTime(file).toInstant(), zone);
+        importer.read(file, new LineOptions(clock, defaultAction));
+      }
+      importer.finish();
+      return importer.tally();
+    }
+  }
+
+  private long totalBytes() throws IOException {
+    long total = 0;
+    for (Path file : files) {
+      total += Files.size(file);
+    }
+    return total;
+  }
+
+  private static String progress(Importer importer, long totalBytes) {
+    // A pipe has no size.
+    String share =
+        totalBytes == 0 ? "" : Math.min(100, 100 * importer.bytesRead() / totalBytes) + "%, ";
+    return String.format(
+        Locale.ROOT,
+        "%s%,d MB read, %,d rows stored, %,d malformed",
+        share,
+        importer.bytesRead() >> 20,
+        importer.tally().stored(),
+        importer.tally().malformedInAll());
+  }
+
+  private LogFormat checkUsage() {
+    if (defaultAction != null && !FirewallEvent.ACTIONS.contains(defaultAction)) {
+      throw new ParameterException(
+          spec.commandLine(), "The default action must be one of " + FirewallEvent.ACTIONS + ".");
+    }
+    try {
+      return LogFormat.named(format);
+    } catch (IllegalArgumentException unknown) {
+      throw new ParameterException(spec.commandLine(), unknown.getMessage() + ".");
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package org.muster.cli.operating;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.muster.core.identity.Signatures;
+import org.muster.peer.configuration.ConfigurationFile;
+import org.muster.peer.configuration.SiteConfiguration;
+import org.muster.peer.process.PeerHooks;
+import org.muster.peer.process.PeerProcess;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "peer", description = "Run a site in the foreground. SIGTERM is a graceful leave.")
+public class PeerCommand implements Callable<Integer> {
+  /** All that was acknowledged is on disk already, so leaving can be cut short. */
+  private static final Duration LONGEST_LEAVE = Duration.ofSeconds(8);
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "CONFIGURATION",
+      description = "The site's file. Several, or a folder of them, run in this one process.")
+  private List<Path> paths;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+
+    Signatures.preferNativeProvider();
+    List<Path> files = new ArrayList<>();
+    for (Path path : paths) {
+      files.addAll(ConfigurationFile.within(path));
+    }
+    List<SiteConfiguration> sites = new ArrayList<>();
+    for (Path file : files) {
+      sites.add(ConfigurationFile.read(file));
+    }
+    if (sites.isEmpty()) {
+      throw new IOException("There is no *.toml file in " + paths.getFirst() + ".");
+    }
+    PeerProcess process = PeerProcess.start(sites, hooks(files));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(process), "leave"));
+    Thread.currentThread().join();
+    return ExitCode.OK;
+  }
+
+  /** The hooks for the sites that these files configure. */
+  protected PeerHooks hooks(List<Path> files) throws IOException {
+    return PeerHooks.NONE;
+  }
+
+  private static void leave(PeerProcess process) {
+    // A thread of its own, since any pool may be what is stuck.
+    Thread.ofPlatform()
+        .name("halt")
+        .daemon()
+        .start(
+            () -> {
+              Uninterruptibles.sleepUninterruptibly(LONGEST_LEAVE);
+              Runtime.getRuntime().halt(ExitCode.SOFTWARE);
+            });
+    try {
+      process.close();
+    } catch (IOException trouble) {
+      LoggerFactory.getLogger(PeerCommand.class).warn("While leaving: {}", trouble.getMessage());
+    }
+  }
+}

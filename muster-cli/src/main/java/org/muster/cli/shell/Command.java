@@ -1,0 +1,57 @@
+package org.muster.cli.shell;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.muster.client.display.TextTable;
+
+/** What the shell itself understands. Where psql has a spelling, that works too. */
+enum Command {
+  TABLES("\\d", "[TABLE]", "the tables and their columns"),
+  SITES("\\sites", "", "the members of the pact"),
+  MANIFEST("\\manifest", "", "every site of the last answer: its snapshot, or why it is missing"),
+  FETCH("\\fetch", "ID", "show a stored answer"),
+  COVERAGE("\\coverage", "[SHARE]", "refuse answers that cover less, such as 0.95"),
+  DEADLINE("\\deadline", "[TIME]", "wait no longer, such as 5s"),
+  FORMAT("\\format", "[NAME]", "table, vertical, csv or json"),
+  EXPANDED("\\x", "", "switch between table and vertical"),
+  SAVE("\\save", "FILE", "write the last answer to a .csv or .json file"),
+  HELP("\\?", "", "this list"),
+  QUIT("\\q", "", "leave (or Ctrl-D)");
+
+  final String spelling;
+  private final String argument;
+  final String purpose;
+
+  Command(String spelling, String argument, String purpose) {
+    this.spelling = spelling;
+    this.argument = argument;
+    this.purpose = purpose;
+  }
+
+  /** Whether the line is meant for the shell, known or not. */
+  static boolean isOne(String line) {
+    return line.strip().startsWith("\\") || find(line).isPresent();
+  }
+
+  static Optional<Command> find(String word) {
+    return switch (word.strip().replace(";", "").toLowerCase(Locale.ROOT)) {
+      case "help", "\\h", "\\help" -> Optional.of(HELP);
+      case "quit", "exit", "\\quit" -> Optional.of(QUIT);
+      case "\\dt" -> Optional.of(TABLES);
+      case String other ->
+          Arrays.stream(values()).filter(command -> command.spelling.equals(other)).findFirst();
+    };
+  }
+
+  static String help() {
+    return "End a SELECT with a semicolon. Tab completes, Ctrl-R searches what you asked before,\n"
+        + "and Ctrl-C cancels a query across the pact.\n\n"
+        + TextTable.of(
+            List.of("command", "does"),
+            Arrays.stream(values())
+                .map(command -> List.of(command.spelling + " " + command.argument, command.purpose))
+                .toList());
+  }
+}

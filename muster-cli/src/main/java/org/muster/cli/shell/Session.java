@@ -1,0 +1,144 @@
+package org.muster.cli.shell;
+
+import com.google.common.base.Enums;
+import com.google.common.primitives.Doubles;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.muster.client.Answer;
+import org.muster.client.MusterClient;
+import org.muster.client.PeerException;
+import org.muster.client.Question;
+import org.muster.client.display.CoverageText;
+import org.muster.client.display.Durations;
+import org.muster.client.display.Errors;
+import org.muster.client.display.Format;
+import org.muster.client.display.ProgressLine;
+import org.muster.client.display.TextTable;
+
+/** One analyst's settings and last answer. A mistake is an IllegalArgumentException. */
+final class Session {
+  private final MusterClient client;
+  private final KnownTables catalogue;
+  private final Pager pager;
+  private final PrintWriter out;
+  private Question terms;
+  private Format format = Format.TABLE;
+  private @Nullable Answer last;
+
+  Session(MusterClient client, KnownTables catalogue, Pager pager, Question terms) {
+    this.client = client;
+    this.catalogue = catalogue;
+    this.pager = pager;
+    this.out = pager.terminal().writer();
+    this.terms = terms;
+  }
+
+  void ask(String sql) throws IOException {
+    long start = System.nanoTime();
+    // After a failure, \manifest must not show an earlier question's sites as if they were its own.
+    last = null;
+    try {
+      Answer answer = ProgressLine.ask(client, terms.withSql(sql), out, pager.isScreen());
+      show(answer, String.format(Locale.ROOT, " in %.2f s", (System.nanoTime() - start) / 1e9));
+    } catch (PeerException error) {
+      out.print(Errors.explain(error, sql));
+      error
+          .refusal()
+          .filter(refusal -> refusal.reached() > 0)
+          .ifPresent(
+              refusal ->
+                  out.println(
+                      "To accept that, type \\coverage "
+                          + Math.floorDiv(100 * refusal.reached(), refusal.members()) / 100.0
+                          + " and ask again."));
+    }
+  }
+
+  void obey(Command command, String argument) throws IOException {
+    switch (command) {
+      case TABLES -> out.print(catalogue.describe(argument));
+      case SITES -> pager.show(members(), "");
+      case MANIFEST ->
+          pager.show(CoverageText.manifest(last().manifest()), CoverageText.summary(last()));
+      case FETCH -> show(client.fetch(required(argument, "an answer's ID")), "");
+      case COVERAGE -> setCoverage(argument);
+      case DEADLINE -> setDeadline(argument);
+      case FORMAT -> setFormat(argument);
+      case EXPANDED -> setFormat(format == Format.VERTICAL ? "table" : "vertical");
+      case SAVE -> save(Path.of(required(argument, "a file's name")));
+      case HELP -> out.print(Command.help());
+      case QUIT -> out.flush();
+    }
+  }
+
+  private void show(Answer answer, String timing) throws IOException {
+    last = answer;
+    int rows = answer.rows().size();
+    pager.show(
+        format.render(answer),
+        String.format(Locale.ROOT, "(%,d row%s%s)\n", rows, rows == 1 ? "" : "s", timing)
+            + CoverageText.summary(answer));
+  }
+
+  private String members() throws IOException {
+    return TextTable.of(
+        List.of("site", "kind", "region"),
+        client.members().stream()
+            .map(member -> List.of(member.site(), member.kind(), member.region()))
+            .toList());
+  }
+
+  private void setCoverage(String argument) {
+    if (!argument.isEmpty()) {
+      Double share = Doubles.tryParse(argument);
+      if (share == null || !(share >= 0 && share <= 1)) {
+        throw new IllegalArgumentException("Give a share from 0 to 1, such as 0.95.");
+      }
+      terms = terms.withMinCoverage(share);
+    }
+    out.println("The minimum coverage is " + terms.minCoverage() + ".");
+  }
+
+  private void setDeadline(String argument) {
+    if (!argument.isEmpty()) {
+      terms = terms.withDeadline(Durations.parse(argument));
+    }
+    out.println("The deadline is " + terms.deadline().toMillis() / 1000.0 + " s.");
+  }
+
+  private void setFormat(String name) {
+    if (!name.isEmpty()) {
+      format =
+          Enums.getIfPresent(Format.class, name.toUpperCase(Locale.ROOT))
+              .toJavaUtil()
+              .orElseThrow(
+                  () -> new IllegalArgumentException("Choose " + Command.FORMAT.purpose + "."));
+    }
+    out.println("The format is " + format.name().toLowerCase(Locale.ROOT) + ".");
+  }
+
+  private void save(Path file) throws IOException {
+    Format chosen = file.toString().endsWith(".json") ? Format.JSON : Format.CSV;
+    Files.writeString(file, chosen.render(last()));
+    out.print("Saved " + file + ", which " + CoverageText.summary(last()));
+  }
+
+  private Answer last() {
+    if (last == null) {
+      throw new IllegalArgumentException("There is no answer yet. Ask a question, or \\fetch one.");
+    }
+    return last;
+  }
+
+  private static String required(String argument, String what) {
+    if (argument.isEmpty()) {
+      throw new IllegalArgumentException("Give " + what + ".");
+    }
+    return argument;
+  }
+}

@@ -1,0 +1,100 @@
+package org.muster.cli.shell;
+
+import com.google.common.base.CharMatcher;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Optional;
+import org.jline.reader.EndOfFileException;
+import org.jline.reader.LineReader;
+import org.jline.reader.LineReaderBuilder;
+import org.jline.reader.UserInterruptException;
+import org.jline.terminal.Terminal;
+import org.jline.terminal.TerminalBuilder;
+import org.muster.client.MusterClient;
+import org.muster.client.Profiles;
+import org.muster.client.Question;
+import org.muster.client.display.TextTable;
+
+/** Reads an analyst's lines until they leave. No error but a lost terminal ends it. */
+public final class Shell {
+  private final Terminal terminal;
+  private final LineReader reader;
+  private final Session session;
+
+  private Shell(Terminal terminal, MusterClient client, Question terms) throws IOException {
+    KnownTables catalogue = new KnownTables(client.get("/v1/tables"));
+    this.terminal = terminal;
+    this.session = new Session(client, catalogue, new Pager(terminal), terms);
+    this.reader =
+        LineReaderBuilder.builder()
+            .terminal(terminal)
+            .parser(new SqlParser())
+            .completer(catalogue)
+            .variable(
+                LineReader.HISTORY_FILE,
+                Files.createDirectories(Profiles.folder()).resolve("history"))
+            .variable(LineReader.SECONDARY_PROMPT_PATTERN, "%P -> ")
+            .option(LineReader.Option.CASE_INSENSITIVE, true)
+            // Otherwise != would recall an earlier line, and backslashes would vanish.
+            .option(LineReader.Option.DISABLE_EVENT_EXPANSION, true)
+            .build();
+  }
+
+  /**
+   * Reads and runs statements until the user leaves.
+   *
+   * @param terms its SQL is ignored
+   */
+  public static void run(MusterClient client, Question terms) throws IOException {
+    MusterClient.Status status = client.status();
+    try (Terminal terminal = TerminalBuilder.builder().dumb(true).build()) {
+      terminal
+          .writer()
+          .printf(
+              "This is %s, in a pact of %,d sites. Type \\? for help, or try:%n"
+                  + "  SELECT src_ip, count(DISTINCT site) FROM flows GROUP BY 1 ORDER BY 2 DESC LIMIT 5;%n",
+              status.site(), status.members());
+      new Shell(terminal, client, terms).converse(status.site() + "> ");
+    }
+  }
+
+  private void converse(String prompt) {
+    // While a line is being edited, the reader takes Ctrl-C for itself.
+    terminal.handle(Terminal.Signal.INT, interrupt(Thread.currentThread()));
+    boolean goOn = true;
+    while (goOn) {
+      try {
+        goOn = perform(reader.readLine(prompt).strip());
+      } catch (UserInterruptException lineDropped) {
+        // The next prompt is all the reply it needs.
+      } catch (EndOfFileException end) {
+        goOn = false;
+      } catch (IOException | IllegalArgumentException trouble) {
+        terminal.writer().println(TextTable.harmless(String.valueOf(trouble.getMessage())));
+      }
+      var _ = Thread.interrupted();
+      terminal.flush();
+    }
+  }
+
+  private static Terminal.SignalHandler interrupt(Thread thread) {
+    return _ -> thread.interrupt();
+  }
+
+  /** False to leave. */
+  private boolean perform(String line) throws IOException {
+    if (!Command.isOne(line)) {
+      for (String sql : TypedStatements.of(line + "\n;").complete()) {
+        session.ask(sql);
+      }
+      return true;
+    }
+    String[] words = CharMatcher.is(';').trimTrailingFrom(line).split("\\s+", 2);
+    Optional<Command> command = Command.find(words[0]);
+    if (command.isEmpty()) {
+      throw new IllegalArgumentException("There is no command " + words[0] + ". \\? lists them.");
+    }
+    session.obey(command.get(), words.length > 1 ? words[1] : "");
+    return command.get() != Command.QUIT;
+  }
+}

@@ -1,0 +1,102 @@
+package org.muster.engine;
+
+import com.google.common.base.Ticker;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Collections;
+import java.util.Set;
+import java.util.WeakHashMap;
+import org.muster.core.masking.Pseudonyms;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Contribution;
+import org.muster.core.query.CoveredSite;
+import org.muster.core.query.MissingSite;
+import org.muster.core.query.Query;
+import org.muster.core.query.Snapshots;
+import org.muster.engine.duckdb.AddedFunctions;
+import org.muster.engine.memory.Memory;
+import org.muster.engine.rows.QueryException;
+import org.muster.engine.run.Computation;
+import org.muster.engine.run.SiteData;
+import org.muster.store.SiteStore;
+import org.muster.store.Snapshot;
+
+/** Runs stage 0 on a pinned snapshot of this site's store. For the workers' threads. */
+final class Contributions {
+  private static final String SNAPSHOT_GONE = "This site no longer holds that snapshot.";
+  private static final String NO_LONGER_MASKED =
+      "This site masked its hosts in that answer. Restore its networks and policy to replay it.";
+
+  private final SiteStore store;
+  private final SiteProfile profile;
+  private final Memory memory;
+  private final Set<Connection> equipped = Collections.newSetFromMap(new WeakHashMap<>());
+
+  Contributions(SiteStore store, SiteProfile profile, Memory memory) {
+    this.store = store;
+    this.profile = profile;
+    this.memory = memory;
+  }
+
+  static Contribution absent(MissingSite.Reason reason) {
+    return Contribution.newBuilder().setAbsent(reason).build();
+  }
+
+  Contribution ofNewest(Query query, Computation computation) throws SQLException, IOException {
+    try (Snapshot snapshot = store.pin()) {
+      if (Snapshots.isStale(snapshot.covered(), query)) {
+        return absent(MissingSite.Reason.STALE);
+      }
+      return Contribution.newBuilder()
+          .setRows(rows(snapshot, computation, profile.pseudonyms(), memory))
+          .build();
+    }
+  }
+
+  Contribution.Rows ofEarlier(CoveredSite earlier, Computation computation)
+      throws SQLException, IOException {
+    try (Snapshot snapshot =
+        store.pin(earlier).orElseThrow(() -> new QueryException(SNAPSHOT_GONE))) {
+      if (earlier.getMasked() == profile.pseudonyms().masks()) {
+        return rows(snapshot, computation, profile.pseudonyms(), memory);
+      }
+      if (earlier.getMasked()) {
+        throw new QueryException(NO_LONGER_MASKED);
+      }
+      // The site began to mask after that answer, so the rows in memory are of no use.
+      return rows(snapshot, computation, Pseudonyms.NONE, new Memory(0, Ticker.systemTicker()));
+    }
+  }
+
+  private Contribution.Rows rows(
+      Snapshot snapshot, Computation computation, Pseudonyms pseudonyms, Memory kept)
+      throws SQLException {
+    equip(snapshot.connection());
+    Bundle bundle =
+        computation.contribute(
+            new SiteData(
+                profile.site(),
+                profile.kind(),
+                profile.region(),
+                pseudonyms,
+                store,
+                snapshot,
+                kept));
+    return Contribution.Rows.newBuilder()
+        .setSnapshot(snapshot.covered().toBuilder().setMasked(pseudonyms.masks()))
+        .setBundle(bundle)
+        .build();
+  }
+
+  private synchronized void equip(Connection connection) throws SQLException {
+    if (equipped.add(connection)) {
+      try (Statement statement = connection.createStatement()) {
+        statement.execute("SELECT finite(NULL)");
+      } catch (SQLException missing) {
+        AddedFunctions.register(connection);
+      }
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package org.muster.engine;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.muster.core.plan.checks.PlanVersion;
+import org.muster.core.query.Batch;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Cargo;
+import org.muster.core.query.Contribution;
+import org.muster.core.query.CoveredSite;
+import org.muster.core.query.Layout;
+import org.muster.core.query.MissingSite;
+import org.muster.core.query.Query;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
+import org.muster.engine.rows.differences.Differences;
+import org.muster.engine.rows.differences.Restoration;
+import org.muster.engine.run.Computation;
+import org.muster.protocol.dataflow.seams.Computed;
+import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.dataflow.seams.Merged;
+import org.muster.protocol.dataflow.seams.Submission;
+import org.muster.store.SiteStore;
+
+/** One peer's engine. It hands each step to the workers, as a {@link Task}. */
+public final class DuckDbEngine implements Engine {
+  /** As a place in the queue: issued before any real query. */
+  private static final Query AHEAD_OF_ALL = Query.getDefaultInstance();
+
+  private interface Step<T> {
+    T compute(Computation computation) throws SQLException, IOException;
+  }
+
+  private final Loop loop;
+  private final Workers workers;
+  private final String site;
+  private final Contributions contributions;
+
+  public DuckDbEngine(Loop loop, Workers workers, SiteStore store, SiteProfile profile) {
+    this.loop = loop;
+    this.workers = workers;
+    this.site = profile.site();
+    this.contributions = new Contributions(store, profile, workers.memory());
+  }
+
+  @Override
+  public Cancellable contribute(Query query, Consumer<Contribution> done) {
+    return contribute(query, () -> {}, done);
+  }
+
+  /** The same, and calls {@code started} on a worker's thread each time the work leaves a queue. */
+  public Cancellable contribute(Query query, Runnable started, Consumer<Contribution> done) {
+    return submit(
+        query,
+        computation -> {
+          started.run();
+          return contributions.ofNewest(query, computation);
+        },
+        (Computed<Contribution> computed) ->
+            done.accept(
+                switch (computed) {
+                  case Computed.Value(Contribution contribution) -> contribution;
+                  case Computed.QueryFault(String message) ->
+                      Contribution.newBuilder().setFailure(message).build();
+                  case Computed.PeerFault(String message) ->
+                      Contributions.absent(
+                          message.equals(Task.OVERLOADED)
+                              ? MissingSite.Reason.OVERLOADED
+                              : MissingSite.Reason.FAILED);
+                }));
+  }
+
+  /** Computes a contribution again, from an earlier snapshot. May be called from any thread. */
+  public void replay(Query query, CoveredSite earlier, Consumer<Computed<Contribution.Rows>> done) {
+    var _ = submit(query, computation -> contributions.ofEarlier(earlier, computation), done);
+  }
+
+  @Override
+  public Cancellable merge(
+      Query query,
+      List<Bundle> earlier,
+      List<Submission> submissions,
+      Consumer<Computed<Merged>> done) {
+    List<Bundle> trusted = List.copyOf(earlier);
+    List<Submission> unchecked = List.copyOf(submissions);
+    return submit(query, computation -> computation.merge(trusted, unchecked), done);
+  }
+
+  @Override
+  public Cancellable split(
+      Query query, Bundle merged, Layout layout, Consumer<Computed<List<Bundle>>> done) {
+    return submit(query, computation -> computation.split(merged, layout), done);
+  }
+
+  @Override
+  public Cancellable reduce(
+      Query query,
+      int stage,
+      List<Bundle> slices,
+      Layout layout,
+      Consumer<Computed<List<Bundle>>> done) {
+    List<Bundle> copy = List.copyOf(slices);
+    return submit(query, computation -> computation.reduce(stage, copy, layout), done);
+  }
+
+  @Override
+  public Cancellable finish(Query query, List<Bundle> slices, Consumer<Computed<ByteString>> done) {
+    List<Bundle> copy = List.copyOf(slices);
+    return submit(query, computation -> computation.finish(copy), done);
+  }
+
+  @Override
+  public Cancellable shrink(List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done) {
+    return queue(AHEAD_OF_ALL, _ -> Differences.shrink(cargoes), done);
+  }
+
+  @Override
+  public Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
+    return queue(AHEAD_OF_ALL, _ -> Restoration.restore(cargoes), done);
+  }
+
+  @Override
+  public PlanVersion planVersion() {
+    return PlanVersion.CURRENT;
+  }
+
+  @Override
+  public long backlogMillis() {
+    return workers.backlogMillis();
+  }
+
+  private <T> Cancellable submit(Query query, Step<T> step, Consumer<Computed<T>> done) {
+    return queue(
+        query, workspace -> step.compute(new Computation(query.getPlan(), workspace)), done);
+  }
+
+  private <T> Cancellable queue(
+      Query query, Task.Calculation<T> calculation, Consumer<Computed<T>> done) {
+    Task<T> task = new Task<>(loop, site, calculation, done);
+    Cancellable queued = workers.submit(query, task);
+    return () -> {
+      task.cancel();
+      queued.cancel();
+    };
+  }
+}

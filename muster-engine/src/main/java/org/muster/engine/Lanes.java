@@ -1,0 +1,327 @@
+package org.muster.engine;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Interruption;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A pool of threads in which long jobs cannot hold up short ones: a multilevel feedback queue.
+ *
+ * <p>There are four lanes, for short, medium, long and very long jobs. Each has its own threads and
+ * its own queue, and every job starts in the first. A job that has used more processor time than
+ * its lane allows moves to the next lane, which frees its place. If the next lane has room, the job
+ * simply goes on running. Otherwise it is stopped, and starts again when its turn comes there,
+ * because a DuckDB statement cannot be paused. So a job never waits for longer than its lane's
+ * limit for each job ahead of it, and the number of jobs that hold memory is bounded.
+ *
+ * <p>All lanes have the same priority in the kernel. With a lower one, a large merge would get
+ * almost no processor time on a machine that is busy with other work.
+ *
+ * <p>Thread-safe.
+ */
+public final class Lanes implements AutoCloseable {
+  private static final Duration SHORT_LIMIT = Duration.ofMillis(200);
+  private static final Duration MEDIUM_LIMIT = Duration.ofSeconds(2);
+
+  /** Half of the default deadline. A job that needs more belongs to a patient question. */
+  private static final Duration LONG_LIMIT = Duration.ofSeconds(10);
+
+  private static final Duration NO_LIMIT = Duration.ofNanos(Long.MAX_VALUE);
+  private static final Duration SUPERVISION_PERIOD = Duration.ofMillis(25);
+
+  /** The planner and the engine recurse as deep as a question is nested. */
+  private static final long STACK_BYTES = 8 << 20;
+
+  private static final ThreadMXBean THREAD_TIMES = ManagementFactory.getThreadMXBean();
+
+  /** What a job does. */
+  public interface Work {
+    /**
+     * Must call {@link Interruption#check} often, let its exception pass, and throw nothing else.
+     * After that exception it may be run again, so it must have no effect until it is complete.
+     */
+    void run();
+
+    /** Called in place of {@link #run} if too many jobs are waiting and this one is the last. */
+    void shed();
+  }
+
+  private static final class Lane {
+    final int places;
+    final long limitNanos;
+    final @Nullable Lane next;
+    final Set<Run> running = new LinkedHashSet<>();
+    final NavigableSet<Job> waiting =
+        new TreeSet<>(
+            Comparator.<Job>comparingLong(job -> job.precedence)
+                .thenComparingLong(job -> job.key)
+                .thenComparingLong(job -> job.number));
+
+    /** A moving average of how long a job keeps its place, by the clock. */
+    double typicalNanos;
+
+    Lane(int places, Duration limit, @Nullable Lane next) {
+      this.places = places;
+      this.limitNanos = limit.toNanos();
+      this.next = next;
+    }
+
+    /** How many waiting jobs could start now. */
+    int startable() {
+      return Math.min(waiting.size(), places - running.size());
+    }
+  }
+
+  private static final class Job {
+    final long precedence;
+    final long key;
+    final long number;
+    final Work work;
+    boolean cancelled;
+
+    Job(long precedence, long key, long number, Work work) {
+      this.precedence = precedence;
+      this.key = key;
+      this.number = number;
+      this.work = work;
+    }
+  }
+
+  /** One attempt at a job. It is made on the thread that runs it. */
+  private static final class Run {
+    final Job job;
+    final Interruption interruption = new Interruption();
+    final long threadId = Thread.currentThread().threadId();
+    final long processorNanosAtStart = THREAD_TIMES.getCurrentThreadCpuTime();
+    Lane lane;
+    long enteredLaneAtNanos = System.nanoTime();
+
+    /** The lane in which the job is to start again, once this attempt has stopped. */
+    @Nullable Lane restartIn;
+
+    Run(Job job, Lane lane) {
+      this.job = job;
+      this.lane = lane;
+    }
+
+    boolean mustStop() {
+      return job.cancelled || restartIn != null;
+    }
+
+    long processorNanos() {
+      return THREAD_TIMES.getThreadCpuTime(threadId) - processorNanosAtStart;
+    }
+  }
+
+  private final List<Lane> lanes;
+  private final int maxWaiting;
+  private final int niceness;
+  private final Thread.Builder threadBuilder;
+  private final Set<Thread> threads = new LinkedHashSet<>();
+  private final Thread supervisor;
+  private int idleThreads;
+  private long submitted;
+  private boolean supervisorParked;
+  private volatile boolean closed;
+
+  /**
+   * Threads start only when they are needed.
+   *
+   * @param places how many short jobs may run at once; the other lanes' sizes follow from it
+   * @param niceness how far the threads' priority is below the process's, as Linux counts it
+   */
+  public Lanes(String name, int places, int maxWaiting, int niceness) {
+    Lane fourth = new Lane(Math.max(1, places / 4), NO_LIMIT, null);
+    Lane third = new Lane(Math.max(1, places / 2), LONG_LIMIT, fourth);
+    Lane second = new Lane(places, MEDIUM_LIMIT, third);
+    this.lanes = List.of(new Lane(places, SHORT_LIMIT, second), second, third, fourth);
+    this.maxWaiting = maxWaiting;
+    this.niceness = niceness;
+    threadBuilder = Thread.ofPlatform().name(name + "-", 0).daemon().stackSize(STACK_BYTES);
+    supervisor = Thread.ofPlatform().name(name + "-lanes").daemon().unstarted(this::supervise);
+    supervisor.start();
+  }
+
+  /** Within a lane, jobs start in the order of precedence, then of key, then of submission. */
+  public synchronized Cancellable submit(long precedence, long key, Work work) {
+    Job job = new Job(precedence, key, submitted++, work);
+    enqueue(job, lanes.getFirst());
+    startWhatCanStart();
+    return () -> cancel(job);
+  }
+
+  /** About how long the waiting jobs will take. Long jobs delay nobody else, and do not count. */
+  synchronized long backlogMillis() {
+    double nanos = 0;
+    for (Lane lane : lanes.subList(0, 2)) {
+      nanos += lane.waiting.size() * lane.typicalNanos / lane.places;
+    }
+    return TimeUnit.NANOSECONDS.toMillis((long) nanos);
+  }
+
+  @Override
+  public void close() {
+    List<Thread> started;
+    synchronized (this) {
+      closed = true;
+      lanes.forEach(lane -> lane.waiting.clear());
+      runs().forEach(run -> run.job.cancelled = true);
+      started = List.copyOf(threads);
+      notifyAll();
+    }
+    LockSupport.unpark(supervisor);
+    started.forEach(thread -> Uninterruptibles.joinUninterruptibly(thread, Duration.ofSeconds(1)));
+  }
+
+  private synchronized void cancel(Job job) {
+    job.cancelled = true;
+    lanes.forEach(lane -> lane.waiting.remove(job));
+  }
+
+  private void enqueue(Job job, Lane lane) {
+    lane.waiting.add(job);
+    if (closed || lane.waiting.size() > maxWaiting) {
+      lane.waiting.removeLast().work.shed();
+    }
+  }
+
+  /** Makes sure that a thread is awake for each job that has a free place. */
+  private void startWhatCanStart() {
+    int startable = lanes.stream().mapToInt(Lane::startable).sum();
+    for (int i = 0; i < startable; i++) {
+      notify();
+    }
+    for (; idleThreads < startable; idleThreads++) {
+      threads.add(threadBuilder.start(this::serve));
+    }
+  }
+
+  private List<Run> runs() {
+    return lanes.stream().flatMap(lane -> lane.running.stream()).toList();
+  }
+
+  private void serve() {
+    ThreadPriority.lowerBy(niceness);
+    for (Run run = take(); run != null; run = take()) {
+      boolean stopped = false;
+      try {
+        run.interruption.run(run.job.work::run);
+      } catch (CancellationException e) {
+        stopped = true;
+      } catch (RuntimeException | Error bug) {
+        LoggerFactory.getLogger(Lanes.class).error("A job failed unexpectedly", bug);
+      } finally {
+        finish(run, stopped);
+      }
+    }
+  }
+
+  /** Waits for a job. Null if the thread is to end. */
+  private synchronized @Nullable Run take() {
+    try {
+      while (!closed) {
+        for (Lane lane : lanes) {
+          if (lane.startable() > 0) {
+            return start(lane);
+          }
+        }
+        wait();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    idleThreads--;
+    threads.remove(Thread.currentThread());
+    startWhatCanStart();
+    return null;
+  }
+
+  private Run start(Lane lane) {
+    Run run = new Run(lane.waiting.removeFirst(), lane);
+    enter(run, lane);
+    idleThreads--;
+    if (supervisorParked) {
+      supervisorParked = false;
+      LockSupport.unpark(supervisor);
+    }
+    return run;
+  }
+
+  private synchronized void finish(Run run, boolean stopped) {
+    leaveLane(run);
+    idleThreads++;
+    if (stopped && run.restartIn != null && !run.job.cancelled) {
+      enqueue(run.job, run.restartIn);
+      startWhatCanStart();
+    }
+  }
+
+  private static void enter(Run run, Lane lane) {
+    run.lane = lane;
+    run.enteredLaneAtNanos = System.nanoTime();
+    lane.running.add(run);
+  }
+
+  private static void leaveLane(Run run) {
+    Lane lane = run.lane;
+    lane.running.remove(run);
+    lane.typicalNanos += (System.nanoTime() - run.enteredLaneAtNanos - lane.typicalNanos) / 64;
+  }
+
+  /** Moves or stops the jobs that have outgrown their lanes, and stops those that are cancelled. */
+  private void supervise() {
+    while (true) {
+      List<Run> toStop = new ArrayList<>();
+      boolean idle;
+      synchronized (this) {
+        List<Run> runs = runs();
+        // From the last lane back, so that a job can take the place that another has just left.
+        for (Run run : runs.reversed()) {
+          moveIfOverLimit(run);
+          if (run.mustStop()) {
+            toStop.add(run);
+          }
+        }
+        idle = runs.isEmpty();
+        supervisorParked = idle;
+        if (idle && closed) {
+          return;
+        }
+      }
+      toStop.forEach(run -> run.interruption.request());
+      if (idle) {
+        LockSupport.park();
+      }
+      LockSupport.parkNanos(SUPERVISION_PERIOD.toNanos());
+    }
+  }
+
+  private void moveIfOverLimit(Run run) {
+    Lane next = run.lane.next;
+    if (next == null || run.processorNanos() <= run.lane.limitNanos) {
+      return;
+    }
+    if (next.running.size() + next.waiting.size() < next.places) {
+      leaveLane(run);
+      enter(run, next);
+      startWhatCanStart();
+    } else {
+      run.restartIn = next;
+    }
+  }
+}

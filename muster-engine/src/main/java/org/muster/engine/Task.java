@@ -1,0 +1,74 @@
+package org.muster.engine;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
+import org.muster.core.runtime.Loop;
+import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.rows.QueryException;
+import org.muster.protocol.dataflow.seams.Computed;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One step on a worker. It says whose fault a failure is, and delivers the result on the loop. */
+final class Task<T> implements Workers.Work {
+  static final String OVERLOADED = "too much work is waiting";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Task.class);
+
+  interface Calculation<T> {
+    T compute(Workspace workspace) throws SQLException, IOException;
+  }
+
+  private final Loop loop;
+  private final String site;
+  private final Calculation<T> calculation;
+  private final Consumer<Computed<T>> done;
+
+  /** Only the loop touches it. */
+  private boolean cancelled;
+
+  Task(Loop loop, String site, Calculation<T> calculation, Consumer<Computed<T>> done) {
+    this.loop = loop;
+    this.site = site;
+    this.calculation = calculation;
+    this.done = done;
+  }
+
+  @Override
+  public void run(Workspace workspace) {
+    try {
+      deliver(new Computed.Value<>(calculation.compute(workspace)));
+    } catch (QueryException e) {
+      deliver(new Computed.QueryFault<>(String.valueOf(e.getMessage())));
+    } catch (CancellationException e) {
+      // Either nobody wants the result any more, or the task will run again in another lane.
+      throw e;
+    } catch (SQLException | IOException | RuntimeException | VirtualMachineError e) {
+      LOG.warn("{} could not do its part of a query: {}", site, e.toString());
+      LOG.debug("The failure in full", e);
+      // After some errors a database refuses all further statements.
+      workspace.close();
+      deliver(new Computed.PeerFault<>(e.toString()));
+    }
+  }
+
+  @Override
+  public void shed() {
+    deliver(new Computed.PeerFault<>(OVERLOADED));
+  }
+
+  void cancel() {
+    cancelled = true;
+  }
+
+  private void deliver(Computed<T> computed) {
+    loop.execute(
+        () -> {
+          if (!cancelled) {
+            done.accept(computed);
+          }
+        });
+  }
+}

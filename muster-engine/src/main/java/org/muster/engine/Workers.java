@@ -1,0 +1,122 @@
+package org.muster.engine;
+
+import com.google.common.base.Ticker;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.primitives.Ints;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Semaphore;
+import org.muster.core.query.Precedence;
+import org.muster.core.query.Query;
+import org.muster.core.runtime.Cancellable;
+import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.memory.Memory;
+
+/**
+ * The threads and the memory that compute for all the peers of a process. Within each of the {@link
+ * Lanes}, work is taken in the order of its query's {@link Precedence} and key, so the later steps
+ * of an old query go before the first step of a new one.
+ */
+public final class Workers implements AutoCloseable {
+  private static final int MAX_WAITING = 50_000;
+  private static final int NICENESS = 10;
+
+  /** As {@link Lanes.Work}, with a workspace that is this work's alone while it runs. */
+  interface Work {
+    void run(Workspace workspace);
+
+    void shed();
+  }
+
+  private final Memory memory;
+  private final Semaphore heapKilobytes;
+  private final Path spillDirectory;
+  private final Lanes lanes;
+
+  /** The most recently used is first, since it is the likeliest to have a statement prepared. */
+  private final Deque<Workspace> idleWorkspaces = new ArrayDeque<>();
+
+  private int workspacesMade;
+  private boolean closed;
+
+  /** Empties the directory: what a killed process spilled there is other sites' data. */
+  public Workers(int threads, Path spillDirectory) throws IOException {
+    this(threads, spillDirectory, Runtime.getRuntime().maxMemory() * 2 / 3, Ticker.systemTicker());
+  }
+
+  /** With no memory to hold rows in, every query reads the store and DuckDB does all the work. */
+  Workers(int threads, Path spillDirectory, long memoryBytes, Ticker ticker) throws IOException {
+    memory = new Memory(memoryBytes * 3 / 5, ticker);
+    heapKilobytes = new Semaphore(Ints.saturatedCast(memoryBytes * 2 / 5 / 1024));
+    this.spillDirectory = spillDirectory;
+    Files.createDirectories(spillDirectory);
+    MoreFiles.deleteDirectoryContents(spillDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+    lanes = new Lanes("engine", threads, MAX_WAITING, NICENESS);
+  }
+
+  Cancellable submit(Query query, Work work) {
+    return lanes.submit(
+        Precedence.of(query),
+        query.getKey(),
+        new Lanes.Work() {
+          @Override
+          public void run() {
+            Workspace workspace = borrow();
+            try {
+              work.run(workspace);
+            } finally {
+              workspace.tidy();
+              giveBack(workspace);
+            }
+          }
+
+          @Override
+          public void shed() {
+            work.shed();
+          }
+        });
+  }
+
+  Memory memory() {
+    return memory;
+  }
+
+  long backlogMillis() {
+    return lanes.backlogMillis();
+  }
+
+  /** Frees the memory that has not been used for a while. Call it about twice a minute. */
+  public void tidy() {
+    memory.tidy();
+    synchronized (this) {
+      idleWorkspaces.forEach(Workspace::tidy);
+    }
+  }
+
+  @Override
+  public void close() {
+    lanes.close();
+    synchronized (this) {
+      closed = true;
+      idleWorkspaces.forEach(Workspace::close);
+    }
+  }
+
+  private synchronized Workspace borrow() {
+    return idleWorkspaces.isEmpty()
+        ? new Workspace(spillDirectory.resolve("worker-" + workspacesMade++), heapKilobytes)
+        : idleWorkspaces.pop();
+  }
+
+  private synchronized void giveBack(Workspace workspace) {
+    if (closed) {
+      workspace.close();
+    } else {
+      idleWorkspaces.push(workspace);
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package org.muster.engine.duckdb;
+
+import static org.duckdb.DuckDBColumnType.BOOLEAN;
+import static org.duckdb.DuckDBColumnType.INTEGER;
+import static org.duckdb.DuckDBColumnType.UBIGINT;
+import static org.duckdb.DuckDBColumnType.UTINYINT;
+import static org.duckdb.DuckDBColumnType.VARCHAR;
+import static org.muster.engine.duckdb.ValueFunctions.scalar;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.duckdb.DuckDBColumnType;
+import org.duckdb.DuckDBDataChunkReader;
+import org.duckdb.DuckDBFunctions;
+import org.duckdb.DuckDBWritableVector;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.Vector;
+import org.muster.engine.rows.operators.Masking;
+
+/**
+ * The functions by which our statements take rows in and give them out, and {@link ValueFunctions}.
+ */
+public final class AddedFunctions {
+  /** An address has the first three. */
+  private static final List<Field> NETWORK_FIELDS =
+      List.of(Field.UTINYINT, Field.UBIGINT, Field.UBIGINT, Field.UTINYINT);
+
+  private AddedFunctions() {}
+
+  /** Once for each database. */
+  public static void register(Connection connection) throws SQLException {
+    try (var input = DuckDBFunctions.tableFunction()) {
+      input
+          .withName("input")
+          .withParameters(INTEGER, VARCHAR)
+          .withProjectionPushdown()
+          .withFunction(new InputFunction())
+          .register(connection);
+    }
+    for (Field field : Field.values()) {
+      try (var emit =
+          scalar("emit_" + field, BOOLEAN, INTEGER, DuckDBColumnType.valueOf(field.name()))) {
+        emit.withVolatile().withVectorizedFunction(AddedFunctions::emit).register(connection);
+      }
+    }
+    // These are volatile so that a kept statement cannot remember what they gave another site.
+    try (var siteName = scalar("site_name", VARCHAR);
+        var listed = scalar("listed", BOOLEAN, INTEGER, UTINYINT, UBIGINT, UBIGINT)) {
+      siteName.withVolatile().withVectorizedFunction(AddedFunctions::siteName).register(connection);
+      listed.withVolatile().withVectorizedFunction(AddedFunctions::listed).register(connection);
+    }
+    // These are called only in a site's own database, where their results never change.
+    try (var address = scalar("masked_address", UBIGINT, INTEGER, UTINYINT, UBIGINT, UBIGINT);
+        var network =
+            scalar("masked_network", UBIGINT, INTEGER, UTINYINT, UBIGINT, UBIGINT, UTINYINT);
+        var text = scalar("masked_text", VARCHAR, VARCHAR)) {
+      address.withVectorizedFunction(AddedFunctions::maskedPart).register(connection);
+      network.withVectorizedFunction(AddedFunctions::maskedPart).register(connection);
+      text.withVectorizedFunction(AddedFunctions::maskedText).register(connection);
+    }
+    ValueFunctions.register(connection);
+  }
+
+  /** Takes the number of the part that is wanted, and then all the parts of the stored value. */
+  private static void maskedPart(DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
+    if (arguments.rowCount() > 0) {
+      List<Field> fields = NETWORK_FIELDS.subList(0, (int) arguments.columnCount() - 1);
+      Vector part = masked(read(arguments, 1, fields)).get(arguments.vector(0).getInt(0));
+      Vector wide = new Vector(Field.UBIGINT);
+      wide.append(part, 0, part.size());
+      VectorMemory.write(wide, 0, wide.size(), result, 0);
+    }
+  }
+
+  private static void maskedText(DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
+    Vector texts = masked(read(arguments, 0, List.of(Field.VARCHAR))).getFirst();
+    VectorMemory.write(texts, 0, texts.size(), result, 0);
+  }
+
+  private static List<Vector> masked(Rows stored) {
+    return Masking.show(stored.vectors(), Execution.current().pseudonyms());
+  }
+
+  private static Rows read(DuckDBDataChunkReader arguments, int first, List<Field> fields) {
+    Rows rows = Rows.empty(fields);
+    for (int field = 0; field < fields.size(); field++) {
+      VectorMemory.read(arguments.vector(first + field), rows.vector(field));
+    }
+    return rows;
+  }
+
+  private static void emit(DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
+    Execution execution = Execution.current();
+    execution.inFunction(
+        () -> {
+          if (arguments.rowCount() > 0) {
+            execution.emit(arguments.vector(0).getInt(0), arguments.vector(1));
+          }
+          return true;
+        });
+  }
+
+  private static void siteName(DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
+    Vector names = new Vector(Field.VARCHAR);
+    names.intern(Execution.current().site());
+    names.grow((int) arguments.rowCount());
+    VectorMemory.write(names, 0, names.size(), result, 0);
+  }
+
+  private static void listed(DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
+    if (arguments.rowCount() > 0) {
+      Rows addresses = read(arguments, 1, NETWORK_FIELDS.subList(0, 3));
+      Vector held = Execution.current().networkSet(arguments.vector(0).getInt(0)).holds(addresses);
+      VectorMemory.write(held, 0, held.size(), result, 0);
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package org.muster.engine.duckdb;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.duckdb.DuckDBReadableVector;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.masking.Pseudonyms;
+import org.muster.core.runtime.Interruption;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.QueryException;
+import org.muster.engine.rows.RowSink;
+import org.muster.engine.rows.RowSource;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.operators.NetworkSet;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One run of a statement, with the rows that it reads and the sinks that it fills.
+ *
+ * <p>Rows leave through functions rather than as a result set. A streamed result ends without an
+ * error when its statement fails midway, and a materialised one ignores the memory limit. The
+ * functions find their execution through the thread, so the database must have no threads of its
+ * own.
+ */
+public final class Execution {
+  private static final ScopedValue<Execution> CURRENT = ScopedValue.newInstance();
+
+  /** A kept statement holds on to its hash tables, and for large inputs planning matters little. */
+  private static final long MOST_ROWS_WHEN_KEPT = 200_000;
+
+  /** Errors that would be the same on any peer. The others come from memory or the disk. */
+  private static final List<String> QUERY_ERRORS =
+      List.of(
+          "Invalid Input",
+          "Out of Range",
+          "Conversion",
+          "Binder",
+          "Parser",
+          "Syntax",
+          "Decimal",
+          "Divide by Zero",
+          "Mismatch Type",
+          "Invalid type",
+          "Not implemented");
+
+  private final String site;
+  private final List<RowSource> inputs;
+  private final List<NetworkSet> networkSets;
+  private final List<Output> outputs = new ArrayList<>();
+  private final List<Output> outputByPosition = new ArrayList<>();
+  private @Nullable Pseudonyms pseudonyms;
+  private @Nullable RuntimeException thrownInFunction;
+
+  /** The site's name is empty after the first stage. */
+  public Execution(String site, List<RowSource> inputs, List<NetworkSet> networkSets) {
+    this.site = site;
+    this.networkSets = networkSets;
+    this.inputs = inputs;
+  }
+
+  /** For a statement that calls the masking functions. */
+  public Execution masking(Pseudonyms sitePseudonyms) {
+    pseudonyms = sitePseudonyms;
+    return this;
+  }
+
+  /** Outputs are added in the statement's order. */
+  public Execution into(List<Field> fields, RowSink sink) {
+    Output output = new Output(fields, outputByPosition.size(), sink);
+    outputs.add(output);
+    fields.forEach(_ -> outputByPosition.add(output));
+    return this;
+  }
+
+  /** Throws {@link QueryException} if the query is at fault, and SQLException if this peer is. */
+  public void run(Connection connection, String sql) throws SQLException {
+    run(
+        () -> {
+          try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            return execute(statement);
+          }
+        });
+  }
+
+  /** The same, for a statement that reads no table, and so can be kept for its next use. */
+  public void run(Workspace workspace, String sql) throws SQLException {
+    if (inputs.stream().mapToLong(RowSource::count).sum() > MOST_ROWS_WHEN_KEPT) {
+      run(workspace.connection(), sql);
+      return;
+    }
+    // The sides of a join are chosen once, so inputs of very different sizes get another statement.
+    StringBuilder sizes = new StringBuilder();
+    if (sql.contains(" JOIN ") || sql.contains("EXISTS")) {
+      inputs.forEach(
+          input -> sizes.append(' ').append(Long.numberOfLeadingZeros(input.count() | 255) / 4));
+    }
+    run(() -> execute(workspace.prepared(sizes.isEmpty() ? sql : sql + " --" + sizes)));
+  }
+
+  private static boolean execute(PreparedStatement statement) throws SQLException {
+    try (Interruption.Watch _ = Interruption.watch(() -> cancel(statement))) {
+      return statement.execute();
+    }
+  }
+
+  private static void cancel(PreparedStatement statement) {
+    try {
+      statement.cancel();
+    } catch (SQLException e) {
+      LoggerFactory.getLogger(Execution.class).debug("Could not interrupt a statement", e);
+    }
+  }
+
+  private void run(ScopedValue.CallableOp<Boolean, SQLException> work) throws SQLException {
+    try {
+      ScopedValue.where(CURRENT, this).call(work);
+    } catch (SQLException e) {
+      Interruption.check();
+      if (thrownInFunction != null) {
+        throw thrownInFunction;
+      }
+      String message = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
+      for (String kind : QUERY_ERRORS) {
+        if (message.startsWith(kind + " Error: ")) {
+          throw new QueryException(message.substring((kind + " Error: ").length()));
+        }
+      }
+      throw e;
+    }
+    outputs.forEach(Output::flush);
+  }
+
+  static Execution current() {
+    return CURRENT.get();
+  }
+
+  /** DuckDB keeps only the text of what a function throws, so the exception is also kept here. */
+  <T> T inFunction(Supplier<T> body) {
+    try {
+      Interruption.check();
+      return body.get();
+    } catch (RuntimeException e) {
+      thrownInFunction = e;
+      throw e;
+    }
+  }
+
+  String site() {
+    return site;
+  }
+
+  Pseudonyms pseudonyms() {
+    return Objects.requireNonNull(pseudonyms);
+  }
+
+  NetworkSet networkSet(int number) {
+    return networkSets.get(number);
+  }
+
+  RowSource input(int number) {
+    return inputs.get(number);
+  }
+
+  void emit(int position, DuckDBReadableVector values) {
+    outputByPosition.get(position).append(position, values);
+  }
+
+  private static final class Output {
+    private final int firstPosition;
+    private final RowSink sink;
+    private Rows run;
+
+    Output(List<Field> fields, int firstPosition, RowSink sink) {
+      this.firstPosition = firstPosition;
+      this.sink = sink;
+      this.run = Rows.empty(fields);
+    }
+
+    void append(int position, DuckDBReadableVector values) {
+      VectorMemory.read(values, run.vector(position - firstPosition));
+      if (run.bytes() >= RowSink.RUN_BYTES
+          && run.vectors().stream().allMatch(vector -> vector.size() == run.size())) {
+        flush();
+      }
+    }
+
+    void flush() {
+      if (run.size() > 0) {
+        sink.accept(run);
+        run = Rows.empty(run.fields());
+      }
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package org.muster.engine.duckdb;
+
+import static org.duckdb.DuckDBColumnType.BIGINT;
+import static org.duckdb.DuckDBColumnType.DOUBLE;
+import static org.duckdb.DuckDBColumnType.INTEGER;
+import static org.duckdb.DuckDBColumnType.UBIGINT;
+import static org.duckdb.DuckDBColumnType.UTINYINT;
+import static org.duckdb.DuckDBColumnType.VARCHAR;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.DateTimeException;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import org.duckdb.DuckDBColumnType;
+import org.duckdb.DuckDBDataChunkReader;
+import org.duckdb.DuckDBFunctions;
+import org.duckdb.DuckDBScalarFunctionBuilder;
+import org.duckdb.DuckDBWritableVector;
+import org.muster.core.schema.IntervalText;
+import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.IpNetwork;
+import org.muster.core.schema.TimeText;
+import org.muster.engine.rows.JsonRows;
+import org.muster.engine.rows.Numerics;
+import org.muster.engine.rows.QueryException;
+
+/** Functions of one row's values, written in Java because DuckDB's differ from PostgreSQL's. */
+final class ValueFunctions {
+  private interface RowFunction {
+    void apply(DuckDBDataChunkReader arguments, int row, DuckDBWritableVector result);
+  }
+
+  private ValueFunctions() {}
+
+  static void register(Connection connection) throws SQLException {
+    rowWise(connection, scalar("finite", DOUBLE, DOUBLE), ValueFunctions::finite);
+    arithmetic(connection, "sum_digits", BigDecimal::add);
+    arithmetic(connection, "product_digits", BigDecimal::multiply);
+    arithmetic(connection, "quotient_digits", Numerics::divide);
+    spread(connection, "variance_digits", variance -> variance);
+    spread(connection, "deviation_digits", Numerics::root);
+    rowWise(
+        connection,
+        scalar("address_text", VARCHAR, UTINYINT, UBIGINT, UBIGINT),
+        ValueFunctions::addressText);
+    rowWise(
+        connection,
+        scalar("interval_text", VARCHAR, BIGINT, INTEGER),
+        (arguments, row, result) ->
+            result.setString(
+                row,
+                JsonRows.interval(
+                    arguments.vector(0).getLong(row), arguments.vector(1).getInt(row))));
+    rowWise(
+        connection,
+        scalar("address_part", UBIGINT, VARCHAR, INTEGER),
+        part(text -> IpNetwork.holding(IpAddress.parse(text), IpAddress.parse(text).width())));
+    rowWise(connection, scalar("network_part", UBIGINT, VARCHAR, INTEGER), part(IpNetwork::parse));
+    reader(connection, "read_date", TimeText::date);
+    reader(connection, "read_timestamp", TimeText::timestamp);
+    reader(connection, "read_interval", IntervalText::parse);
+  }
+
+  private static void finite(
+      DuckDBDataChunkReader arguments, int row, DuckDBWritableVector result) {
+    double value = arguments.vector(0).getDouble(row);
+    if (Double.isNaN(value)) {
+      throw new QueryException("the result is not a real number");
+    }
+    if (Double.isInfinite(value)) {
+      throw new QueryException("value out of range: overflow");
+    }
+    result.setDouble(row, value);
+  }
+
+  private static void arithmetic(
+      Connection connection, String name, BinaryOperator<BigDecimal> operator) throws SQLException {
+    rowWise(
+        connection,
+        scalar(name, VARCHAR, VARCHAR, VARCHAR),
+        (arguments, row, result) ->
+            result.setString(
+                row,
+                operator
+                    .apply(number(arguments, 0, row), number(arguments, 1, row))
+                    .toPlainString()));
+  }
+
+  private static void spread(Connection connection, String name, UnaryOperator<BigDecimal> finish)
+      throws SQLException {
+    rowWise(
+        connection,
+        scalar(name, VARCHAR, BIGINT, BIGINT, VARCHAR, VARCHAR, VARCHAR, VARCHAR, INTEGER),
+        (arguments, row, result) -> {
+          int scale = arguments.vector(6).getInt(row);
+          if (scale < 0 || scale > Numerics.MAX_SCALE) {
+            throw QueryException.invalidPlan("a scale that no number has");
+          }
+          BigDecimal squares =
+              Numerics.joinSquares(
+                  number(arguments, 3, row), number(arguments, 4, row), number(arguments, 5, row));
+          BigDecimal variance =
+              Numerics.variance(
+                  arguments.vector(0).getLong(row),
+                  arguments.vector(1).getLong(row),
+                  number(arguments, 2, row).movePointLeft(scale),
+                  squares.movePointLeft(2 * scale));
+          result.setString(row, finish.apply(variance).toPlainString());
+        });
+  }
+
+  private static void reader(Connection connection, String name, ToLongFunction<String> read)
+      throws SQLException {
+    rowWise(
+        connection,
+        scalar(name, BIGINT, VARCHAR),
+        (arguments, row, result) ->
+            result.setLong(row, read.applyAsLong(arguments.vector(0).getString(row))));
+  }
+
+  private static BigDecimal number(DuckDBDataChunkReader arguments, int position, int row) {
+    return Numerics.parse(arguments.vector(position).getString(row));
+  }
+
+  private static void addressText(
+      DuckDBDataChunkReader arguments, int row, DuckDBWritableVector result) {
+    IpAddress address =
+        new IpAddress(
+            arguments.vector(0).getUint8(row),
+            arguments.vector(1).getUint64(row).longValue(),
+            arguments.vector(2).getUint64(row).longValue());
+    result.setString(row, address.toString());
+  }
+
+  private static RowFunction part(Function<String, IpNetwork> parser) {
+    return (arguments, row, result) -> {
+      IpNetwork network = parser.apply(arguments.vector(0).getString(row));
+      IpAddress address = network.address();
+      long[] parts = {address.family(), address.high(), address.low(), network.bits()};
+      long part = parts[arguments.vector(1).getInt(row)];
+      result.setUint64(row, new BigInteger(Long.toUnsignedString(part)));
+    };
+  }
+
+  static DuckDBScalarFunctionBuilder scalar(
+      String name, DuckDBColumnType result, DuckDBColumnType... parameters) throws SQLException {
+    return DuckDBFunctions.scalarFunction()
+        .withName(name)
+        .withParameters(parameters)
+        .withReturnType(result);
+  }
+
+  /** The result is NULL where any argument is. */
+  private static void rowWise(
+      Connection connection, DuckDBScalarFunctionBuilder builder, RowFunction function)
+      throws SQLException {
+    try (builder) {
+      builder
+          .withVectorizedFunction(
+              (arguments, result) ->
+                  Execution.current().inFunction(() -> applyToRows(function, arguments, result)))
+          .register(connection);
+    }
+  }
+
+  private static boolean anyNull(DuckDBDataChunkReader arguments, int row) {
+    for (int position = 0; position < arguments.columnCount(); position++) {
+      if (arguments.vector(position).isNull(row)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean applyToRows(
+      RowFunction function, DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
+    for (int row = 0; row < arguments.rowCount(); row++) {
+      if (anyNull(arguments, row)) {
+        result.setNull(row);
+        continue;
+      }
+      try {
+        function.apply(arguments, row, result);
+      } catch (IllegalArgumentException | DateTimeException e) {
+        throw new QueryException(String.valueOf(e.getMessage()));
+      }
+    }
+    return true;
+  }
+}

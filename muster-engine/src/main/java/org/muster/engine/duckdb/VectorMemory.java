@@ -1,0 +1,169 @@
+package org.muster.engine.duckdb;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import org.duckdb.DuckDBReadableVector;
+import org.duckdb.DuckDBWritableVector;
+import org.jspecify.annotations.Nullable;
+import org.muster.engine.rows.QueryException;
+import org.muster.engine.rows.RowSink;
+import org.muster.engine.rows.Vector;
+
+/**
+ * Copies between DuckDB's vectors and ours. The driver's accessors make a BigInteger of every
+ * unsigned or 128-bit value, so this class reads its buffers, which are laid out as DuckDB's C API
+ * documents. A driver that names them otherwise fails here at once, in every test.
+ */
+final class VectorMemory {
+  private static final long MOST_TEXT_BYTES = 3 * RowSink.RUN_BYTES;
+  private static final VarHandle READ_DATA = buffer(DuckDBReadableVector.class, "data");
+  private static final VarHandle READ_VALIDITY = buffer(DuckDBReadableVector.class, "validity");
+  private static final VarHandle WRITE_DATA = buffer(DuckDBWritableVector.class, "data");
+
+  private static final VarHandle WRITE_VALIDITY = buffer(DuckDBWritableVector.class, "validity");
+
+  private VectorMemory() {}
+
+  /** Appends all of {@code source}. */
+  static void read(DuckDBReadableVector source, Vector target) {
+    int count = (int) source.rowCount();
+    int first = target.grow(count);
+    long[] values = target.values();
+    ByteBuffer data = inNativeOrder((ByteBuffer) READ_DATA.get(source));
+    ByteBuffer validity = (ByteBuffer) READ_VALIDITY.get(source);
+    switch (target.field()) {
+      case BOOLEAN, UTINYINT -> {
+        for (int row = 0; row < count; row++) {
+          values[first + row] = Byte.toUnsignedLong(data.get(row));
+        }
+      }
+      case INTEGER, DATE -> {
+        for (int row = 0; row < count; row++) {
+          values[first + row] = data.getInt(row * 4);
+        }
+      }
+      case BIGINT, UBIGINT, TIMESTAMP, DOUBLE -> data.asLongBuffer().get(values, first, count);
+      case HUGEINT -> {
+        for (int row = 0; row < count; row++) {
+          long low = data.getLong(row * 16);
+          values[first + row] = low;
+          if (isValid(validity, row)) {
+            target.setCarry(first + row, data.getLong(row * 16 + 8) - (low >> 63));
+          }
+        }
+      }
+      case VARCHAR -> {
+        for (int row = 0; row < count; row++) {
+          if (isValid(validity, row)) {
+            boolean repeats = row > 0 && isValid(validity, row - 1) && sameAsPrevious(data, row);
+            values[first + row] =
+                repeats ? values[first + row - 1] : readText(source, data, row, target);
+          }
+        }
+      }
+    }
+    for (int row = 0; validity != null && row < count; row++) {
+      if (!isValid(validity, row)) {
+        target.setNull(first + row);
+      }
+    }
+  }
+
+  /** Writes {@code count} rows from {@code first} on, to {@code target} from {@code offset} on. */
+  static void write(Vector source, int first, int count, DuckDBWritableVector target, int offset) {
+    long[] values = source.values();
+    ByteBuffer data = inNativeOrder((ByteBuffer) WRITE_DATA.get(target));
+    switch (source.field()) {
+      case BOOLEAN, UTINYINT -> {
+        for (int row = 0; row < count; row++) {
+          data.put(offset + row, (byte) values[first + row]);
+        }
+      }
+      case INTEGER, DATE -> {
+        for (int row = 0; row < count; row++) {
+          data.putInt((offset + row) * 4, (int) values[first + row]);
+        }
+      }
+      case BIGINT, UBIGINT, TIMESTAMP, DOUBLE ->
+          data.asLongBuffer().put(offset, values, first, count);
+      case HUGEINT -> {
+        for (int row = 0; row < count; row++) {
+          long low = values[first + row];
+          data.putLong((offset + row) * 16, low);
+          data.putLong((offset + row) * 16 + 8, source.carry(first + row) + (low >> 63));
+        }
+      }
+      case VARCHAR -> writeTexts(source, first, count, target, offset, data);
+    }
+    ByteBuffer validity = (ByteBuffer) WRITE_VALIDITY.get(target);
+    // The driver starts every row as NULL.
+    for (int at = (offset + 7) >>> 3; at < (offset + count + 7) >>> 3; at++) {
+      validity.put(at, (byte) -1);
+    }
+    for (int row = 0; source.nulls() != null && row < count; row++) {
+      if (source.isNull(first + row)) {
+        int at = (offset + row) >>> 3;
+        validity.put(at, (byte) (validity.get(at) & ~(1 << ((offset + row) & 7))));
+      }
+    }
+  }
+
+  /** A text is 16 bytes that hold it or point to it, so a repeated one is copied as those. */
+  private static void writeTexts(
+      Vector source,
+      int first,
+      int count,
+      DuckDBWritableVector target,
+      int offset,
+      ByteBuffer data) {
+    int[] writtenAt = new int[source.dictionary().size()];
+    for (int row = 0; row < count; row++) {
+      if (source.isNull(first + row)) {
+        continue;
+      }
+      int place = (int) source.values()[first + row];
+      int end = (offset + row + 1) * 16;
+      if (writtenAt[place] == 0) {
+        target.setString(offset + row, source.text(first + row));
+        writtenAt[place] = end;
+      } else {
+        data.putLong(end - 16, data.getLong(writtenAt[place] - 16));
+        data.putLong(end - 8, data.getLong(writtenAt[place] - 8));
+      }
+    }
+  }
+
+  /** A text begins with its length, so one that would exhaust the heap is never fetched. */
+  private static int readText(
+      DuckDBReadableVector source, ByteBuffer data, int row, Vector target) {
+    if (target.bytes() + Integer.toUnsignedLong(data.getInt(row * 16)) > MOST_TEXT_BYTES) {
+      throw new QueryException("the query makes too much text; shorten it or add a filter");
+    }
+    return target.intern(source.getString(row));
+  }
+
+  private static boolean sameAsPrevious(ByteBuffer texts, int row) {
+    int at = row * 16;
+    return texts.getLong(at) == texts.getLong(at - 16)
+        && texts.getLong(at + 8) == texts.getLong(at - 8);
+  }
+
+  private static boolean isValid(@Nullable ByteBuffer validity, int row) {
+    return validity == null || ((validity.get(row >>> 3) >> (row & 7)) & 1) != 0;
+  }
+
+  private static ByteBuffer inNativeOrder(ByteBuffer buffer) {
+    return buffer.order(ByteOrder.nativeOrder());
+  }
+
+  private static VarHandle buffer(Class<?> owner, String name) {
+    try {
+      return MethodHandles.privateLookupIn(owner, MethodHandles.lookup())
+          .findVarHandle(owner, name, ByteBuffer.class);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("This version of DuckDB's driver is not supported", e);
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package org.muster.engine.duckdb;
+
+import com.google.common.base.Ticker;
+import com.google.common.math.LongMath;
+import com.google.common.primitives.Ints;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Properties;
+import java.util.SequencedMap;
+import java.util.concurrent.Semaphore;
+import org.duckdb.DuckDBDriver;
+import org.jspecify.annotations.Nullable;
+import org.muster.store.DuckDbSettings;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One worker's own database, in memory and without tables, for work on rows from elsewhere. It can
+ * touch no file but those it spills to.
+ */
+public final class Workspace implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Workspace.class);
+  private static final String MEMORY_LIMIT = "512MiB";
+  private static final String SPILL_LIMIT = "8GiB";
+
+  private static final int MOST_STATEMENTS = 40;
+
+  /** A kept statement holds a megabyte or two. Planning a rare one again takes a millisecond. */
+  private static final Duration IDLE = Duration.ofSeconds(5);
+
+  /**
+   * Each statement leaves about a kilobyte of dead entries in DuckDB's eviction queues, which it
+   * clears only once they hold tens of megabytes. So the database is replaced now and then.
+   */
+  private static final int USES_OF_A_DATABASE = 4_000;
+
+  /** At a calm site those uses take half an hour, over which memory would rise and rise. */
+  private static final Duration LIFE_OF_A_DATABASE = Duration.ofMinutes(3);
+
+  private record Prepared(PreparedStatement statement, long usedAtNanos) {}
+
+  private final SequencedMap<String, Prepared> statements = new LinkedHashMap<>();
+  private final Path spillDirectory;
+  private final Semaphore heapKilobytes;
+  private final Ticker ticker;
+  private int reservedKilobytes;
+  private long openedAtNanos;
+  private int uses;
+  private @Nullable Connection connection;
+
+  /** All the workers of a process share one allowance of heap, with a permit for each kilobyte. */
+  public Workspace(Path spillDirectory, Semaphore heapKilobytes) {
+    this(spillDirectory, heapKilobytes, Ticker.systemTicker());
+  }
+
+  Workspace(Path spillDirectory, Semaphore heapKilobytes, Ticker ticker) {
+    this.ticker = ticker;
+    this.heapKilobytes = heapKilobytes;
+    this.spillDirectory = spillDirectory;
+  }
+
+  /** Whether this many rows may be held on the heap until {@link #tidy}. */
+  public boolean reserveHeap(long rows, int bytesPerRow) {
+    int kilobytes = Ints.saturatedCast(LongMath.saturatedMultiply(rows, bytesPerRow) >> 10);
+    boolean granted = rows >= 0 && heapKilobytes.tryAcquire(kilobytes);
+    reservedKilobytes += granted ? kilobytes : 0;
+    return granted;
+  }
+
+  /** Planning takes longer than running does on a few thousand rows, so plans are kept. */
+  PreparedStatement prepared(String sql) throws SQLException {
+    Connection database = connection();
+    Prepared known = statements.remove(sql);
+    // The driver closes a statement that fails.
+    PreparedStatement statement =
+        known != null && !known.statement.isClosed()
+            ? known.statement
+            : database.prepareStatement(sql);
+    statements.put(sql, new Prepared(statement, ticker.read()));
+    return statement;
+  }
+
+  /**
+   * Ends a piece of work. Closes statements that are not in use, as each holds rows of its last
+   * run.
+   */
+  public void tidy() {
+    heapKilobytes.release(reservedKilobytes);
+    reservedKilobytes = 0;
+    if (uses >= USES_OF_A_DATABASE
+        || ticker.read() - openedAtNanos > LIFE_OF_A_DATABASE.toNanos()) {
+      close();
+    }
+    while (statements.size() > MOST_STATEMENTS
+        || (!statements.isEmpty()
+            && ticker.read() - statements.firstEntry().getValue().usedAtNanos > IDLE.toNanos())) {
+      try {
+        statements.pollFirstEntry().getValue().statement.close();
+      } catch (SQLException e) {
+        LOG.warn("Could not close a statement: {}", e.getMessage());
+      }
+    }
+  }
+
+  /** Opens the database if it is not open. */
+  Connection connection() throws SQLException {
+    if (connection == null) {
+      Properties settings = DuckDbSettings.of(1, MEMORY_LIMIT);
+      settings.setProperty("temp_directory", spillDirectory.toString());
+      settings.setProperty("max_temp_directory_size", SPILL_LIMIT);
+
+      Connection opened = new DuckDBDriver().connect("jdbc:duckdb:", settings);
+      try (Statement statement = opened.createStatement()) {
+        AddedFunctions.register(opened);
+        statement.execute("SET enable_external_access = false; SET lock_configuration = true");
+      } catch (SQLException e) {
+        opened.close();
+        throw e;
+      }
+      connection = opened;
+      openedAtNanos = ticker.read();
+    }
+    uses++;
+    return connection;
+  }
+
+  @Override
+  public void close() {
+    try {
+      if (connection != null) {
+        connection.close();
+      }
+    } catch (SQLException e) {
+      LOG.warn("Could not close a worker's database: {}", e.getMessage());
+    }
+    connection = null;
+    uses = 0;
+    statements.clear();
+  }
+}

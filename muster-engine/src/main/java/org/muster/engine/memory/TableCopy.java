@@ -1,0 +1,349 @@
+package org.muster.engine.memory;
+
+import com.google.common.base.Ticker;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
+import org.muster.core.plan.Table;
+import org.muster.engine.rows.RowSink;
+import org.muster.store.Head;
+
+/**
+ * Keeps the {@link RecentRows} of one table, and their indexes, in step with the store.
+ *
+ * <p>It holds the span of time that queries have lately asked for, up to a fixed span and size, and
+ * reads only the batches that it has not seen. A query that it cannot serve reads the store.
+ *
+ * <p>The contents are immutable and are read without a lock. One thread at a time replaces them.
+ * Nobody waits for that thread while it loads a span from the store, and otherwise only for about
+ * as long as reading the store would take.
+ */
+public final class TableCopy {
+  /** An hour, and a little more for a question whose {@code now()} is behind the newest record. */
+  private static final long MOST_SPAN_MICROS = Duration.ofMinutes(65).toMillis() * 1000;
+
+  private static final long MOST_BYTES = 256 << 20;
+  private static final Duration MOST_WAIT = Duration.ofMillis(100);
+
+  /** Windows differ by seconds, and the next query should not have to read a little more. */
+  private static final long SPAN_STEP_MICROS = 120_000_000;
+
+  private static final long SMALL_BYTES = 1 << 20;
+  private static final long SMALL_MARGIN_MICROS = 8 * SPAN_STEP_MICROS;
+  private static final Duration TRIM_PERIOD = Duration.ofMinutes(5);
+  private static final int MOST_INDEXES = 12;
+  private static final long NOTHING = Long.MAX_VALUE;
+
+  /** Reads parts of a snapshot's rows. A time may be {@link Selection#ALWAYS}. */
+  public interface Reader {
+    /** With no end if that is the greatest long. */
+    void readSpan(long fromMicros, long untilMicros, RowSink sink) throws SQLException;
+
+    void readBatchesAfter(long sequence, long fromMicros, RowSink sink) throws SQLException;
+  }
+
+  private interface Reading {
+    void into(RowSink sink) throws SQLException;
+  }
+
+  private interface Update<T> {
+    Optional<T> apply() throws SQLException;
+  }
+
+  /** All the rows that one snapshot has from one time on. */
+  private record Contents(RecentRows rows, long version, long retainedFromMillis, long fromMicros) {
+    Contents with(RecentRows otherRows, long otherFromMicros) {
+      return new Contents(otherRows, version, retainedFromMillis, otherFromMicros);
+    }
+  }
+
+  private static final class NoRoom extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private final Table table;
+  private final LongSupplier sharedRoom;
+  private final Ticker ticker;
+
+  /** Keys whose index is too large have an empty entry. Written only under the lock. */
+  private final Map<List<Key>, Optional<KeyIndex>> indexes =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumSize(MOST_INDEXES)
+          .<List<Key>, Optional<KeyIndex>>build()
+          .asMap();
+
+  // These are written only under the lock.
+  private final Lock updating = new ReentrantLock();
+  private volatile Contents contents;
+  private volatile boolean loadingSpan;
+  private volatile long bytes;
+  private volatile long trimmedAtNanos;
+
+  /** The start of the longest window that was served since the last trim. */
+  private volatile long earliestWanted = NOTHING;
+
+  /** Until the next trim, only a window that starts after this time is worth trying to load. */
+  private volatile Optional<Long> tooEarly = Optional.empty();
+
+  TableCopy(Table table, LongSupplier sharedRoom, Ticker ticker) {
+    this.table = table;
+    this.sharedRoom = sharedRoom;
+    this.ticker = ticker;
+    contents = new Contents(RecentRows.none(table), 0, Long.MIN_VALUE, NOTHING);
+    trimmedAtNanos = ticker.read();
+  }
+
+  /**
+   * Rows among which the selection finds just what it would in the snapshot. Empty if the window is
+   * too long, the rows would not fit, the snapshot is older than the copy, or the copy is busy.
+   */
+  public Optional<RecentRows> covering(Selection selection, Head head, Reader reader)
+      throws SQLException {
+    long wanted = stepBefore(selection.fromMicros());
+    if (!mayHold(wanted, head)) {
+      return Optional.empty();
+    }
+    Optional<RecentRows> ready = ready(wanted, head);
+    return ready.isPresent() ? ready : update(() -> bringUpTo(wanted, head, reader));
+  }
+
+  /** The same rows, indexed by the keys. Also empty if the keys have too many values. */
+  @SuppressWarnings("ReferenceEquality") // An index is of one particular copy of the rows.
+  public Optional<KeyIndex> indexed(List<Key> keys, Selection selection, Head head, Reader reader)
+      throws SQLException {
+    long wanted = stepBefore(selection.fromMicros());
+    if (!mayHold(wanted, head)) {
+      return Optional.empty();
+    }
+    Optional<KeyIndex> ready =
+        ready(wanted, head)
+            .flatMap(
+                rows ->
+                    indexes
+                        .getOrDefault(keys, Optional.empty())
+                        .filter(index -> index.rows() == rows));
+    return ready.isPresent()
+        ? ready
+        : update(() -> bringUpTo(wanted, head, reader).flatMap(_ -> index(keys, wanted)));
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  private boolean mayHold(long wanted, Head head) {
+    return wanted >= horizon(head) && (isTrimDue() || !isTooEarly(wanted));
+  }
+
+  private boolean isTooEarly(long wanted) {
+    return tooEarly.filter(micros -> wanted <= micros).isPresent();
+  }
+
+  /**
+   * The earliest time that the copy may reach back to. It is counted from the newest record, unless
+   * that one claims to be from the future.
+   */
+  private long horizon(Head head) {
+    if (table == Table.BLOCKLIST) {
+      return Selection.ALWAYS;
+    }
+    long now = System.currentTimeMillis();
+    return stepBefore(Math.min(head.newestRecord().orElse(now), now) * 1000 - MOST_SPAN_MICROS);
+  }
+
+  private static long stepBefore(long micros) {
+    return micros == Selection.ALWAYS ? micros : micros - Math.floorMod(micros, SPAN_STEP_MICROS);
+  }
+
+  /** The rows, if they serve the query as they are and there is nothing to note. */
+  private Optional<RecentRows> ready(long wanted, Head head) {
+    Contents held = contents;
+    boolean serves =
+        held.version == versionOf(head)
+            && held.retainedFromMillis == head.retainedFromMillis()
+            && held.fromMicros <= wanted
+            && (loadingSpan || (earliestWanted <= wanted && !isTrimDue()));
+    return serves ? Optional.of(held.rows) : Optional.empty();
+  }
+
+  private <T> Optional<T> update(Update<T> update) throws SQLException {
+    if (loadingSpan || !Uninterruptibles.tryLockUninterruptibly(updating, MOST_WAIT)) {
+      return Optional.empty();
+    }
+    try {
+      return update.apply();
+    } finally {
+      measure();
+      updating.unlock();
+    }
+  }
+
+  private Optional<RecentRows> bringUpTo(long wanted, Head head, Reader reader)
+      throws SQLException {
+    trimIfDue();
+    if (versionOf(head) < contents.version
+        || head.retainedFromMillis() < contents.retainedFromMillis
+        || isTooEarly(wanted)) {
+      return Optional.empty();
+    }
+    catchUp(head, reader);
+    if (wanted < contents.fromMicros) {
+      if (!reachBackTo(wanted, reader)) {
+        tooEarly = Optional.of(wanted);
+        return Optional.empty();
+      }
+      reachFurtherIfSmall(head, reader);
+    }
+    earliestWanted = Math.min(earliestWanted, wanted);
+    return Optional.of(contents.rows);
+  }
+
+  private Optional<KeyIndex> index(List<Key> keys, long wanted) {
+    Optional<KeyIndex> known = indexes.getOrDefault(keys, emptyIndex(keys));
+    Optional<KeyIndex> index = known.flatMap(earlier -> earlier.updatedTo(contents.rows));
+    if (known.isPresent()
+        && index.isEmpty()
+        && contents.fromMicros < wanted - SMALL_MARGIN_MICROS) {
+      // The rows of a much longer window must not cost the short ones their index.
+      tooEarly = Optional.of(wanted - SMALL_MARGIN_MICROS);
+      dropBefore(wanted);
+      index = emptyIndex(keys).flatMap(empty -> empty.updatedTo(contents.rows));
+    }
+    indexes.put(keys, index);
+    long before = bytes;
+    measure();
+    if (bytes > before && room() < 0) {
+      // Building it anew for every query would cost more than going without.
+      indexes.put(keys, Optional.empty());
+    }
+    return index;
+  }
+
+  private Optional<KeyIndex> emptyIndex(List<Key> keys) {
+    return Optional.of(KeyIndex.empty(keys, RecentRows.none(table)));
+  }
+
+  private boolean isTrimDue() {
+    return ticker.read() - trimmedAtNanos > TRIM_PERIOD.toNanos();
+  }
+
+  /** Drops what no query of the last period wanted. */
+  private void trimIfDue() {
+    if (isTrimDue()) {
+      if (earliestWanted > contents.fromMicros) {
+        dropBefore(earliestWanted);
+      }
+      indexes.values().removeIf(Optional::isEmpty);
+      trimmedAtNanos = ticker.read();
+      earliestWanted = NOTHING;
+      tooEarly = Optional.empty();
+    }
+  }
+
+  private void dropBefore(long micros) {
+    RecentRows rows = contents.rows.since(micros);
+    indexes.replaceAll((_, index) -> index.flatMap(known -> known.updatedTo(rows)));
+    contents = contents.with(rows, micros);
+    measure();
+  }
+
+  private long versionOf(Head head) {
+    return table == Table.BLOCKLIST ? head.blocklistSequence() : head.sequence();
+  }
+
+  /** Makes the contents those of this snapshot, or empty if its new batches cannot be added. */
+  private void catchUp(Head head, Reader reader) throws SQLException {
+    Contents held = contents;
+    Optional<RecentRows> rows;
+    if (held.fromMicros == NOTHING || hasLostRows(head)) {
+      rows = Optional.empty();
+    } else if (versionOf(head) > held.version) {
+      rows = load(sink -> reader.readBatchesAfter(held.version, held.fromMicros, sink));
+    } else {
+      rows = Optional.of(held.rows);
+    }
+    if (rows.isEmpty()) {
+      indexes.clear();
+    }
+    contents =
+        new Contents(
+            rows.orElseGet(() -> RecentRows.none(table)),
+            versionOf(head),
+            head.retainedFromMillis(),
+            rows.isPresent() ? held.fromMicros : NOTHING);
+    measure();
+  }
+
+  /** Whether the snapshot may lack rows that the copy has. */
+  private boolean hasLostRows(Head head) {
+    if (table == Table.BLOCKLIST) {
+      return head.blocklistSequence() != contents.version;
+    }
+    return head.retainedFromMillis() > contents.retainedFromMillis
+        && head.retainedFromMillis() > Math.floorDiv(contents.fromMicros, 1000);
+  }
+
+  private boolean reachBackTo(long micros, Reader reader) throws SQLException {
+    loadingSpan = true;
+    try {
+      Optional<RecentRows> rows = load(sink -> reader.readSpan(micros, contents.fromMicros, sink));
+      rows.ifPresent(longer -> contents = contents.with(longer, micros));
+      return rows.isPresent();
+    } finally {
+      loadingSpan = false;
+      measure();
+    }
+  }
+
+  /**
+   * The first question with a longer window has every site of the pact read at the same moment, and
+   * where rows are few, that costs far more than holding them.
+   */
+  private void reachFurtherIfSmall(Head head, Reader reader) throws SQLException {
+    long horizon = horizon(head);
+    if (contents.fromMicros > horizon
+        && contents.rows.bytes() < Math.min(SMALL_BYTES, room() / 64)) {
+      var _ = reachBackTo(Math.max(horizon, contents.fromMicros - SMALL_MARGIN_MICROS), reader);
+    }
+  }
+
+  /** The rows that are held and those that are read. Empty if there is no room for them. */
+  private Optional<RecentRows> load(Reading reading) throws SQLException {
+    RecentRows[] rows = {contents.rows};
+    try {
+      reading.into(
+          run -> {
+            rows[0] = rows[0].plus(run);
+            measure(rows[0]);
+            if (room() < 0) {
+              throw new NoRoom();
+            }
+          });
+      return Optional.of(rows[0]);
+    } catch (NoRoom e) {
+      return Optional.empty();
+    }
+  }
+
+  private long room() {
+    return Math.min(MOST_BYTES - bytes, sharedRoom.getAsLong());
+  }
+
+  private void measure() {
+    measure(contents.rows);
+  }
+
+  private void measure(RecentRows rows) {
+    bytes =
+        rows.bytes()
+            + indexes.values().stream().flatMap(Optional::stream).mapToLong(KeyIndex::bytes).sum();
+  }
+}

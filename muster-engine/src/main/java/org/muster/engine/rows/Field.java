@@ -1,0 +1,58 @@
+package org.muster.engine.rows;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.muster.core.plan.Type;
+
+/**
+ * A physical type, named as in DuckDB. A column of a plan is one field, or several if an address.
+ */
+public enum Field {
+  BOOLEAN,
+  UTINYINT,
+  INTEGER,
+  DATE,
+  BIGINT,
+  UBIGINT,
+  TIMESTAMP,
+  DOUBLE,
+  HUGEINT,
+  VARCHAR;
+
+  /** An address is its family and two halves. A network adds its length. */
+  public static List<Field> of(Type type) {
+    return switch (type.getKind()) {
+      case BOOLEAN -> List.of(BOOLEAN);
+      case INTEGER -> List.of(INTEGER);
+      case BIGINT, INTERVAL -> List.of(BIGINT);
+      case HUGEINT -> List.of(HUGEINT);
+      case DOUBLE -> List.of(DOUBLE);
+      // Decimals are rare, and as text one field serves every scale.
+      case TEXT, DECIMAL -> List.of(VARCHAR);
+      case TIMESTAMP -> List.of(TIMESTAMP);
+      case DATE -> List.of(DATE);
+      case INET -> List.of(UTINYINT, UBIGINT, UBIGINT);
+      case CIDR -> List.of(UTINYINT, UBIGINT, UBIGINT, UTINYINT);
+      case UNRECOGNIZED -> throw QueryException.invalidPlan("unknown type");
+    };
+  }
+
+  public static List<Field> of(List<Type> types) {
+    List<Field> fields = new ArrayList<>();
+    types.forEach(type -> fields.addAll(of(type)));
+    return fields;
+  }
+
+  /** Where the fields of the given columns are among the fields of all. */
+  public static int[] positions(List<Type> types, List<Integer> columns) {
+    List<Integer> positions = new ArrayList<>();
+    for (int column : columns) {
+      QueryException.checkPlan(column >= 0 && column < types.size(), "no such key");
+      int first = of(types.subList(0, column)).size();
+      for (int part = 0; part < of(types.get(column)).size(); part++) {
+        positions.add(first + part);
+      }
+    }
+    return positions.stream().mapToInt(Integer::intValue).toArray();
+  }
+}

@@ -1,0 +1,143 @@
+package org.muster.engine.rows;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Locale;
+import org.muster.core.plan.Type;
+import org.muster.core.schema.IntervalText;
+import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.IpNetwork;
+import org.muster.core.schema.Timestamps;
+import org.muster.protocol.dataflow.seams.Engine;
+
+/** Writes an answer's rows as a JSON array of arrays. An answer is never cut short. */
+public final class JsonRows implements RowSink {
+  private static final int MAX_ROWS = 100_000;
+  private static final JsonFactory JSON = new JsonFactory();
+
+  private final List<Type> types;
+  private final ByteString.Output bytes = ByteString.newOutput();
+  private final JsonGenerator json;
+  private long rowCount;
+
+  public JsonRows(List<Type> types) {
+    this.types = types;
+    try {
+      json = JSON.createGenerator(bytes);
+      json.writeStartArray();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void accept(Rows run) {
+    rowCount += run.size();
+    if (rowCount > MAX_ROWS) {
+      throw new QueryException("the answer has more than 100,000 rows; add a LIMIT or a filter");
+    }
+    try {
+      for (int row = 0; row < run.size(); row++) {
+        json.writeStartArray();
+        int position = 0;
+        for (Type type : types) {
+          write(type, run, position, row);
+          position += Field.of(type).size();
+        }
+        json.writeEndArray();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (bytes.size() > Engine.MAX_BUNDLE_BYTES) {
+      throw new QueryException(
+          "the answer is larger than %d MB".formatted(Engine.MAX_BUNDLE_BYTES >> 20));
+    }
+  }
+
+  public ByteString finish() {
+    try {
+      json.writeEndArray();
+      json.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteString();
+  }
+
+  private void write(Type type, Rows run, int position, int row) throws IOException {
+    Vector vector = run.vector(position);
+    if (vector.isNull(row)) {
+      json.writeNull();
+      return;
+    }
+    long value = vector.values()[row];
+    switch (type.getKind()) {
+      case BOOLEAN -> json.writeBoolean(value != 0);
+      case INTEGER, BIGINT -> json.writeNumber(value);
+      case HUGEINT -> json.writeNumber(vector.wholeNumber(row));
+      case DECIMAL -> json.writeNumber(new BigDecimal(vector.text(row)).toPlainString());
+      case DOUBLE -> json.writeNumber(Double.longBitsToDouble(value));
+      case TEXT -> {
+        if (type.getDigits()) {
+          json.writeNumber(Numerics.parse(vector.text(row)).toPlainString());
+        } else {
+          json.writeString(vector.text(row));
+        }
+      }
+      case TIMESTAMP -> json.writeString(timestamp(value));
+      case DATE -> json.writeString(LocalDate.ofEpochDay(value).toString());
+      case INTERVAL -> json.writeString(interval(value, value / IntervalText.DAY));
+      case INET -> json.writeString(address(run, position, row).toString());
+      case CIDR -> {
+        int bits = (int) run.vector(position + 3).values()[row];
+        json.writeString(new IpNetwork(address(run, position, row), bits).toString());
+      }
+      case UNRECOGNIZED -> throw QueryException.invalidPlan("unknown type");
+    }
+  }
+
+  private static IpAddress address(Rows run, int position, int row) {
+    return new IpAddress(
+        (int) run.vector(position).values()[row],
+        run.vector(position + 1).values()[row],
+        run.vector(position + 2).values()[row]);
+  }
+
+  /** Logs are to the millisecond, but arithmetic can give a finer time. */
+  private static String timestamp(long micros) {
+    return micros % 1000 == 0
+        ? Timestamps.format(micros / 1000)
+        : Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString();
+  }
+
+  /**
+   * As PostgreSQL shows an interval of this length and so many days, such as "1 day 02:03:04.5".
+   */
+  public static String interval(long micros, long days) {
+    Duration rest = Duration.of(micros, ChronoUnit.MICROS).minusDays(days);
+    String time =
+        String.format(
+                Locale.ROOT,
+                "%s%02d:%02d:%02d.%09d",
+                rest.isNegative() ? "-" : days < 0 ? "+" : "",
+                rest.abs().toHours(),
+                rest.abs().toMinutesPart(),
+                rest.abs().toSecondsPart(),
+                rest.abs().toNanosPart())
+            .replaceFirst("\\.?0*$", "");
+    if (days == 0) {
+      return time;
+    }
+    return days + (days == 1 ? " day" : " days") + (rest.isZero() ? "" : " " + time);
+  }
+}

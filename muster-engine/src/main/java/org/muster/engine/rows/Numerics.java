@@ -1,0 +1,76 @@
+package org.muster.engine.rows;
+
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+
+/** Quotients and variances of any size, rounded where PostgreSQL rounds them. */
+public final class Numerics {
+  public static final int MAX_SCALE = 38;
+
+  private static final int SIGNIFICANT_DIGITS = 16;
+  private static final int GROUP_DIGITS = 4;
+  private static final BigDecimal LIMB = BigDecimal.valueOf(1L << 32);
+
+  private Numerics() {}
+
+  /** Takes no exponent, with which a short text could stand for a number that fills memory. */
+  public static BigDecimal parse(String digits) {
+    try {
+      if (digits.length() <= 1000 && digits.indexOf('e') < 0 && digits.indexOf('E') < 0) {
+        return new BigDecimal(digits);
+      }
+    } catch (NumberFormatException _) {
+      // Reported below.
+    }
+    throw QueryException.invalidPlan("a number that is not plain digits");
+  }
+
+  /**
+   * PostgreSQL holds digits in groups of four. It guesses the quotient's size from each operand's
+   * first group, and keeps enough digits after the point to have 16 in all.
+   */
+  public static BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {
+    if (divisor.signum() == 0) {
+      throw new QueryException("division by zero");
+    }
+    int groups = weight(dividend) - weight(divisor);
+    if (firstGroup(dividend) <= firstGroup(divisor)) {
+      groups--;
+    }
+    int scale =
+        Math.max(
+            SIGNIFICANT_DIGITS - groups * GROUP_DIGITS,
+            Math.max(dividend.scale(), divisor.scale()));
+    return dividend.divide(divisor, scale, RoundingMode.HALF_UP);
+  }
+
+  /** The sum of the squares of values that were each split into high * 2^32 + low. */
+  public static BigDecimal joinSquares(BigDecimal highs, BigDecimal mixed, BigDecimal lows) {
+    return highs.multiply(LIMB).add(mixed).add(mixed).multiply(LIMB).add(lows);
+  }
+
+  public static BigDecimal variance(long count, long degrees, BigDecimal sum, BigDecimal squares) {
+    BigDecimal size = BigDecimal.valueOf(count);
+    BigDecimal dividend = squares.multiply(size).subtract(sum.multiply(sum));
+    return dividend.signum() <= 0
+        ? BigDecimal.ZERO
+        : divide(dividend, size.multiply(BigDecimal.valueOf(degrees)));
+  }
+
+  /** A deviation gets only as many digits after the point as its variance has. */
+  public static BigDecimal root(BigDecimal variance) {
+    int digits = 2 * (variance.precision() + 1);
+    return variance.sqrt(new MathContext(digits)).setScale(variance.scale(), RoundingMode.HALF_UP);
+  }
+
+  private static int weight(BigDecimal number) {
+    return number.signum() == 0
+        ? 0
+        : Math.floorDiv(number.precision() - number.scale() - 1, GROUP_DIGITS);
+  }
+
+  private static int firstGroup(BigDecimal number) {
+    return number.abs().movePointLeft(weight(number) * GROUP_DIGITS).intValue();
+  }
+}

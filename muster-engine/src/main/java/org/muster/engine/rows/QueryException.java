@@ -1,0 +1,25 @@
+package org.muster.engine.rows;
+
+/** The query is at fault, and would fail on any peer. The message is for the analyst. */
+public final class QueryException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  public QueryException(String message) {
+    super(message);
+  }
+
+  /** Rejects a plan that no planner of ours would make. */
+  public static void checkPlan(boolean holds, String otherwise) {
+    if (!holds) {
+      throw invalidPlan(otherwise);
+    }
+  }
+
+  public static QueryException invalidPlan(String problem) {
+    return new QueryException("the plan is not valid: " + problem);
+  }
+
+  public static QueryException damagedBatch() {
+    return new QueryException("a peer sent rows that cannot be read");
+  }
+}

@@ -1,0 +1,283 @@
+package org.muster.engine.rows;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One field of many rows. Every value is a number, so that sorting, hashing and packing are written
+ * once: a double is its bits, and a text is its place in the vector's dictionary.
+ *
+ * <p>Many fields hold one number throughout: an address's family, the high half of IPv4 addresses,
+ * a site's count of 1. Such a vector only notes the number, until its {@link #values} are asked
+ * for. So even reading may change a vector, and one that threads share must be spelled out first.
+ */
+public final class Vector {
+  private static final long[] NONE = {};
+  private static final int REMEMBERED = 16;
+
+  private final Field field;
+  private final List<String> dictionary = new ArrayList<>();
+  private final Map<String, Integer> places = new HashMap<>();
+  private long[] values = NONE;
+  private long @Nullable [] carries;
+  private boolean @Nullable [] nulls;
+  private int size;
+  private long textBytes;
+
+  // Only while it is plain.
+  private boolean repeats;
+  private long repeated;
+
+  public Vector(Field field) {
+    this.field = field;
+  }
+
+  public Field field() {
+    return field;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** May be longer than the vector. A NULL holds zero. */
+  public long[] values() {
+    spellOut();
+    return values;
+  }
+
+  public long value(int row) {
+    return repeats ? repeated : values[row];
+  }
+
+  /** Whether the vector is known to hold one number, without looking at its rows. */
+  public boolean repeats() {
+    return repeats;
+  }
+
+  /** Whether its numbers alone say what its values are. */
+  public boolean isPlain() {
+    return nulls == null && carries == null && field != Field.VARCHAR;
+  }
+
+  /** Gives each row its own value. */
+  public void spellOut() {
+    if (repeats) {
+      repeats = false;
+      values = values.length < size ? new long[size] : values;
+      Arrays.fill(values, 0, size, repeated);
+    }
+  }
+
+  /** Adds rows that all hold this value. */
+  public void repeat(long value, int rows) {
+    if (rows > 0 && isPlain() && (size == 0 || (repeats && repeated == value))) {
+      repeats = true;
+      repeated = value;
+      size += rows;
+    } else if (rows > 0) {
+      int first = grow(rows);
+      Arrays.fill(values, first, size, value);
+    }
+  }
+
+  /** A HUGEINT is its signed value plus its carry times 2^64. Absent while all carries are zero. */
+  public long @Nullable [] carries() {
+    return carries;
+  }
+
+  /** May be absent if there is no NULL. */
+  public boolean @Nullable [] nulls() {
+    return nulls;
+  }
+
+  public boolean isNull(int row) {
+    return nulls != null && nulls[row];
+  }
+
+  public long carry(int row) {
+    return carries == null ? 0 : carries[row];
+  }
+
+  public String text(int row) {
+    return dictionary.get((int) values[row]);
+  }
+
+  public List<String> dictionary() {
+    return dictionary;
+  }
+
+  public BigInteger wholeNumber(int row) {
+    return BigInteger.valueOf(carry(row)).shiftLeft(Long.SIZE).add(BigInteger.valueOf(value(row)));
+  }
+
+  /** About how much of the heap the values take. */
+  public long bytes() {
+    return (long) Math.max(size, values.length) * Long.BYTES + textBytes;
+  }
+
+  /** Adds rows that hold zero, and gives the first of them. */
+  public int grow(int rows) {
+    spellOut();
+    int first = size;
+    size += rows;
+    if (size > values.length) {
+      reserve(Math.max(size, 2 * values.length));
+    }
+    return first;
+  }
+
+  public void reserve(int capacity) {
+    values = Arrays.copyOf(values, capacity);
+    carries = carries == null ? null : Arrays.copyOf(carries, capacity);
+    nulls = nulls == null ? null : Arrays.copyOf(nulls, capacity);
+  }
+
+  public void setNull(int row) {
+    allNulls()[row] = true;
+    values[row] = 0;
+    setCarry(row, 0);
+  }
+
+  public void setCarry(int row, long carry) {
+    if (carry != 0 || carries != null) {
+      allCarries()[row] = carry;
+    }
+  }
+
+  /** The value that stands for this text. */
+  public int intern(String text) {
+    Integer known = places.putIfAbsent(text, dictionary.size());
+    if (known != null) {
+      return known;
+    }
+    dictionary.add(text);
+    textBytes += 100 + text.length();
+    return dictionary.size() - 1;
+  }
+
+  /** Empties the vector and keeps its room. The next rows must all be given values. */
+  public void clear() {
+    size = 0;
+    repeats = false;
+    carries = null;
+    nulls = null;
+    if (field == Field.VARCHAR) {
+      dictionary.clear();
+      places.clear();
+      textBytes = 0;
+    }
+  }
+
+  /** Forgets the room for NULLs or carries if there are none, as after picking the other rows. */
+  public void dropUnusedMarks() {
+    boolean anyNull = false;
+    for (int row = 0; nulls != null && row < size; row++) {
+      anyNull |= nulls[row];
+    }
+    long anyCarry = 0;
+    for (int row = 0; carries != null && row < size; row++) {
+      anyCarry |= carries[row];
+    }
+    nulls = anyNull ? nulls : null;
+    carries = anyCarry != 0 ? carries : null;
+  }
+
+  /** One for each NULL, and zero for each value. */
+  Vector nullMarks() {
+    Vector marks = new Vector(Field.BOOLEAN);
+    marks.grow(size);
+    for (int row = 0; nulls != null && row < size; row++) {
+      marks.values[row] = nulls[row] ? 1 : 0;
+    }
+    return marks;
+  }
+
+  /** Whether all the numbers in {@link #values} are one. The JDK compares arrays very fast. */
+  public boolean isConstant() {
+    return repeats || size < 2 || Arrays.mismatch(values, 0, size - 1, values, 1, size) < 0;
+  }
+
+  public void append(Vector source, int from, int to) {
+    if (source.repeats) {
+      repeat(source.repeated, to - from);
+      return;
+    }
+    int first = grow(to - from);
+    System.arraycopy(source.values, from, values, first, to - from);
+    if (source.carries != null) {
+      System.arraycopy(source.carries, from, allCarries(), first, to - from);
+    }
+    if (source.nulls != null) {
+      System.arraycopy(source.nulls, from, allNulls(), first, to - from);
+    }
+
+    if (field == Field.VARCHAR) {
+      translateTexts(source.dictionary, first);
+    }
+  }
+
+  /** Appends the rows of {@code source} that {@code picks[from..to)} name. */
+  public void append(Vector source, int[] picks, int from, int to) {
+    if (source.repeats) {
+      repeat(source.repeated, to - from);
+      return;
+    }
+    int offset = grow(to - from) - from;
+    long[] theirs = source.values;
+    long[] ours = values;
+    for (int i = from; i < to; i++) {
+      ours[offset + i] = theirs[picks[i]];
+    }
+    if (source.carries != null) {
+      for (int i = from; i < to; i++) {
+        setCarry(offset + i, source.carries[picks[i]]);
+      }
+    }
+    if (source.nulls != null) {
+      boolean[] copies = allNulls();
+      for (int i = from; i < to; i++) {
+        copies[offset + i] = source.nulls[picks[i]];
+      }
+    }
+    if (field == Field.VARCHAR) {
+      translateTexts(source.dictionary, offset + from);
+    }
+  }
+
+  private long[] allCarries() {
+    if (carries == null) {
+      carries = new long[values().length];
+    }
+    return carries;
+  }
+
+  public boolean[] allNulls() {
+    if (nulls == null) {
+      nulls = new boolean[values().length];
+    }
+    return nulls;
+  }
+
+  /** Most columns of text have few values, so a few translations are remembered. */
+  void translateTexts(List<String> theirDictionary, int firstRow) {
+    long[] theirs = new long[REMEMBERED];
+    long[] ours = new long[REMEMBERED];
+    Arrays.fill(theirs, -1);
+    for (int row = firstRow; row < size; row++) {
+      if (!isNull(row)) {
+        int slot = (int) (values[row] % REMEMBERED);
+        if (theirs[slot] != values[row]) {
+          theirs[slot] = values[row];
+          ours[slot] = intern(theirDictionary.get((int) values[row]));
+        }
+        values[row] = ours[slot];
+      }
+    }
+  }
+}

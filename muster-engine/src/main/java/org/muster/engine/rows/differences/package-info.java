@@ -1,0 +1,2 @@
+/** A batch as its differences from a like one, for a convoy. */
+package org.muster.engine.rows.differences;

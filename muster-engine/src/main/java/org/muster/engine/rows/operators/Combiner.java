@@ -1,0 +1,158 @@
+package org.muster.engine.rows.operators;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.muster.core.plan.Aggregate;
+import org.muster.core.plan.Measure;
+import org.muster.core.plan.Type;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.RowSink;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.ordering.FirstColumn;
+import org.muster.engine.rows.ordering.Groups;
+import org.muster.engine.rows.ordering.RadixSort;
+import org.muster.engine.rows.packing.Batches;
+
+/**
+ * An aggregate that is simple enough for {@link Totals}: counts, sums, extremes and logic over
+ * whole numbers, by keys that are equal when their bits are. Every other aggregate is DuckDB's.
+ */
+public final class Combiner {
+  private static final Set<Field> WHOLE = EnumSet.of(Field.INTEGER, Field.BIGINT, Field.HUGEINT);
+  private static final Set<Field> SIGNED =
+      EnumSet.of(Field.BOOLEAN, Field.INTEGER, Field.BIGINT, Field.DATE, Field.TIMESTAMP);
+
+  private final List<Field> fields;
+  private final int[] keys;
+  private final FirstColumn firstColumn;
+  private final boolean groupsByFirstColumn;
+  private final List<Totals.Step> steps = new ArrayList<>();
+  private final List<Type> resultTypes = new ArrayList<>();
+
+  private Combiner(List<Type> inputTypes, List<Integer> keyColumns) {
+    fields = Field.of(inputTypes);
+    keys = Field.positions(inputTypes, keyColumns);
+    firstColumn = FirstColumn.of(inputTypes);
+    groupsByFirstColumn = keyColumns.contains(0);
+    keyColumns.forEach(column -> resultTypes.add(inputTypes.get(column)));
+  }
+
+  public static Optional<Combiner> of(Aggregate aggregate, List<Type> inputTypes) {
+    return aggregate.getKeysCount() == 0 ? Optional.empty() : forTotals(aggregate, inputTypes);
+  }
+
+  /** The same, but the aggregate need have no keys, and then cannot {@link #combine}. */
+  public static Optional<Combiner> forTotals(Aggregate aggregate, List<Type> inputTypes) {
+    if (aggregate.getKeysCount() + aggregate.getMeasuresCount() == 0 || inputTypes.isEmpty()) {
+      return Optional.empty();
+    }
+    Combiner combiner = new Combiner(inputTypes, aggregate.getKeysList());
+    boolean simple =
+        !Field.of(combiner.resultTypes).contains(Field.DOUBLE)
+            && aggregate.getMeasuresList().stream()
+                .allMatch(measure -> combiner.add(measure, inputTypes));
+    return simple ? Optional.of(combiner) : Optional.empty();
+  }
+
+  public List<Type> resultTypes() {
+    return resultTypes;
+  }
+
+  /** The fields of the input that the measures read. */
+  public int[] measuredFields() {
+    return steps.stream()
+        .mapToInt(Totals.Step::field)
+        .filter(field -> field >= 0)
+        .distinct()
+        .toArray();
+  }
+
+  /** About how much of the heap each group takes, in the totals and in the result. */
+  public int bytesPerGroup() {
+    return Long.BYTES * (1 + keys.length + 2 * steps.size());
+  }
+
+  /** The same for each row of the batches, which may all have to be read and sorted at once. */
+  public int bytesPerRow(Batches batches) {
+    return streams(batches)
+        ? Long.BYTES * (keys.length + steps.size())
+        : bytesPerGroup() + Long.BYTES * (3 + fields.size());
+  }
+
+  /** Whether rows that were added can be taken out again, as they cannot from an extreme. */
+  public boolean isReversible() {
+    return steps.stream()
+        .allMatch(step -> step.kind() == Totals.Kind.COUNT || step.kind() == Totals.Kind.SUM);
+  }
+
+  /** Equal for combiners that keep the same totals of the same input. */
+  public List<? extends Record> measures() {
+    return steps;
+  }
+
+  public Totals totals(int groups) {
+    return new Totals(steps, groups);
+  }
+
+  /** Whether {@link #combine} will need only a part of these rows on the heap at a time. */
+  private boolean streams(Batches batches) {
+    return groupsByFirstColumn && batches.areSorted();
+  }
+
+  /** Gives one row for each key, in runs that follow one another in the order of a batch. */
+  public void combine(Batches batches, RowSink sink) {
+    if (streams(batches)) {
+      RadixSort radix = new RadixSort();
+      batches.ranges(firstColumn).forEachRemaining(range -> combine(range, radix, sink));
+      return;
+    }
+    Rows rows = Rows.empty(fields);
+    rows.vectors().forEach(vector -> vector.reserve((int) batches.count()));
+    batches.read().forEachRemaining(rows::append);
+    combine(rows, sink);
+  }
+
+  /** The same for rows in any order. */
+  public void combine(Rows rows, RowSink sink) {
+    combine(rows, new RadixSort(), sink);
+  }
+
+  private void combine(Rows rows, RadixSort radix, RowSink sink) {
+    Groups groups = Groups.of(rows, keys, radix);
+    Totals totals = totals(groups.keys().size());
+    totals.add(groups.groupOfRow(), rows.size(), rows);
+    if (rows.size() > 0) {
+      sink.accept(totals.finish(groups.keys().vectors()));
+    }
+  }
+
+  private boolean add(Measure measure, List<Type> inputTypes) {
+    if (measure.getDistinct() || measure.hasFilter() || measure.getArgumentsCount() > 1) {
+      return false;
+    }
+    int[] argument = Field.positions(inputTypes, measure.getArgumentsList());
+    int field = argument.length == 0 ? -1 : argument[0];
+    Field result = Field.of(measure.getType()).getFirst();
+    boolean adds =
+        field >= 0
+            && WHOLE.contains(fields.get(field))
+            && (result == Field.BIGINT || result == Field.HUGEINT);
+    boolean compares = field >= 0 && fields.get(field) == result && SIGNED.contains(result);
+    Totals.Kind kind =
+        switch (measure.getFunction()) {
+          case COUNT -> result == Field.BIGINT ? Totals.Kind.COUNT : null;
+          case SUM -> adds ? Totals.Kind.SUM : null;
+          case MIN, BOOL_AND -> compares ? Totals.Kind.LEAST : null;
+          case MAX, BOOL_OR -> compares ? Totals.Kind.GREATEST : null;
+          default -> null;
+        };
+    if (kind != null) {
+      steps.add(new Totals.Step(kind, field, result));
+      resultTypes.add(measure.getType());
+    }
+    return kind != null;
+  }
+}

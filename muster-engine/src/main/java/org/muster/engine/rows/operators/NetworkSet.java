@@ -1,0 +1,148 @@
+package org.muster.engine.rows.operators;
+
+import java.util.List;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.QueryException;
+import org.muster.engine.rows.RowSink;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.Vector;
+import org.muster.engine.rows.ordering.RadixSort;
+import org.muster.engine.rows.ordering.RowOrder;
+
+/**
+ * Says whether any of some networks holds an address, by one search. Two networks are either apart
+ * or nested, so it is enough to keep the outermost ones in order.
+ */
+public final class NetworkSet implements RowSink {
+  /** A bound on the heap that one query can take. */
+  private static final int MAX_NETWORKS = 2_000_000;
+
+  private static final int NEARBY = 8;
+  private static final int LEAST_PENDING = 100_000;
+
+  // Each half of an address has its top bit flipped, so that it compares as a signed number.
+  private long[] families = {};
+  private long[] highs = {};
+  private long[] lows = {};
+
+  /** As if every network were IPv6. */
+  private long[] lengths = {};
+
+  private Rows pending =
+      Rows.empty(List.of(Field.UTINYINT, Field.UBIGINT, Field.UBIGINT, Field.UTINYINT));
+
+  /** Takes rows of one CIDR column. NULL has family 0, as no address has. */
+  @Override
+  public void accept(Rows run) {
+    pending.append(run);
+    // Sorting the known networks again for every short run would take quadratic time.
+    if (pending.size() > Math.max(LEAST_PENDING, families.length)) {
+      finish();
+    }
+  }
+
+  /** Must be called after the last rows, before any search. */
+  public void finish() {
+    Rows run = pending;
+    pending = Rows.empty(run.fields());
+    int first = families.length;
+    int count = first + run.size();
+    Rows all = Rows.empty(List.of(Field.BIGINT, Field.BIGINT, Field.BIGINT, Field.BIGINT));
+    families = joined(families, run.vector(0), all.vector(0));
+    highs = joined(highs, run.vector(1), all.vector(1));
+    lows = joined(lows, run.vector(2), all.vector(2));
+    lengths = joined(lengths, run.vector(3), all.vector(3));
+    for (int row = first; row < count; row++) {
+      highs[row] ^= Long.MIN_VALUE;
+      lows[row] ^= Long.MIN_VALUE;
+      lengths[row] += families[row] == 4 ? 96 : 0;
+    }
+
+    int[] order = RowOrder.by(all, new int[] {0, 1, 2, 3}, new RadixSort()).rows();
+    int kept = 0;
+    for (int row : order) {
+      if (kept == 0 || !holds(order[kept - 1], families[row], highs[row], lows[row])) {
+        order[kept++] = row;
+      }
+    }
+    if (kept > MAX_NETWORKS) {
+      throw new QueryException("ip_in has more than 2,000,000 separate networks to look in");
+    }
+    Rows outermost = Rows.empty(all.fields());
+    outermost.append(all, order, 0, kept);
+    families = outermost.vector(0).values();
+    highs = outermost.vector(1).values();
+    lows = outermost.vector(2).values();
+    lengths = outermost.vector(3).values();
+  }
+
+  /** For each of some addresses, whether a network holds it. None holds NULL. */
+  public Vector holds(Rows addresses) {
+    Vector held = new Vector(Field.BOOLEAN);
+    held.grow(addresses.size());
+    long[] addressFamilies = addresses.vector(0).values();
+    long[] addressHighs = addresses.vector(1).values();
+    long[] addressLows = addresses.vector(2).values();
+    int candidate = -1;
+    for (int row = 0; row < held.size(); row++) {
+      long family = addressFamilies[row];
+      long high = addressHighs[row] ^ Long.MIN_VALUE;
+      long low = addressLows[row] ^ Long.MIN_VALUE;
+      candidate = lastAtOrBefore(family, high, low, candidate);
+      held.values()[row] =
+          family != 0 && candidate >= 0 && holds(candidate, family, high, low) ? 1 : 0;
+    }
+    return held;
+  }
+
+  public long bytes() {
+    return 4L * Long.BYTES * families.length;
+  }
+
+  private static long[] joined(long[] known, Vector more, Vector into) {
+    into.grow(known.length + more.size());
+    System.arraycopy(known, 0, into.values(), 0, known.length);
+    System.arraycopy(more.values(), 0, into.values(), known.length, more.size());
+    return into.values();
+  }
+
+  /**
+   * Addresses usually come in order, so the networks just after the last answer are tried first.
+   */
+  private int lastAtOrBefore(long family, long high, long low, int last) {
+    int from = 0;
+    int to = families.length;
+    if (last < 0 || isAtOrBefore(last, family, high, low)) {
+      from = last + 1;
+      for (int end = Math.min(to, from + NEARBY); from < end; from++) {
+        if (!isAtOrBefore(from, family, high, low)) {
+          return from - 1;
+        }
+      }
+    }
+    while (from < to) {
+      int middle = (from + to) >>> 1;
+      if (isAtOrBefore(middle, family, high, low)) {
+        from = middle + 1;
+      } else {
+        to = middle;
+      }
+    }
+    return from - 1;
+  }
+
+  private boolean isAtOrBefore(int network, long family, long high, long low) {
+    if (families[network] != family) {
+      return families[network] < family;
+    }
+    return highs[network] != high ? highs[network] < high : lows[network] <= low;
+  }
+
+  private boolean holds(int network, long family, long high, long low) {
+    int sharedBits =
+        highs[network] != high
+            ? Long.numberOfLeadingZeros(highs[network] ^ high)
+            : Long.SIZE + Long.numberOfLeadingZeros(lows[network] ^ low);
+    return families[network] == family && sharedBits >= lengths[network];
+  }
+}

@@ -1,0 +1,208 @@
+package org.muster.engine.rows.operators;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.QueryException;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.Vector;
+
+/** The measures of groups that are known by number, so that adding a row is indexing an array. */
+public final class Totals {
+  private static final long MOST_CARRY = 1L << 62;
+
+  enum Kind {
+    COUNT,
+    SUM,
+    LEAST,
+    GREATEST
+  }
+
+  /** A count of rows has a negative field. */
+  record Step(Kind kind, int field, Field result) {}
+
+  private final List<Total> totals = new ArrayList<>();
+  private int[] rowCounts = {};
+
+  Totals(List<Step> steps, int groups) {
+    steps.forEach(step -> totals.add(new Total(step)));
+    resize(groups);
+  }
+
+  /** Makes room for this many groups, and for some more, since each batch of logs brings a few. */
+  public void makeRoom(int groups) {
+    if (groups > rowCounts.length) {
+      resize(groups + groups / 8);
+    }
+  }
+
+  public long bytes() {
+    return (long) rowCounts.length * (Integer.BYTES + totals.size() * (Long.BYTES + Integer.BYTES));
+  }
+
+  /** Row i of the input belongs to {@code groups[i]}. Fields that no measure reads may be empty. */
+  public void add(int[] groups, int count, Rows input) {
+    change(groups, count, input, 1);
+  }
+
+  /** Undoes {@link #add}, if the combiner is reversible. */
+  public void subtract(int[] groups, int count, Rows input) {
+    change(groups, count, input, -1);
+  }
+
+  /** Ends the work, and gives a row for every group. Row i of the keys, if any, is group i. */
+  public Rows finish(List<Vector> keys) {
+    List<Vector> vectors = new ArrayList<>(keys);
+    for (Total total : totals) {
+      vectors.add(total.complete(total.results, null));
+    }
+    return new Rows(vectors);
+  }
+
+  /**
+   * One row for each group that has any, where row i of {@code keys} is group {@code groups[i]}.
+   * The totals stay as they are.
+   */
+  public Rows result(Rows keys, int[] groups) {
+    int[] counts = rowCounts;
+    int[] places = new int[groups.length];
+    int count = 0;
+    for (int place = 0; place < groups.length; place++) {
+      places[count] = place;
+      count += -counts[groups[place]] >>> 31;
+    }
+    Rows present = count == keys.size() ? keys : keys.pick(places, count);
+    for (int i = 0; i < count; i++) {
+      places[i] = groups[places[i]];
+    }
+    List<Vector> vectors = new ArrayList<>(present.vectors());
+    for (Total total : totals) {
+      Vector result = new Vector(total.step.result);
+      result.append(total.results, places, 0, count);
+      vectors.add(total.complete(result, places));
+    }
+    return new Rows(vectors);
+  }
+
+  private void resize(int groups) {
+    rowCounts = Arrays.copyOf(rowCounts, groups);
+    totals.forEach(total -> total.resize(groups));
+  }
+
+  private void change(int[] groups, int count, Rows input, int sign) {
+    int[] counts = rowCounts;
+    for (int row = 0; row < count; row++) {
+      counts[groups[row]] += sign;
+    }
+    for (Total total : totals) {
+      if (total.step.field >= 0) {
+        total.change(groups, count, input.vector(total.step.field), sign);
+      }
+    }
+  }
+
+  private final class Total {
+    private final Step step;
+    private final Vector results;
+    private int @Nullable [] nullCounts;
+
+    Total(Step step) {
+      this.step = step;
+      results = new Vector(step.result);
+    }
+
+    void resize(int groups) {
+      results.reserve(groups);
+      int first = results.grow(groups - results.size());
+      if (step.kind == Kind.LEAST || step.kind == Kind.GREATEST) {
+        long start = step.kind == Kind.LEAST ? Long.MAX_VALUE : Long.MIN_VALUE;
+        Arrays.fill(results.values(), first, groups, start);
+      }
+      nullCounts = nullCounts == null ? null : Arrays.copyOf(nullCounts, groups);
+    }
+
+    void change(int[] groups, int count, Vector input, int sign) {
+      boolean[] nulls = input.nulls();
+      if (nulls != null) {
+        int[] counts = nullCounts == null ? new int[rowCounts.length] : nullCounts;
+        nullCounts = counts;
+        for (int row = 0; row < count; row++) {
+          counts[groups[row]] += nulls[row] ? sign : 0;
+        }
+      }
+      switch (step.kind) {
+        case COUNT -> {}
+        case SUM -> sum(groups, count, input, sign);
+        case LEAST, GREATEST -> compare(groups, count, input);
+      }
+    }
+
+    /** A NULL holds zero, so it can be added like the rest. */
+    private void sum(int[] groups, int count, Vector input, int sign) {
+      long[] values = input.values();
+      long[] sums = results.values();
+      // To subtract is to add the inverted bits, and one.
+      long inversion = sign >> 1;
+      for (int row = 0; row < count; row++) {
+        int group = groups[row];
+        long value = values[row] ^ inversion;
+        long before = sums[group];
+        long after = before + value - inversion;
+        sums[group] = after;
+        if (((before ^ after) & (value ^ after)) < 0) {
+          carry(group, value < 0 ? -1 : 1);
+        }
+      }
+
+      for (int row = 0; input.carries() != null && row < count; row++) {
+        carry(groups[row], sign * input.carry(row));
+      }
+    }
+
+    private void carry(int group, long carry) {
+      long total = results.carry(group) + carry;
+      if (carry >= MOST_CARRY || carry <= -MOST_CARRY || Math.abs(total) >= MOST_CARRY) {
+        throw new QueryException("a sum is out of range");
+      }
+      results.setCarry(group, total);
+    }
+
+    private void compare(int[] groups, int count, Vector input) {
+      long[] extremes = results.values();
+      long[] values = input.values();
+      for (int row = 0; row < count; row++) {
+        if (!input.isNull(row)) {
+          long known = extremes[groups[row]];
+          extremes[groups[row]] =
+              step.kind == Kind.LEAST ? Math.min(known, values[row]) : Math.max(known, values[row]);
+        }
+      }
+    }
+
+    /** Gives counts and NULLs to the results of these groups, or of all if none are named. */
+    Vector complete(Vector result, int @Nullable [] groups) {
+      long[] carries = step.result == Field.BIGINT ? result.carries() : null;
+      if (carries != null && Arrays.stream(carries).anyMatch(carry -> carry != 0)) {
+        throw new QueryException("bigint out of range");
+      }
+      int[] nulls = nullCounts;
+      // Only the one group of an aggregate without keys can have no rows.
+      if (step.kind != Kind.COUNT && nulls == null && result.size() > 1) {
+        return result;
+      }
+      long[] values = result.values();
+      for (int row = 0; row < result.size(); row++) {
+        int group = groups == null ? row : groups[row];
+        int present = rowCounts[group] - (nulls == null ? 0 : nulls[group]);
+        if (step.kind == Kind.COUNT) {
+          values[row] = present;
+        } else if (present == 0) {
+          result.setNull(row);
+        }
+      }
+      return result;
+    }
+  }
+}

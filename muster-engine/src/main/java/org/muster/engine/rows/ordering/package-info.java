@@ -1,0 +1,2 @@
+/** Sorting, hashing and grouping rows by their keys. */
+package org.muster.engine.rows.ordering;

@@ -1,0 +1,103 @@
+package org.muster.engine.rows.packing;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Batch;
+import org.muster.core.runtime.Interruption;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.QueryException;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.Vector;
+
+/** Reads what {@link BatchWriter} wrote, a page at a time, and trusts none of it. */
+final class BatchReader extends AbstractIterator<Rows> {
+  private final Rows page;
+  private final NumberPacking packing;
+  private final CodedInputStream in;
+  private long rowsLeft;
+
+  BatchReader(Rows page, NumberPacking packing, Batch batch) {
+    this.page = page;
+    this.packing = packing;
+    this.in = CodedInputStream.newInstance(batch.getData().toByteArray());
+    this.rowsLeft = batch.getRows();
+  }
+
+  @Override
+  protected @Nullable Rows computeNext() {
+    Interruption.check();
+
+    try {
+      if (in.isAtEnd()) {
+        check(rowsLeft == 0);
+        return endOfData();
+      }
+      int count = in.readUInt32();
+      check(count > 0 && count <= Math.min(rowsLeft, BatchWriter.PAGE_ROWS));
+      rowsLeft -= count;
+      page.clear();
+      for (Vector vector : page.vectors()) {
+        read(vector, count);
+      }
+      return page;
+    } catch (IOException e) {
+      throw QueryException.damagedBatch();
+    }
+  }
+
+  private void read(Vector vector, int count) throws IOException {
+    int flags = in.readUInt32();
+    long[] marks = (flags & BatchWriter.HAS_NULLS) == 0 ? null : readNumbers(count);
+    int present = count;
+    for (int row = 0; marks != null && row < count; row++) {
+      present -= marks[row] == 0 ? 0 : 1;
+    }
+    if (vector.field() == Field.VARCHAR) {
+      int texts = in.readUInt32();
+      check(texts <= present);
+      for (; texts > 0; texts--) {
+        vector.intern(in.readStringRequireUtf8());
+      }
+    }
+    packing.read(in, vector, present);
+    checkRange(vector);
+    if (marks != null && present < count) {
+      vector.grow(count - present);
+      long[] values = vector.values();
+      boolean[] nulls = vector.allNulls();
+      for (int row = count - 1; row >= 0; row--) {
+        nulls[row] = marks[row] != 0;
+        values[row] = nulls[row] ? 0 : values[--present];
+      }
+    }
+    if ((flags & BatchWriter.HAS_CARRIES) != 0) {
+      long[] carries = readNumbers(count);
+      for (int row = 0; row < count; row++) {
+        vector.setCarry(row, carries[row]);
+      }
+    }
+  }
+
+  private long[] readNumbers(int count) throws IOException {
+    Vector numbers = new Vector(Field.BIGINT);
+    packing.read(in, numbers, count);
+    return numbers.values();
+  }
+
+  private static void checkRange(Vector vector) {
+    if (vector.field() == Field.VARCHAR || vector.field() == Field.BOOLEAN) {
+      int bound = vector.field() == Field.BOOLEAN ? 2 : vector.dictionary().size();
+      for (int row = 0; row < vector.size(); row++) {
+        check(vector.value(row) >= 0 && vector.value(row) < bound);
+      }
+    }
+  }
+
+  private static void check(boolean holds) {
+    if (!holds) {
+      throw QueryException.damagedBatch();
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package org.muster.engine.rows.screening;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Exchange;
+import org.muster.core.plan.checks.RelationBounds;
+import org.muster.core.query.Batch;
+import org.muster.core.runtime.SplitMix;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.QueryException;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.Vector;
+import org.muster.engine.rows.ordering.FirstColumn;
+import org.muster.engine.rows.ordering.RowOrder;
+import org.muster.engine.rows.packing.Batches;
+import org.muster.protocol.dataflow.seams.Submission;
+
+/** Checks one site's batch of one exchange. A breach is thrown as a {@link QueryException}. */
+final class BatchCheck {
+  /** What all the batches of one exchange must satisfy, in terms of their fields. */
+  static final class Rules {
+    private final List<Field> fields;
+    private final List<ColumnCheck> columns = new ArrayList<>();
+    private final long mostRows;
+    private final FirstColumn firstColumn;
+
+    /** The fields in which no two rows may agree, in the order by which a site sorts its rows. */
+    private final int @Nullable [] key;
+
+    Rules(Exchange exchange, RelationBounds bounds) {
+      fields = Field.of(exchange.getTypesList());
+      for (int column = 0, field = 0; column < exchange.getTypesCount(); column++) {
+        columns.add(
+            new ColumnCheck(exchange.getTypes(column), bounds.columns().get(column), field));
+        field += Field.of(exchange.getTypes(column)).size();
+      }
+      mostRows = bounds.mostRows().min(BigInteger.valueOf(UnpackedSize.MOST_ROWS)).longValue();
+      firstColumn = FirstColumn.of(exchange.getTypesList());
+      Stream<Integer> sortedBy =
+          Stream.concat(
+              exchange.getKeysList().stream(), IntStream.range(0, columns.size()).boxed());
+      var unique = bounds.key();
+      key =
+          unique == null
+              ? null
+              : Field.positions(
+                  exchange.getTypesList(), sortedBy.distinct().filter(unique::contains).toList());
+    }
+
+    private boolean keyBeginsWithFirstColumn() {
+      return key != null && key.length > 0 && key[0] == 0;
+    }
+  }
+
+  private final Rules rules;
+  private final Submission sender;
+  private final Batch batch;
+  private boolean allPagesPassed;
+  private boolean keysAscend;
+
+  /** Checks all that can be told without unpacking the rows. */
+  BatchCheck(Rules rules, Submission sender, Batch batch) {
+    this.rules = rules;
+    this.sender = sender;
+    this.batch = batch;
+    require(batch.getRows() >= 0 && batch.getRows() <= rules.mostRows, "there are too many rows");
+  }
+
+  static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new QueryException(otherwise);
+    }
+  }
+
+  /** The batch's pages, each of which is checked before it is handed on. */
+  Iterator<Rows> inspect(Iterator<Rows> pages) {
+    return new Inspection(pages);
+  }
+
+  /** Checks whatever the merge has left unread, and that the keys are unique. */
+  void complete() {
+    if (!allPagesPassed) {
+      inspect(read()).forEachRemaining(_ -> {});
+    }
+    // A second seed rules out that two different keys had the same hash by chance.
+    require(
+        rules.key == null || keysAscend || !hashesRepeat(rules.key) || !hashesRepeat(rules.key),
+        "two rows have the same key");
+  }
+
+  private Iterator<Rows> read() {
+    return new Batches(rules.fields, List.of(batch)).read();
+  }
+
+  /**
+   * For a batch that is not one sorted run, as a very large one is not. The seed is random, so that
+   * nobody can send a site traffic whose keys collide and thus have it rejected.
+   */
+  private boolean hashesRepeat(int[] key) {
+    long seed = ThreadLocalRandom.current().nextLong();
+    HashFunction ofText = Hashing.sipHash24(seed, ~seed);
+    long[] hashes = new long[(int) batch.getRows()];
+    int next = 0;
+    for (Iterator<Rows> pages = read(); pages.hasNext(); ) {
+      Rows page = pages.next();
+      for (int row = 0; row < page.size(); row++) {
+        long hash = seed;
+        for (int field : key) {
+          Vector vector = page.vector(field);
+          boolean isText = vector.field() == Field.VARCHAR && !vector.isNull(row);
+          hash = SplitMix.at(hash, vector.isNull(row) ? 1 : 0);
+          hash = SplitMix.at(hash, vector.carry(row));
+          hash =
+              SplitMix.at(
+                  hash,
+                  isText
+                      ? ofText.hashUnencodedChars(vector.text(row)).asLong()
+                      : vector.value(row));
+        }
+        hashes[next++] = hash;
+      }
+    }
+    Arrays.sort(hashes);
+    return IntStream.range(1, hashes.length).anyMatch(at -> hashes[at] == hashes[at - 1]);
+  }
+
+  /** One reading of the batch. */
+  private final class Inspection extends AbstractIterator<Rows> {
+    private final Iterator<Rows> pages;
+    private final UnpackedSize size = new UnpackedSize();
+
+    /** The last row of the page before, and then the first of this one. */
+    private final Rows seam = Rows.empty(rules.fields);
+
+    private boolean ascending = true;
+
+    Inspection(Iterator<Rows> pages) {
+      this.pages = pages;
+    }
+
+    @Override
+    protected @Nullable Rows computeNext() {
+      if (!pages.hasNext()) {
+        allPagesPassed = true;
+        keysAscend = ascending;
+        return endOfData();
+      }
+      Rows page = pages.next();
+      size.accept(page);
+      for (ColumnCheck column : rules.columns) {
+        column.check(page, sender);
+      }
+      seam.append(page, 0, 1);
+      checkOrder(page);
+      seam.clear();
+      seam.append(page, page.size() - 1, page.size());
+      return page;
+    }
+
+    /** Keys that strictly ascend are unique, which spares nearly every batch a second reading. */
+    private void checkOrder(Rows page) {
+      int[] key = rules.key;
+      ascending =
+          ascending
+              && key != null
+              && RowOrder.ascend(seam, key, true)
+              && RowOrder.ascend(page, key, true);
+      if (batch.getSorted()) {
+        // The merge relies on this claim to bring equal keys together.
+        int[] first = Rows.numbers(0, rules.firstColumn.width());
+        require(
+            rules.firstColumn.isComparable(page)
+                && ((ascending && rules.keyBeginsWithFirstColumn())
+                    || (RowOrder.ascend(seam, first, false)
+                        && RowOrder.ascend(page, first, false))),
+            "the rows are said to be sorted, and are not");
+      }
+    }
+  }
+}

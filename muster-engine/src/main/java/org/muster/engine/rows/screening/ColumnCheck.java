@@ -1,0 +1,155 @@
+package org.muster.engine.rows.screening;
+
+import static org.muster.engine.rows.screening.BatchCheck.require;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Set;
+import org.muster.core.plan.Type;
+import org.muster.core.plan.checks.ColumnBounds;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Numerics;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.Vector;
+import org.muster.protocol.dataflow.seams.Submission;
+
+/**
+ * Checks that one column holds only values of its type, within its bounds. Each value must also be
+ * in its one canonical form, or two forms of it could pass as different keys.
+ */
+final class ColumnCheck {
+  private static final String OUT_OF_RANGE = "a value is out of its range";
+
+  private final Type type;
+  private final ColumnBounds bounds;
+  private final int firstField;
+  private final int fields;
+  private final long least;
+  private final long greatest;
+
+  ColumnCheck(Type type, ColumnBounds bounds, int firstField) {
+    this.type = type;
+    this.bounds = bounds;
+    this.firstField = firstField;
+    List<Field> parts = Field.of(type);
+    fields = parts.size();
+    boolean narrow = parts.getFirst() == Field.INTEGER || parts.getFirst() == Field.DATE;
+    least = within(bounds.least(), narrow ? Integer.MAX_VALUE : Long.MAX_VALUE);
+    greatest = within(bounds.greatest(), narrow ? Integer.MAX_VALUE : Long.MAX_VALUE);
+  }
+
+  void check(Rows page, Submission sender) {
+    Vector first = page.vector(firstField);
+    require(
+        first.nulls() == null || (type.getNullable() && bounds.nullable()),
+        "a NULL where there can be none");
+    for (int field = firstField; field < firstField + fields; field++) {
+      Vector part = page.vector(field);
+      require(part.carries() == null || part.field() == Field.HUGEINT, OUT_OF_RANGE);
+      if (field > firstField && (first.nulls() != null || part.nulls() != null)) {
+        checkNullsAgree(first, part);
+      }
+    }
+    switch (type.getKind()) {
+      case INET, CIDR -> checkAddresses(page);
+      case TEXT -> checkTexts(first, sender);
+      case DECIMAL -> first.dictionary().forEach(this::checkDecimal);
+      case DOUBLE -> checkDoubles(first);
+      default -> checkWholeNumbers(first);
+    }
+  }
+
+  private static void checkNullsAgree(Vector one, Vector other) {
+    for (int row = 0; row < one.size(); row++) {
+      require(one.isNull(row) == other.isNull(row), "an address is partly NULL");
+    }
+  }
+
+  private void checkWholeNumbers(Vector numbers) {
+    if (numbers.repeats()) {
+      require(numbers.value(0) >= least && numbers.value(0) <= greatest, OUT_OF_RANGE);
+      return;
+    }
+    long[] values = numbers.values();
+    boolean plain = numbers.isPlain();
+    for (int row = 0, size = numbers.size(); row < size; row++) {
+      if (plain || (!numbers.isNull(row) && numbers.carry(row) == 0)) {
+        require(values[row] >= least && values[row] <= greatest, OUT_OF_RANGE);
+      } else if (numbers.isNull(row)) {
+        require(numbers.carry(row) == 0, OUT_OF_RANGE);
+      } else {
+        BigInteger value = numbers.wholeNumber(row);
+        require(
+            value.compareTo(bounds.least()) >= 0 && value.compareTo(bounds.greatest()) <= 0,
+            OUT_OF_RANGE);
+      }
+    }
+  }
+
+  private void checkDoubles(Vector numbers) {
+    for (int row = 0; bounds.least().signum() >= 0 && row < numbers.size(); row++) {
+      double value = Double.longBitsToDouble(numbers.value(row));
+      require(value >= 0 && Double.isFinite(value), OUT_OF_RANGE);
+    }
+  }
+
+  private void checkDecimal(String text) {
+    BigDecimal value = Numerics.parse(text);
+    require(
+        value.scale() == type.getScale()
+            && value.precision() <= Numerics.MAX_SCALE
+            && value.toPlainString().equals(text),
+        "a number is not written as its type asks");
+    require(value.signum() >= 0 || bounds.least().signum() < 0, OUT_OF_RANGE);
+  }
+
+  private void checkTexts(Vector texts, Submission sender) {
+    Set<ColumnBounds.Text> allowed = bounds.texts();
+    for (String text : texts.dictionary()) {
+      require(
+          allowed == null || allowed.stream().anyMatch(each -> spell(each, sender).equals(text)),
+          "a text is not one that this site can have");
+      if (type.getDigits()) {
+        var _ = Numerics.parse(text);
+      }
+    }
+  }
+
+  private static String spell(ColumnBounds.Text text, Submission sender) {
+    return switch (text) {
+      case ColumnBounds.Fixed(String fixed) -> fixed;
+      case ColumnBounds.OfSite.NAME -> sender.site();
+      case ColumnBounds.OfSite.KIND -> sender.kind();
+      case ColumnBounds.OfSite.REGION -> sender.region();
+    };
+  }
+
+  private void checkAddresses(Rows page) {
+    Vector families = page.vector(firstField);
+    Vector highs = page.vector(firstField + 1);
+    Vector lows = page.vector(firstField + 2);
+    Vector lengths = type.getKind() == Type.Kind.CIDR ? page.vector(firstField + 3) : null;
+    for (int row = 0, size = page.size(); row < size; row++) {
+      long family = families.value(row);
+      long high = highs.value(row);
+      long low = lows.value(row);
+      require(
+          family == 4 ? (high | low >>> 32) == 0 : family == 6 || families.isNull(row),
+          "an address is malformed");
+      if (lengths != null) {
+        long width = family == 4 ? 32 : 128;
+        long length = lengths.value(row);
+        int zeros =
+            low != 0 ? Long.numberOfTrailingZeros(low) : 64 + Long.numberOfTrailingZeros(high);
+        require(
+            length >= 0 && length <= width && zeros >= width - length, "a network is malformed");
+      }
+    }
+  }
+
+  /** The bound, brought into the range of a signed type whose greatest value is {@code most}. */
+  private static long within(BigInteger bound, long most) {
+    return bound.min(BigInteger.valueOf(most)).max(BigInteger.valueOf(~most)).longValueExact();
+  }
+}

@@ -1,0 +1,122 @@
+package org.muster.engine.run;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.muster.core.plan.Aggregate;
+import org.muster.core.plan.Expression;
+import org.muster.core.plan.Measure;
+import org.muster.core.plan.Plan;
+import org.muster.core.plan.Relation;
+import org.muster.core.plan.RelationTrees;
+import org.muster.core.plan.Type;
+import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.rows.HeldRows;
+import org.muster.engine.rows.operators.Combiner;
+import org.muster.engine.rows.packing.Batches;
+
+/** A merge or a later stage. The rows are other sites', so nothing is kept for later queries. */
+final class AfterExchange implements Place {
+  private record Merged(List<Type> types, HeldRows rows) {}
+
+  private final Plan plan;
+  private final Map<Integer, Batches> received;
+  private final Workspace workspace;
+
+  // Aggregates that differ only in their measures are one merge. The key is one without measures.
+  private final Map<Aggregate, List<Measure>> measures = new HashMap<>();
+  private final Map<Aggregate, Optional<Merged>> merges = new HashMap<>();
+
+  AfterExchange(Plan plan, Map<Integer, Batches> received, Workspace workspace) {
+    this.plan = plan;
+    this.received = received;
+    this.workspace = workspace;
+  }
+
+  void run(List<Relation> shared, List<Target> targets) throws SQLException {
+    shared.forEach(this::noteMeasures);
+    targets.forEach(target -> noteMeasures(target.relation()));
+    Evaluation.run(this, shared, targets);
+  }
+
+  @Override
+  public Optional<Relation> supply(Relation relation, Inputs inputs) {
+    if (relation.hasReceive()) {
+      return Optional.ofNullable(received.get(relation.getReceive()))
+          .map(
+              batches ->
+                  inputs.add(plan.getExchanges(relation.getReceive()).getTypesList(), batches));
+    }
+    Aggregate aggregate = relation.getAggregate();
+    if (!aggregate.getInput().hasReceive()) {
+      return Optional.empty();
+    }
+    Aggregate grouping = aggregate.toBuilder().clearMeasures().build();
+    List<Measure> all = measures.getOrDefault(grouping, List.of());
+    List<Expression> columns = new ArrayList<>();
+    for (int key = 0; key < aggregate.getKeysCount(); key++) {
+      columns.add(Trees.column(key));
+    }
+    aggregate
+        .getMeasuresList()
+        .forEach(
+            measure -> columns.add(Trees.column(aggregate.getKeysCount() + all.indexOf(measure))));
+    return merges
+        .computeIfAbsent(grouping, _ -> merge(grouping.toBuilder().addAllMeasures(all).build()))
+        .flatMap(
+            merged ->
+                new Reshaping(inputs, merged.types, merged.rows).project(columns, siteName()));
+  }
+
+  @Override
+  public void execute(Inputs inputs, List<Relation> shared, List<Target> targets)
+      throws SQLException {
+    inputs.execution("", targets).run(workspace, inputs.statement(shared, targets, null));
+  }
+
+  @Override
+  public Workspace workspace() {
+    return workspace;
+  }
+
+  @Override
+  public int widthOf(int exchange) {
+    return received.containsKey(exchange) ? plan.getExchanges(exchange).getTypesCount() : 0;
+  }
+
+  private void noteMeasures(Relation relation) {
+    Aggregate aggregate = relation.getAggregate();
+    if (aggregate.getInput().hasReceive()) {
+      List<Measure> all =
+          measures.computeIfAbsent(
+              aggregate.toBuilder().clearMeasures().build(), _ -> new ArrayList<>());
+      aggregate.getMeasuresList().stream()
+          .filter(measure -> !all.contains(measure))
+          .forEachOrdered(all::add);
+    }
+    RelationTrees.inputs(relation).forEach(this::noteMeasures);
+  }
+
+  /**
+   * Empty unless the aggregate is simple and fits on the heap. Then it is left to DuckDB, which can
+   * spill.
+   */
+  private Optional<Merged> merge(Aggregate aggregate) {
+    int exchange = aggregate.getInput().getReceive();
+    Batches batches = received.get(exchange);
+    if (batches == null) {
+      return Optional.empty();
+    }
+    return Combiner.of(aggregate, plan.getExchanges(exchange).getTypesList())
+        .filter(combiner -> workspace.reserveHeap(batches.count(), combiner.bytesPerRow(batches)))
+        .map(
+            combiner -> {
+              HeldRows rows = new HeldRows();
+              combiner.combine(batches, rows);
+              return new Merged(combiner.resultTypes(), rows);
+            });
+  }
+}

@@ -1,0 +1,63 @@
+package org.muster.engine.run;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.muster.core.plan.Exchange;
+import org.muster.core.plan.Plan;
+import org.muster.core.query.Batch;
+import org.muster.core.query.Layout;
+import org.muster.engine.rows.QueryException;
+import org.muster.engine.rows.packing.Batches;
+import org.muster.engine.rows.packing.Dealer;
+
+/**
+ * Deals a large merge before the number of partitions is known. It is usually a power of two, and
+ * then each partition is some whole buckets, which need not be unpacked and packed again.
+ */
+final class Buckets {
+  private static final int COUNT = 64;
+
+  /** Fewer rows may not be split at all, and pack better together. */
+  private static final long LEAST_ROWS = 100_000;
+
+  private Buckets() {}
+
+  static boolean suit(Exchange exchange, Batches received) {
+    return exchange.getDistribution() == Exchange.Distribution.HASH
+        && received.count() >= LEAST_ROWS;
+  }
+
+  static Dealer dealer(Plan plan, int exchange) {
+    return new Dealer(plan, exchange, Layout.newBuilder().setPartitions(COUNT).build());
+  }
+
+  static List<Batch> finish(Dealer dealer) {
+    List<Batch> dealt = dealer.finish();
+    return IntStream.range(0, COUNT)
+        .mapToObj(bucket -> dealt.get(bucket).toBuilder().setBucket(bucket).build())
+        .toList();
+  }
+
+  static boolean fit(Batches merged, Layout layout) {
+    return merged.areInBuckets()
+        && layout.getPartitions() > 0
+        && COUNT % layout.getPartitions() == 0;
+  }
+
+  /**
+   * The batches of each partition. A partition is a range of hashes, so its buckets are adjacent.
+   */
+  static List<List<Batch>> handOut(Batches merged, Layout layout) {
+    List<List<Batch>> slices = new ArrayList<>();
+    for (int partition = 0; partition < layout.getPartitions(); partition++) {
+      slices.add(new ArrayList<>());
+    }
+    for (Batch batch : merged.list()) {
+      QueryException.checkPlan(
+          batch.getBucket() >= 0 && batch.getBucket() < COUNT, "no such bucket");
+      slices.get(batch.getBucket() * slices.size() / COUNT).add(batch);
+    }
+    return slices;
+  }
+}

@@ -1,0 +1,258 @@
+package org.muster.engine.run;
+
+import static org.muster.engine.rows.QueryException.checkPlan;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.muster.core.plan.Aggregate;
+import org.muster.core.plan.Column;
+import org.muster.core.plan.Exchange;
+import org.muster.core.plan.Plan;
+import org.muster.core.plan.Stage;
+import org.muster.core.plan.Type;
+import org.muster.core.query.Batch;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Layout;
+import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.JsonRows;
+import org.muster.engine.rows.QueryException;
+import org.muster.engine.rows.RowSink;
+import org.muster.engine.rows.operators.Combiner;
+import org.muster.engine.rows.packing.Batches;
+import org.muster.engine.rows.packing.Dealer;
+import org.muster.engine.rows.packing.Packer;
+import org.muster.engine.rows.screening.Screening;
+import org.muster.engine.rows.screening.UnpackedSize;
+import org.muster.protocol.dataflow.seams.Merged;
+import org.muster.protocol.dataflow.seams.Submission;
+
+/** The engine's five steps, each run to its end on a worker's thread. */
+public final class Computation {
+  private static final int MAX_PARTITIONS = 4096;
+
+  /** Merged rows are sorted already, so a run need only be short enough to stay in the cache. */
+  private static final long SPLIT_RUN_BYTES = 2 << 20;
+
+  /** Takes an exchange's rows, and then gives the batches of partitions 0, 1 and so on. */
+  private record Sender(RowSink sink, Supplier<List<Batch>> batches) {
+    List<List<Batch>> finish() {
+      return batches.get().stream().map(List::of).toList();
+    }
+  }
+
+  private final Plan plan;
+  private final Workspace workspace;
+
+  public Computation(Plan plan, Workspace workspace) {
+    checkPlan(plan.getStagesCount() >= 2, "too few stages");
+    this.plan = plan;
+    this.workspace = workspace;
+  }
+
+  public Bundle contribute(SiteData site) throws SQLException {
+    Place place = new AtSite(site, workspace);
+    SortedMap<Integer, Batch> batches = new TreeMap<>();
+    Map<Integer, Packer> packers = new HashMap<>();
+    List<Target> targets = new ArrayList<>();
+    for (int number : producedBy(0)) {
+      Exchange exchange = plan.getExchanges(number);
+      Optional<Batch> kept = place.kept(exchange, Batch.class);
+      if (kept.isPresent()) {
+        batches.put(number, kept.get().toBuilder().setExchange(number).build());
+      } else {
+        Packer packer = new Packer(number, exchange, false);
+        packers.put(number, packer);
+        UnpackedSize size = new UnpackedSize();
+        RowSink sink =
+            run -> {
+              size.accept(run);
+              packer.accept(run);
+            };
+        targets.add(new Target(exchange.getSource(), exchange.getTypesList(), sink));
+      }
+    }
+    Evaluation.run(place, plan.getStages(0).getSharedList(), targets);
+    packers.forEach(
+        (number, packer) -> {
+          Exchange exchange = plan.getExchanges(number);
+          Batch batch = packer.finish();
+          place.keep(exchange, batch, batch.getSerializedSize());
+          batches.put(number, batch);
+        });
+    return Batches.bundle(List.copyOf(batches.values()));
+  }
+
+  /** Merges the earlier merges, which are trusted, with the submissions that pass screening. */
+  public Merged merge(List<Bundle> earlier, List<Submission> submissions) throws SQLException {
+    Screening screening = new Screening(plan, submissions);
+    try {
+      Bundle merged = merge(earlier, screening.accepted(), screening);
+      if (screening.complete()) {
+        return new Merged(merged, screening.rejected());
+      }
+    } catch (QueryException | SQLException fault) {
+      if (screening.complete()) {
+        // No contribution is to blame.
+        throw fault;
+      }
+    }
+    return new Merged(
+        merge(earlier, screening.accepted(), Batches.Inspector.NONE), screening.rejected());
+  }
+
+  private Bundle merge(List<Bundle> earlier, List<Bundle> later, Batches.Inspector inspector)
+      throws SQLException {
+    List<Bundle> bundles = ImmutableList.copyOf(Iterables.concat(earlier, later));
+    List<Batch> merged = new ArrayList<>();
+    for (int number : producedBy(0)) {
+      Exchange exchange = plan.getExchanges(number);
+      Packer packer = new Packer(number, exchange, mayBeSpread(number));
+      Batches received = received(number, bundles).inspectedBy(inspector);
+      Optional<Combiner> combiner = combinerOf(number, received);
+      if (combiner.isPresent() && !mayBeSpread(number) && Buckets.suit(exchange, received)) {
+        Dealer dealer = Buckets.dealer(plan, number);
+        combiner.get().combine(received, dealer);
+        merged.addAll(Buckets.finish(dealer));
+        continue;
+      }
+      if (combiner.isPresent()) {
+        // Straight to the packer, so that the merged rows are never on the heap together.
+        combiner.get().combine(received, packer);
+      } else if (exchange.hasMerge() && received.count() > 0) {
+        Target target = new Target(exchange.getMerge(), exchange.getTypesList(), packer);
+        new AfterExchange(plan, Map.of(number, received), workspace)
+            .run(List.of(), List.of(target));
+      } else {
+        received.copyTo(packer, RowSink.RUN_BYTES);
+      }
+      merged.add(packer.finish());
+    }
+    return Batches.bundle(merged);
+  }
+
+  public List<Bundle> split(Bundle merged, Layout layout) {
+    if (layout.getPartitions() == 1) {
+      return List.of(merged);
+    }
+    List<List<List<Batch>>> outputs = new ArrayList<>();
+    for (int number : producedBy(0)) {
+      Batches batches = received(number, List.of(merged));
+      if (batches.count() > 0 && Buckets.fit(batches, layout)) {
+        outputs.add(Buckets.handOut(batches, layout));
+        continue;
+      }
+      Sender sender = sender(number, layout);
+      if (batches.areInBuckets() && batches.areSorted()) {
+        batches.copyInOrder(plan.getExchanges(number).getTypesList(), sender.sink);
+      } else {
+        batches.copyTo(sender.sink, SPLIT_RUN_BYTES);
+      }
+      outputs.add(sender.finish());
+    }
+    return slices(outputs, layout);
+  }
+
+  public List<Bundle> reduce(int stage, List<Bundle> slices, Layout layout) throws SQLException {
+    checkPlan(stage > 0 && stage < plan.getStagesCount(), "no such stage");
+    List<Sender> senders = new ArrayList<>();
+    List<Target> targets = new ArrayList<>();
+    for (int number : producedBy(stage)) {
+      Exchange exchange = plan.getExchanges(number);
+      senders.add(sender(number, layout));
+      targets.add(
+          new Target(exchange.getSource(), exchange.getTypesList(), senders.getLast().sink));
+    }
+    run(plan.getStages(stage), slices, targets);
+    return slices(senders.stream().map(Sender::finish).toList(), layout);
+  }
+
+  public ByteString finish(List<Bundle> slices) throws SQLException {
+    List<Type> types = plan.getColumnsList().stream().map(Column::getType).toList();
+    JsonRows rows = new JsonRows(types);
+    Target target = new Target(plan.getResult(), types, rows);
+    run(plan.getStagesList().getLast(), slices, List.of(target));
+    return rows.finish();
+  }
+
+  private void run(Stage stage, List<Bundle> bundles, List<Target> targets) throws SQLException {
+    Map<Integer, Batches> received = new HashMap<>();
+    stage.getReadsList().forEach(number -> received.put(number, received(number, bundles)));
+    new AfterExchange(plan, received, workspace).run(stage.getSharedList(), targets);
+  }
+
+  private Optional<Combiner> combinerOf(int number, Batches received) {
+    Exchange exchange = plan.getExchanges(number);
+    Aggregate merge = exchange.getMerge().getAggregate();
+    if (!merge.getInput().hasReceive() || merge.getInput().getReceive() != number) {
+      return Optional.empty();
+    }
+    List<Type> types = Inputs.withoutNullability(exchange.getTypesList());
+    return Combiner.of(merge, types)
+        .filter(combiner -> Inputs.withoutNullability(combiner.resultTypes()).equals(types))
+        .filter(
+            combiner -> workspace.reserveHeap(received.count(), combiner.bytesPerRow(received)));
+  }
+
+  private Batches received(int number, List<Bundle> bundles) {
+    checkPlan(number >= 0 && number < plan.getExchangesCount(), "no such exchange");
+    return Batches.of(number, Field.of(plan.getExchanges(number).getTypesList()), bundles);
+  }
+
+  private Sender sender(int number, Layout layout) {
+    int partitions = layout.getPartitions();
+    checkPlan(partitions > 0 && partitions <= MAX_PARTITIONS, "too many or too few partitions");
+    Exchange exchange = plan.getExchanges(number);
+    if (exchange.getDistribution() == Exchange.Distribution.HASH) {
+      Dealer dealer = new Dealer(plan, number, layout);
+      return new Sender(dealer, dealer::finish);
+    }
+    Packer packer = new Packer(number, exchange, false);
+    int copies = exchange.getDistribution() == Exchange.Distribution.BROADCAST ? partitions : 1;
+    return new Sender(packer, () -> Collections.nCopies(copies, packer.finish()));
+  }
+
+  /** Each exchange gives its batches for partitions 0, 1 and so on. */
+  private static List<Bundle> slices(List<List<List<Batch>>> exchanges, Layout layout) {
+    List<List<Batch>> slices = new ArrayList<>();
+    for (int partition = 0; partition < layout.getPartitions(); partition++) {
+      slices.add(new ArrayList<>());
+    }
+    for (List<List<Batch>> batches : exchanges) {
+      for (int partition = 0; partition < batches.size(); partition++) {
+        slices.get(partition).addAll(batches.get(partition));
+      }
+    }
+    return slices.stream().map(Batches::bundle).toList();
+  }
+
+  private List<Integer> producedBy(int stage) {
+    List<Integer> numbers =
+        IntStream.range(0, plan.getExchangesCount())
+            .filter(number -> plan.getExchanges(number).getStage() == stage)
+            .boxed()
+            .toList();
+    numbers.forEach(
+        number ->
+            checkPlan(plan.getExchanges(number).getTypesCount() > 0, "an exchange of nothing"));
+    return numbers;
+  }
+
+  private boolean mayBeSpread(int number) {
+    return plan.getExchanges(number).hasSpreadAgainst()
+        || plan.getExchangesList().stream()
+            .anyMatch(other -> other.hasSpreadAgainst() && other.getSpreadAgainst() == number);
+  }
+}

@@ -1,0 +1,83 @@
+package org.muster.engine.run;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Relation;
+import org.muster.core.plan.Type;
+import org.muster.engine.duckdb.Execution;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.HeldRows;
+import org.muster.engine.rows.RowSource;
+import org.muster.engine.rows.operators.NetworkSet;
+import org.muster.engine.sql.HomeSite;
+import org.muster.engine.sql.Input;
+import org.muster.engine.sql.Statements;
+
+/** What one statement reads besides tables. In a rewritten relation, Receive(i) is input i. */
+final class Inputs {
+
+  private final List<Input> inputs = new ArrayList<>();
+  private final List<RowSource> sources = new ArrayList<>();
+  private final List<NetworkSet> networkSets = new ArrayList<>();
+
+  Relation add(List<Type> types, RowSource source) {
+    sources.add(source);
+    return add(new Input.OfRows(sources.size() - 1, types));
+  }
+
+  /** The relation's rows, if it is an input that is on the heap. */
+  Optional<Reshaping> held(Relation relation) {
+    return relation.hasReceive()
+            && inputs.get(relation.getReceive())
+                instanceof Input.OfRows(int number, List<Type> types)
+            && sources.get(number) instanceof HeldRows rows
+        ? Optional.of(new Reshaping(this, types, rows))
+        : Optional.empty();
+  }
+
+  /** Gives a target its rows without a statement, if they are an input just as it is. */
+  boolean handOver(Target target) {
+    Optional<Reshaping> held =
+        held(target.relation())
+            .filter(
+                rows ->
+                    withoutNullability(rows.types()).equals(withoutNullability(target.types())));
+    held.ifPresent(input -> input.rows().read().forEachRemaining(target.sink()::accept));
+    return held.isPresent();
+  }
+
+  Relation add(NetworkSet networks) {
+    networkSets.add(networks);
+    return add(new Input.OfNetworks(networkSets.size() - 1));
+  }
+
+  List<Input> described() {
+    return inputs;
+  }
+
+  String statement(List<Relation> shared, List<Target> targets, @Nullable HomeSite home) {
+    List<Statements.Output> outputs =
+        targets.stream()
+            .map(target -> new Statements.Output(target.relation(), target.types()))
+            .toList();
+    return Statements.render(inputs, shared, outputs, home);
+  }
+
+  Execution execution(String site, List<Target> targets) {
+
+    Execution execution = new Execution(site, sources, networkSets);
+    targets.forEach(target -> execution.into(Field.of(target.types()), target.sink()));
+    return execution;
+  }
+
+  static List<Type> withoutNullability(List<Type> types) {
+    return types.stream().map(type -> type.toBuilder().clearNullable().build()).toList();
+  }
+
+  private Relation add(Input input) {
+    inputs.add(input);
+    return Relation.newBuilder().setReceive(inputs.size() - 1).build();
+  }
+}

@@ -1,0 +1,19 @@
+package org.muster.engine.run;
+
+import org.muster.core.masking.Pseudonyms;
+import org.muster.engine.memory.Memory;
+import org.muster.store.SiteStore;
+import org.muster.store.Snapshot;
+
+/**
+ * Where stage 0 runs: a site, one snapshot of its store, and what it keeps in memory. All that the
+ * memory holds of a store must have been masked with the same pseudonyms.
+ */
+public record SiteData(
+    String name,
+    String kind,
+    String region,
+    Pseudonyms pseudonyms,
+    SiteStore store,
+    Snapshot snapshot,
+    Memory memory) {}

@@ -1,0 +1,116 @@
+package org.muster.engine.run;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.muster.core.masking.Pseudonyms;
+import org.muster.core.plan.Column;
+import org.muster.core.plan.Relation;
+import org.muster.core.plan.Scan;
+import org.muster.core.plan.Table;
+import org.muster.core.plan.Type;
+import org.muster.core.schema.Schema;
+import org.muster.engine.duckdb.Execution;
+import org.muster.engine.memory.Selection;
+import org.muster.engine.memory.TableCopy;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.RowSink;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.Vector;
+import org.muster.engine.rows.operators.Masking;
+import org.muster.engine.sql.HomeSite;
+import org.muster.store.HeldBatch;
+import org.muster.store.Snapshot;
+
+/**
+ * Reads one table of a site's snapshot, for the copy in memory. The rows are masked here, once, so
+ * the queries that read the copy pay nothing for it and cannot get round it.
+ */
+record SnapshotReader(SiteData site, Table table) implements TableCopy.Reader {
+  private static final int TIME_FIELD = 0;
+
+  @Override
+  public void readSpan(long fromMicros, long untilMicros, RowSink sink) throws SQLException {
+    String until = untilMicros == Long.MAX_VALUE ? "true" : "ts < " + timestamp(untilMicros);
+    read(until + since(fromMicros), sink);
+  }
+
+  /** A statement costs milliseconds however few rows it gives, and more as the history grows. */
+  @Override
+  public void readBatchesAfter(long sequence, long fromMicros, RowSink sink) throws SQLException {
+    Optional<List<HeldBatch>> held = site.snapshot().batchesAfter(table, sequence);
+    if (held.isEmpty()) {
+      read("batch > " + sequence + since(fromMicros), sink);
+      return;
+    }
+    long retainedFromMillis = site.snapshot().head().retainedFromMillis();
+    Rows rows = Rows.empty(Field.of(types()));
+    for (HeldBatch batch : held.get()) {
+      int[] picks =
+          IntStream.range(0, batch.rows())
+              .filter(
+                  row -> {
+                    long micros = batch.number(row, TIME_FIELD);
+                    return micros >= fromMicros
+                        && Math.floorDiv(micros, 1000) >= retainedFromMillis;
+                  })
+              .toArray();
+      for (int field = 0; field < rows.vectors().size(); field++) {
+        copy(batch, picks, field, rows.vector(field));
+      }
+    }
+    if (rows.size() > 0) {
+      masked(sink).accept(rows);
+    }
+  }
+
+  private static void copy(HeldBatch batch, int[] picks, int field, Vector target) {
+    int next = target.grow(picks.length);
+    long[] values = target.values();
+    for (int row : picks) {
+      if (batch.isNull(row, field)) {
+        target.setNull(next);
+      } else if (target.field() == Field.VARCHAR) {
+        values[next] = target.intern(batch.text(row, field));
+      } else {
+        values[next] = batch.number(row, field);
+      }
+      next++;
+    }
+  }
+
+  private void read(String condition, RowSink sink) throws SQLException {
+    Snapshot snapshot = site.snapshot();
+    String rows = "(SELECT * FROM %s WHERE %s)".formatted(snapshot.relation(table), condition);
+    List<Type> types = types();
+    Scan.Builder scan = Scan.newBuilder().setTable(table);
+    IntStream.rangeClosed(1, types.size()).forEach(scan::addColumns);
+    List<Target> targets =
+        List.of(new Target(Relation.newBuilder().setScan(scan).build(), types, masked(sink)));
+    Inputs none = new Inputs();
+    String sql =
+        none.statement(
+            List.of(),
+            targets,
+            new HomeSite(site.kind(), site.region(), Pseudonyms.NONE, _ -> rows));
+    Execution execution = none.execution(site.name(), targets);
+    snapshot.read(connection -> execution.run(connection, sql));
+  }
+
+  private RowSink masked(RowSink sink) {
+    return Masking.before(sink, Schema.ingestedColumns(table), site.pseudonyms());
+  }
+
+  private List<Type> types() {
+    return Schema.ingestedColumns(table).stream().map(Column::getType).toList();
+  }
+
+  private static String since(long micros) {
+    return micros == Selection.ALWAYS ? "" : " AND ts >= " + timestamp(micros);
+  }
+
+  private static String timestamp(long micros) {
+    return "make_timestamp(CAST(" + micros + " AS BIGINT))";
+  }
+}

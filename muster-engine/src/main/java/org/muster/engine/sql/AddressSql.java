@@ -1,0 +1,101 @@
+package org.muster.engine.sql;
+
+import java.util.List;
+import org.muster.core.plan.Type;
+
+/** Addresses and networks in SQL. An IPv4 address has a high half of zero. */
+final class AddressSql {
+  private static final String ALL_ONES = Literals.unsigned(-1);
+
+  private AddressSql() {}
+
+  /** The bits of the high half that a network of this length fixes. */
+  static String highMask(String bits) {
+    return "(~(" + ALL_ONES + " >> CAST(" + bits + " AS UBIGINT)))";
+  }
+
+  static String lowMask(String family, String bits) {
+    return "(~(%s >> CAST(CASE WHEN %s = 4 THEN %s::INTEGER + 32 WHEN %s < 64 THEN 0 ELSE %s - 64 END AS UBIGINT)))"
+        .formatted(ALL_ONES, family, bits, bits, bits);
+  }
+
+  /** For lengths that are known to be in range, which makes the masks constants. */
+  static Value subnet(Value address, int v4Bits, int v6Bits, Type type) {
+    String lowMask =
+        "CASE WHEN %s = 4 THEN %s ELSE %s END"
+            .formatted(address.part(0), leadingOnes(32 + v4Bits), leadingOnes(v6Bits - 64));
+    return new Value(
+        type,
+        List.of(
+            address.part(0),
+            "(" + address.part(1) + " & " + leadingOnes(v6Bits) + ")",
+            "(" + address.part(2) + " & " + lowMask + ")",
+            "CASE %s WHEN 4 THEN %d::UTINYINT WHEN 6 THEN %d::UTINYINT END"
+                .formatted(address.part(0), v4Bits, v6Bits)));
+  }
+
+  static Value subnet(Value address, Value v4Bits, Value v6Bits, Type type) {
+    String family = address.part(0);
+    String chosen =
+        "CASE %s WHEN 4 THEN %s WHEN 6 THEN %s END".formatted(family, v4Bits.sql(), v6Bits.sql());
+    String bits =
+        "CAST(CASE WHEN %s NOT BETWEEN 0 AND %s THEN error('invalid mask length') ELSE %s END AS UTINYINT)"
+            .formatted(chosen, fullLength(family), chosen);
+    return new Value(
+        type,
+        List.of(
+            "CASE WHEN " + bits + " IS NOT NULL THEN " + family + " END",
+            "(" + address.part(1) + " & " + highMask(bits) + ")",
+            "(" + address.part(2) + " & " + lowMask(family, bits) + ")",
+            bits));
+  }
+
+  /** Whether the network holds the address, or the whole of another network. */
+  static String contains(Value network, Value inner) {
+    String bits = length(network);
+    return "(%s = %s AND (%s & %s) = %s AND (%s & %s) = %s%s)"
+        .formatted(
+            inner.part(0),
+            network.part(0),
+            inner.part(1),
+            highMask(bits),
+            network.part(1),
+            inner.part(2),
+            lowMask(network.part(0), bits),
+            network.part(2),
+            inner.kind() == Type.Kind.CIDR ? " AND " + inner.part(3) + " >= " + bits : "");
+  }
+
+  static String length(Value value) {
+    return value.kind() == Type.Kind.CIDR ? value.part(3) : fullLength(value.part(0));
+  }
+
+  static String host(Value value) {
+    return "address_text(%s, %s, %s)".formatted(value.part(0), value.part(1), value.part(2));
+  }
+
+  static Value convert(Value value, Type type) {
+    if (type.getKind() == Type.Kind.INET) {
+      return new Value(type, List.of(value.part(0), value.part(1), value.part(2)));
+    }
+    return new Value(type, List.of(value.part(0), value.part(1), value.part(2), length(value)));
+  }
+
+  static Value parse(Value text, Type type) {
+    String function = type.getKind() == Type.Kind.INET ? "address_part" : "network_part";
+    List<String> sqlTypes = Value.sqlTypes(type);
+    String[] parts = new String[sqlTypes.size()];
+    for (int i = 0; i < parts.length; i++) {
+      parts[i] = "%s(%s, %d)::%s".formatted(function, text.sql(), i, sqlTypes.get(i));
+    }
+    return new Value(type, List.of(parts));
+  }
+
+  private static String fullLength(String family) {
+    return "CASE " + family + " WHEN 4 THEN 32::UTINYINT WHEN 6 THEN 128::UTINYINT END";
+  }
+
+  private static String leadingOnes(int count) {
+    return Literals.unsigned(count <= 0 ? 0 : count >= Long.SIZE ? -1 : ~(-1L >>> count));
+  }
+}

@@ -1,0 +1,87 @@
+package org.muster.engine.sql;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.muster.core.plan.Call;
+import org.muster.core.plan.Expression;
+
+/** A join's conditions, and which of its sides each of them looks at. */
+record JoinConditions(List<Expression> all, int leftWidth) {
+  private static final Set<Call.Operator> COMPARISONS =
+      EnumSet.of(
+          Call.Operator.EQUAL,
+          Call.Operator.NOT_EQUAL,
+          Call.Operator.LESS,
+          Call.Operator.LESS_OR_EQUAL,
+          Call.Operator.GREATER,
+          Call.Operator.GREATER_OR_EQUAL,
+          Call.Operator.IS_NOT_DISTINCT_FROM);
+
+  static JoinConditions of(List<Expression> conditions, int leftWidth) {
+    List<Expression> conjuncts = new ArrayList<>();
+    conditions.forEach(condition -> flatten(condition, conjuncts));
+    return new JoinConditions(conjuncts, leftWidth);
+  }
+
+  /** DuckDB runs a join that is not inner as a nested loop, unless this holds. */
+  boolean onlyCompareSides() {
+    return all.stream()
+        .allMatch(each -> COMPARISONS.contains(each.getCall().getOperator()) && spansSides(each));
+  }
+
+  /** An IP_IN with the address on one side and the network on the other. */
+  Optional<Expression> containment() {
+    return all.stream()
+        .filter(each -> each.getCall().getOperator() == Call.Operator.IP_IN && spansSides(each))
+        .findFirst();
+  }
+
+  boolean isOnLeft(Expression expression) {
+    SortedSet<Integer> columns = columnsOf(List.of(expression));
+    return !columns.isEmpty() && columns.last() < leftWidth;
+  }
+
+  /** The columns of one side that any condition reads, numbered within that side. */
+  List<Integer> columnsRead(boolean ofLeft) {
+    SortedSet<Integer> columns = columnsOf(all);
+    return ofLeft
+        ? List.copyOf(columns.headSet(leftWidth))
+        : columns.tailSet(leftWidth).stream().map(column -> column - leftWidth).toList();
+  }
+
+  private boolean isOnRight(Expression expression) {
+    SortedSet<Integer> columns = columnsOf(List.of(expression));
+    return !columns.isEmpty() && columns.first() >= leftWidth;
+  }
+
+  private boolean spansSides(Expression condition) {
+    List<Expression> operands = condition.getCall().getArgumentsList();
+    return operands.size() == 2
+        && ((isOnLeft(operands.get(0)) && isOnRight(operands.get(1)))
+            || (isOnRight(operands.get(0)) && isOnLeft(operands.get(1))));
+  }
+
+  private static SortedSet<Integer> columnsOf(List<Expression> expressions) {
+    SortedSet<Integer> columns = new TreeSet<>();
+    for (Expression expression : expressions) {
+      if (expression.hasColumn()) {
+        columns.add(expression.getColumn());
+      }
+      columns.addAll(columnsOf(expression.getCall().getArgumentsList()));
+    }
+    return columns;
+  }
+
+  private static void flatten(Expression condition, List<Expression> conjuncts) {
+    if (condition.hasCall() && condition.getCall().getOperator() == Call.Operator.AND) {
+      condition.getCall().getArgumentsList().forEach(each -> flatten(each, conjuncts));
+    } else {
+      conjuncts.add(condition);
+    }
+  }
+}

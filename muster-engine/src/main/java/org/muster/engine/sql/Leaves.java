@@ -1,0 +1,89 @@
+package org.muster.engine.sql;
+
+import static org.muster.engine.rows.QueryException.checkPlan;
+import static org.muster.engine.rows.QueryException.invalidPlan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Column;
+import org.muster.core.plan.Expression;
+import org.muster.core.plan.Relation;
+import org.muster.core.plan.Scan;
+import org.muster.core.plan.Table;
+import org.muster.core.plan.Type;
+import org.muster.core.schema.Schema;
+import org.muster.engine.rows.Field;
+
+/** Where a statement's rows come from: its inputs, and in stage 0 the site's tables. */
+final class Leaves {
+  private final Names names;
+  private final List<Input> inputs;
+  private final @Nullable HomeSite home;
+
+  Leaves(Names names, List<Input> inputs, @Nullable HomeSite home) {
+    this.names = names;
+    this.inputs = inputs;
+    this.home = home;
+  }
+
+  /** A function and not a literal, so that the sites of a process have the same statement. */
+  Value siteName() {
+    checkPlan(home != null, "only the first stage runs at a site");
+    return new Value(Value.typeOf(Type.Kind.TEXT), "site_name()");
+  }
+
+  /** The conditions are those of filters just above the scan, which the caller must apply. */
+  Select scan(Scan scan, List<Expression> conditions) {
+    checkPlan(scan.getTable() != Table.UNRECOGNIZED, "no such table");
+    if (scan.getTable() == Table.SITES) {
+      List<Value> row = List.of(siteName(), text(home().kind()), text(home().region()));
+      Select all = new Select("(SELECT 1)", row);
+      return all.with(all.columns(scan.getColumnsList()));
+    }
+    List<Type> types =
+        Schema.ingestedColumns(scan.getTable()).stream().map(Column::getType).toList();
+    Select stored = names.alias(home().relation().apply(scan.getTable()), types);
+    Select all = stored.with(Joins.concat(List.of(siteName()), stored.columns()));
+    Select wanted = all.with(all.columns(scan.getColumnsList()));
+    if (!home().pseudonyms().masks()) {
+      return wanted;
+    }
+    List<Column> columns =
+        scan.getColumnsList().stream().map(Schema.columns(scan.getTable())::get).toList();
+    return new MaskedScan(columns, home().pseudonyms(), this).over(wanted, conditions);
+  }
+
+  OptionalInt networkSet(Relation relation) {
+    return relation.hasReceive()
+            && inputs.get(relation.getReceive()) instanceof Input.OfNetworks(int number)
+        ? OptionalInt.of(number)
+        : OptionalInt.empty();
+  }
+
+  Select receive(int position) {
+    Input.OfRows input = (Input.OfRows) inputs.get(position);
+    List<Type> types = input.types();
+    String fields = Field.of(types).stream().map(Field::name).collect(Collectors.joining(" "));
+    Select rows = names.alias("input(%d, '%s')".formatted(input.number(), fields), types);
+    List<Value> columns = new ArrayList<>();
+    for (Value column : rows.columns()) {
+      columns.add(
+          column.kind() == Type.Kind.DECIMAL ? Value.cast(column.sql(), column.type()) : column);
+    }
+    return rows.with(columns);
+  }
+
+  private HomeSite home() {
+    if (home == null) {
+      throw invalidPlan("only the first stage runs at a site");
+    }
+    return home;
+  }
+
+  private static Value text(String text) {
+    return new Value(Value.typeOf(Type.Kind.TEXT), Literals.quote(text) + "::VARCHAR");
+  }
+}

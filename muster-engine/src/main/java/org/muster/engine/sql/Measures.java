@@ -1,0 +1,136 @@
+package org.muster.engine.sql;
+
+import static org.muster.engine.rows.QueryException.checkPlan;
+import static org.muster.engine.rows.QueryException.invalidPlan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.muster.core.plan.Literal;
+import org.muster.core.plan.Measure;
+import org.muster.core.plan.SortKey;
+import org.muster.core.plan.Type;
+import org.muster.core.plan.WindowCall;
+
+/** Aggregate functions, over groups and over windows. */
+final class Measures {
+  private Measures() {}
+
+  static Value render(Measure measure, Select input, String over) {
+    String function =
+        switch (measure.getFunction()) {
+          case COUNT -> "count";
+          case SUM -> "sum";
+          case MIN -> "min";
+          case MAX -> "max";
+          case BOOL_AND -> "bool_and";
+          case BOOL_OR -> "bool_or";
+          case BIT_AND -> "bit_and";
+          case BIT_OR -> "bit_or";
+          case STRING_AGG -> "string_agg";
+          case COVARIANCE -> "covar_pop";
+          case UNRECOGNIZED -> throw invalidPlan("an aggregate that this peer does not know");
+        };
+    String filter =
+        measure.hasFilter() ? " FILTER (" + input.column(measure.getFilter()).sql() + ")" : "";
+    String distinct = measure.getDistinct() ? "DISTINCT " : "";
+    String joining =
+        measure.getFunction() == Measure.Function.STRING_AGG
+            ? ", "
+                + Literals.quote(measure.getSeparator())
+                + orderBy(measure.getOrderByList(), input)
+            : "";
+    return Value.unpack(
+        function + "(" + distinct + operand(measure, input) + joining + ")" + filter + over,
+        measure.getType());
+  }
+
+  static Value render(WindowCall call, Select input, Leaves leaves) {
+    String over = " OVER (" + window(call, input) + ")";
+    return switch (call.getFunction()) {
+      case MEASURE -> render(call.getMeasure(), input, over);
+      case ROW_NUMBER,
+          RANK,
+          DENSE_RANK,
+          PERCENT_RANK,
+          CUME_DIST,
+          NTILE,
+          LAG,
+          LEAD,
+          FIRST_VALUE,
+          LAST_VALUE,
+          NTH_VALUE -> {
+        String arguments =
+            Operators.render(call.getArgumentsList(), input.columns(), leaves).stream()
+                .map(Value::packed)
+                .collect(Collectors.joining(", "));
+        yield Value.unpack(
+            call.getFunction().name() + "(" + arguments + ")" + over, call.getType());
+      }
+      case UNRECOGNIZED -> throw invalidPlan("a window function that this peer does not know");
+    };
+  }
+
+  static String orderBy(List<SortKey> keys, Select input) {
+    List<String> terms = new ArrayList<>();
+    for (SortKey key : keys) {
+      String direction =
+          (key.getDescending() ? " DESC" : "")
+              + (key.getNullsFirst() ? " NULLS FIRST" : " NULLS LAST");
+      input.column(key.getColumn()).parts().forEach(part -> terms.add(part + direction));
+    }
+    return terms.isEmpty() ? "" : " ORDER BY " + String.join(", ", terms);
+  }
+
+  private static String operand(Measure measure, Select input) {
+    List<Value> arguments = input.columns(measure.getArgumentsList());
+    if (measure.getFunction() == Measure.Function.COVARIANCE) {
+      checkPlan(arguments.size() == 2, "a covariance takes two arguments");
+      return arguments.getFirst().sql() + ", " + arguments.getLast().sql();
+    }
+    boolean counts = measure.getFunction() == Measure.Function.COUNT;
+    checkPlan(counts || arguments.size() == 1, "an aggregate takes one argument");
+    if (arguments.isEmpty()) {
+      return "*";
+    }
+    if (arguments.size() == 1) {
+      Value only = arguments.getFirst();
+      return counts && !measure.getDistinct() ? only.part(0) : only.packed();
+    }
+    // As in PostgreSQL, a row counts even if it holds NULLs.
+    return "row(" + String.join(", ", Value.partsOf(arguments)) + ")";
+  }
+
+  private static String window(WindowCall call, Select input) {
+    List<String> partition = Value.partsOf(input.columns(call.getPartitionByList()));
+    return (partition.isEmpty() ? "" : "PARTITION BY " + String.join(", ", partition))
+        + orderBy(call.getOrderByList(), input)
+        + (call.getRows() ? " ROWS" : " RANGE")
+        + " BETWEEN "
+        + bound(call.getLower(), "PRECEDING", call, input)
+        + " AND "
+        + bound(call.getUpper(), "FOLLOWING", call, input);
+  }
+
+  private static String bound(WindowCall.Bound bound, String side, WindowCall call, Select input) {
+    return switch (bound.getKind()) {
+      case UNBOUNDED -> "UNBOUNDED " + side;
+      case CURRENT_ROW -> "CURRENT ROW";
+      case PRECEDING -> distance(bound.getDistance(), call, input) + " PRECEDING";
+      case FOLLOWING -> distance(bound.getDistance(), call, input) + " FOLLOWING";
+      case UNRECOGNIZED -> throw invalidPlan("an unknown bound of a window");
+    };
+  }
+
+  private static String distance(Literal distance, WindowCall call, Select input) {
+    Type count = Value.typeOf(Type.Kind.BIGINT);
+    if (call.getRows()) {
+      return Literals.render(distance, count).sql();
+    }
+    checkPlan(call.getOrderByCount() == 1, "a range needs one sort key");
+    Value key = input.column(call.getOrderBy(0).getColumn());
+    return key.kind() == Type.Kind.TIMESTAMP || key.kind() == Type.Kind.DATE
+        ? "to_microseconds(" + Literals.render(distance, count).sql() + ")"
+        : Literals.render(distance, key.type()).sql();
+  }
+}

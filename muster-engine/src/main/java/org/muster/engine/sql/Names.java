@@ -1,0 +1,58 @@
+package org.muster.engine.sql;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.muster.core.plan.Type;
+import org.muster.engine.rows.Field;
+
+/** Names the tables and columns of one statement. No name is used twice, so none needs a prefix. */
+final class Names {
+  private final List<String> commonTables = new ArrayList<>();
+  private int next;
+
+  /** Gives fresh names to the columns of a table, a table function or a bracketed query. */
+  Select alias(String table, List<Type> types) {
+    List<Value> columns = new ArrayList<>();
+    for (Type type : types) {
+      columns.add(new Value(type, Field.of(type).stream().map(_ -> "c" + next++).toList()));
+    }
+    String list = columns.isEmpty() ? "c" + next++ : String.join(", ", Value.partsOf(columns));
+    return new Select(table + " t" + next++ + "(" + list + ")", columns);
+  }
+
+  Select close(Select select) {
+    return close(select, "");
+  }
+
+  /** Makes the block, with clauses that follow its WHERE, the source of a new one. */
+  Select close(Select select, String clauses) {
+    return alias("(" + select.text() + clauses + ")", typesOf(select.columns()));
+  }
+
+  Select distinct(Select select) {
+    String list =
+        select.columns().isEmpty() ? "1" : String.join(", ", Value.partsOf(select.columns()));
+    return alias("(" + select.text("DISTINCT " + list) + ")", typesOf(select.columns()));
+  }
+
+  /** The same rows, with columns that are cheap to repeat. */
+  Select plain(Select select) {
+    return select.isPlain() ? select : close(select);
+  }
+
+  /** Computes the rows once. Each use of the result has its own names. */
+  Supplier<Select> share(Select select) {
+    String name = "s" + next++;
+    commonTables.add(name + " AS MATERIALIZED (" + select.text() + ")");
+    return () -> alias(name, typesOf(select.columns()));
+  }
+
+  String withClause() {
+    return commonTables.isEmpty() ? "" : "WITH " + String.join(", ", commonTables) + " ";
+  }
+
+  static List<Type> typesOf(List<Value> values) {
+    return values.stream().map(Value::type).toList();
+  }
+}

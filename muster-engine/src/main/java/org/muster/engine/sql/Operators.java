@@ -1,0 +1,207 @@
+package org.muster.engine.sql;
+
+import static org.muster.engine.rows.QueryException.checkPlan;
+import static org.muster.engine.rows.QueryException.invalidPlan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.muster.core.plan.Call;
+import org.muster.core.plan.Expression;
+import org.muster.core.plan.Literal;
+import org.muster.core.plan.Type;
+import org.muster.engine.rows.Field;
+
+/** Renders one call, whose arguments are already rendered. */
+final class Operators {
+  private static final int MOST_PLAIN_ALTERNATIVES = 32;
+
+  private final Leaves leaves;
+  private final Call call;
+  private final Type type;
+  private final List<Value> arguments;
+
+  private Operators(Leaves leaves, Call call, Type type, List<Value> arguments) {
+    this.leaves = leaves;
+    this.call = call;
+    this.type = type;
+    this.arguments = arguments;
+  }
+
+  static Value render(Expression expression, List<Value> columns, Leaves leaves) {
+    return switch (expression.getKindCase()) {
+      case COLUMN -> Select.column(columns, expression.getColumn());
+      case LITERAL -> Literals.render(expression.getLiteral(), expression.getType());
+      case CALL -> {
+        Call call = expression.getCall();
+        yield new Operators(
+                leaves,
+                call,
+                expression.getType(),
+                render(call.getArgumentsList(), columns, leaves))
+            .render();
+      }
+      case KIND_NOT_SET -> throw invalidPlan("an empty expression");
+    };
+  }
+
+  static List<Value> render(List<Expression> expressions, List<Value> columns, Leaves leaves) {
+    return expressions.stream().map(expression -> render(expression, columns, leaves)).toList();
+  }
+
+  private Value render() {
+    return switch (call.getOperator()) {
+      case AND -> bracketed(joined(" AND "));
+      case OR -> or();
+      case NOT -> bracketed("NOT " + sql(0));
+      case EQUAL -> bracketed(partwise(argument(0), "=", argument(1)));
+      case NOT_EQUAL -> compare("<>");
+      case LESS -> compare("<");
+      case LESS_OR_EQUAL -> compare("<=");
+      case GREATER -> compare(">");
+      case GREATER_OR_EQUAL -> compare(">=");
+      case IS_NULL -> bracketed(argument(0).part(0) + " IS NULL");
+      case IS_NOT_DISTINCT_FROM ->
+          bracketed(partwise(argument(0), "IS NOT DISTINCT FROM", argument(1)));
+      case IN -> in();
+      case CASE -> eachPart(this::caseOf);
+      case COALESCE -> eachPart(part -> "coalesce(" + joinedParts(part) + ")");
+      case CAST -> Casts.cast(argument(0), type);
+      case ADD -> ArithmeticSql.add(argument(0), "+", argument(1), type);
+      case SUBTRACT -> ArithmeticSql.add(argument(0), "-", argument(1), type);
+      case MULTIPLY -> ArithmeticSql.multiply(argument(0), argument(1), type);
+      case DIVIDE -> ArithmeticSql.divide(argument(0), argument(1), !isPositive(1), type);
+      case MODULO -> ArithmeticSql.modulo(argument(0), argument(1), !isPositive(1), type);
+      case NEGATE -> Value.cast("-(" + sql(0) + ")", type);
+      case SUBNET -> subnet();
+      case IP_IN -> new Value(type, AddressSql.contains(argument(1), argument(0)));
+      case TIME_BUCKET -> ArithmeticSql.timeBucket(argument(0), isPositive(0), argument(1), type);
+      case FAMILY -> Value.cast(argument(0).part(0), type);
+      case MASKLEN -> Value.cast(AddressSql.length(argument(0)), type);
+      case HOST -> new Value(type, AddressSql.host(argument(0)));
+      case SITE_NAME -> leaves.siteName();
+      case CONCAT -> bracketed(GrowingText.concatenation(joined(" || "), unboundedTexts()));
+      default -> Templates.render(call.getOperator(), arguments, type);
+    };
+  }
+
+  /** Compares part by part, which lets DuckDB hash on the parts and filter its scans by them. */
+  static String partwise(Value left, String operator, Value right) {
+    checkPlan(left.parts().size() == right.parts().size(), "a comparison of unlike types");
+    List<String> comparisons = new ArrayList<>();
+    for (int i = 0; i < left.parts().size(); i++) {
+      comparisons.add(left.part(i) + " " + operator + " " + right.part(i));
+    }
+    return String.join(" AND ", comparisons);
+  }
+
+  /** The first part that differs decides. DuckDB cannot test a packed address for a range. */
+  private Value compare(String operator) {
+    Value left = argument(0);
+    Value right = argument(1);
+    checkPlan(left.parts().size() == right.parts().size(), "a comparison of unlike types");
+    int last = left.parts().size() - 1;
+    StringBuilder earlier = new StringBuilder();
+    for (int i = 0; i < last; i++) {
+      earlier.append(
+          " WHEN %1$s <> %2$s THEN %1$s %3$s %2$s"
+              .formatted(left.part(i), right.part(i), operator));
+    }
+    String byLast = left.part(last) + " " + operator + " " + right.part(last);
+    return bracketed(last == 0 ? byLast : "CASE" + earlier + " ELSE " + byLast + " END");
+  }
+
+  /**
+   * DuckDB's rewriting of a bare OR takes cubic time, and cannot be interrupted. The casts hide it.
+   */
+  private Value or() {
+    String any = "(" + joined(" OR ") + ")";
+    return arguments.size() <= MOST_PLAIN_ALTERNATIVES
+        ? new Value(type, any)
+        : Value.cast("CAST(" + any + " AS TINYINT)", type);
+  }
+
+  private List<Value> unboundedTexts() {
+    return IntStream.range(0, arguments.size())
+        .filter(position -> !isShortText(call.getArguments(position)))
+        .mapToObj(arguments::get)
+        .toList();
+  }
+
+  private static boolean isShortText(Expression text) {
+    Call made = text.getCall();
+    return text.hasLiteral()
+        || switch (made.getOperator()) {
+          case HOST, SITE_NAME -> true;
+          case CAST -> made.getArguments(0).getType().getKind() != Type.Kind.TEXT;
+          default -> false;
+        };
+  }
+
+  private Value in() {
+    Value sought = argument(0);
+    String candidates =
+        arguments.stream().skip(1).map(Value::packed).collect(Collectors.joining(", "));
+    return bracketed(sought.packed() + " IN (" + candidates + ")");
+  }
+
+  private String caseOf(int part) {
+    checkPlan(arguments.size() >= 3 && arguments.size() % 2 == 1, "a malformed CASE");
+    StringBuilder text = new StringBuilder("CASE");
+    for (int i = 0; i + 1 < arguments.size(); i += 2) {
+      text.append(" WHEN ").append(sql(i)).append(" THEN ").append(argument(i + 1).part(part));
+    }
+    return text + " ELSE " + arguments.getLast().part(part) + " END";
+  }
+
+  private Value subnet() {
+    long v4Bits = constant(1).orElse(-1);
+    long v6Bits = constant(2).orElse(-1);
+    return v4Bits >= 0 && v4Bits <= 32 && v6Bits >= 0 && v6Bits <= 128
+        ? AddressSql.subnet(argument(0), (int) v4Bits, (int) v6Bits, type)
+        : AddressSql.subnet(argument(0), argument(1), argument(2), type);
+  }
+
+  private Value argument(int position) {
+    checkPlan(position < arguments.size(), "too few arguments");
+    return arguments.get(position);
+  }
+
+  private String sql(int position) {
+    return argument(position).sql();
+  }
+
+  private OptionalLong constant(int position) {
+    checkPlan(position < arguments.size(), "too few arguments");
+    Literal literal = call.getArguments(position).getLiteral();
+    return literal.hasInteger() ? OptionalLong.of(literal.getInteger()) : OptionalLong.empty();
+  }
+
+  private boolean isPositive(int position) {
+    return constant(position).orElse(0) > 0;
+  }
+
+  private String joined(String separator) {
+    checkPlan(!arguments.isEmpty(), "too few arguments");
+    return arguments.stream().map(Value::sql).collect(Collectors.joining(separator));
+  }
+
+  private String joinedParts(int part) {
+    return arguments.stream().map(value -> value.part(part)).collect(Collectors.joining(", "));
+  }
+
+  private Value bracketed(String sql) {
+    return new Value(type, "(" + sql + ")");
+  }
+
+  private Value eachPart(IntFunction<String> sql) {
+    List<String> parts = new ArrayList<>();
+    for (int part = 0; part < Field.of(type).size(); part++) {
+      parts.add(sql.apply(part));
+    }
+    return new Value(type, parts);
+  }
+}

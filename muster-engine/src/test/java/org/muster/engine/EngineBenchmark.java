@@ -1,0 +1,237 @@
+package org.muster.engine;
+
+import com.google.common.base.Ticker;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import org.muster.core.masking.Pseudonyms;
+import org.muster.core.plan.Plan;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Layout;
+import org.muster.engine.duckdb.AddedFunctions;
+import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.memory.Memory;
+import org.muster.engine.run.Computation;
+import org.muster.engine.run.SiteData;
+import org.muster.sql.Planner;
+import org.muster.store.SiteStore;
+import org.muster.store.Snapshot;
+import org.muster.testkit.synthetic.Batch;
+import org.muster.testkit.synthetic.BatchText;
+import org.muster.testkit.synthetic.Feeder;
+import org.muster.testkit.synthetic.LogDesign;
+import org.muster.testkit.synthetic.QuestionKind;
+import org.muster.testkit.synthetic.QuestionMix;
+import org.muster.testkit.synthetic.SiteLogs;
+import org.muster.testkit.synthetic.SyntheticQuestion;
+
+/**
+ * Measures the CPU of each of the engine's steps for one cell, on one thread, with no network.
+ * Seven questions come in each second of a simulated clock, while the sites go on ingesting.
+ *
+ * <p>Arguments: scale, sites, questions, megabytes of rows on the heap (0 leaves all to DuckDB).
+ * With {@code -Dmask=true} the sites mask their own hosts, and with {@code -DtwoWay=true} those
+ * hosts are sources as well as destinations. With 47 sites, the later stages get about as many rows
+ * and batches as one reducer of a pact of 3,000 does.
+ */
+@SuppressWarnings("EnumOrdinal") // Indexes an array of totals.
+public final class EngineBenchmark {
+  private static final long ORIGIN_MILLIS = 4_000_000_000_000L;
+  private static final Layout ONE = Layout.newBuilder().setPartitions(1).build();
+  private static final Layout MANY = Layout.newBuilder().setPartitions(64).build();
+
+  private enum Figure {
+    SITE_MS,
+    MEDIAN_SITE_MS,
+    LARGEST_SITE_MS,
+    SITE_BYTES,
+    SITE_ROWS,
+    MERGE_MS,
+    SPLIT_MS,
+    SEAL_BYTES,
+    LATER_STAGES_MS,
+    QUESTIONS
+  }
+
+  private final LogDesign scenario;
+  private final List<SiteStore> stores;
+  private final List<Pseudonyms> pseudonyms;
+  private final Memory memory;
+  private final Workspace workspace;
+  private final Map<QuestionKind, double[]> totals = new EnumMap<>(QuestionKind.class);
+  private double[] figures = {};
+
+  private EngineBenchmark(LogDesign scenario, int sites, long memoryBytes, Path directory) {
+    this.scenario = scenario;
+    pseudonyms = IntStream.range(0, sites).mapToObj(this::pseudonymsOf).toList();
+    memory = new Memory(memoryBytes, Ticker.systemTicker());
+    workspace = new Workspace(directory.resolve("spill"), new Semaphore((int) (memoryBytes >> 10)));
+    stores = IntStream.range(0, sites).parallel().mapToObj(site -> load(site, directory)).toList();
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    LogDesign scenario =
+        new LogDesign(
+            1,
+            Double.parseDouble(arguments[0]),
+            ORIGIN_MILLIS,
+            20,
+            Boolean.getBoolean("twoWay") ? new LogDesign.TwoWay(0, 0) : null);
+    Path directory = Files.createTempDirectory("engine-benchmark");
+    try {
+      new EngineBenchmark(
+              scenario,
+              Integer.parseInt(arguments[1]),
+              Long.parseLong(arguments[3]) << 20,
+              directory)
+          .run(Integer.parseInt(arguments[2]));
+    } finally {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  private Pseudonyms pseudonymsOf(int site) {
+    return Boolean.getBoolean("mask")
+        ? new Pseudonyms(
+            name(site).getBytes(StandardCharsets.UTF_8), scenario.site(site).networks())
+        : Pseudonyms.NONE;
+  }
+
+  private SiteStore load(int site, Path directory) {
+    try {
+      SiteStore store = SiteStore.open(directory.resolve(name(site)), name(site));
+      Feeder.start(store, scenario, name(site)).close();
+      try (Snapshot snapshot = store.pin()) {
+        AddedFunctions.register(snapshot.connection());
+      }
+      return store;
+    } catch (IOException | SQLException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private void run(int questions) throws Exception {
+    QuestionMix mix = new QuestionMix(scenario, 3000, QuestionKind.ofAttack(), 1);
+    Planner planner = new Planner();
+    for (int number = 0; number < questions; number++) {
+      if (number == questions / 3) {
+        totals.clear();
+      }
+      long now = ORIGIN_MILLIS + number * 1000L / 7;
+      IntStream.range(0, stores.size()).forEach(site -> ingest(site, now));
+      SyntheticQuestion question = mix.get();
+      figures = totals.computeIfAbsent(question.shape(), _ -> new double[Figure.values().length]);
+      ask(planner.plan(question.sql(), Instant.ofEpochMilli(now)));
+    }
+    System.out.printf("%-24s", "mean, after a warm-up");
+    Arrays.stream(Figure.values()).forEach(figure -> System.out.printf("%16s", figure));
+    totals.forEach(
+        (shape, sums) -> {
+          System.out.printf("%n%-24s", shape.label());
+          Arrays.stream(sums)
+              .limit(sums.length - 1)
+              .forEach(sum -> System.out.printf("%16.2f", sum / sums[sums.length - 1]));
+          System.out.printf("%16.0f", sums[sums.length - 1]);
+        });
+    System.out.printf("%nMB of rows in memory: %d%n", memory.copiedBytes() >> 20);
+    stores.forEach(SiteStore::close);
+  }
+
+  private void ingest(int site, long now) {
+    SiteLogs logs = scenario.site(site);
+    SiteStore store = stores.get(site);
+    Batch batch = logs.batch(store.head().sequence() + 1);
+    try {
+      if (logs.dueMillis(batch) <= now) {
+        store.appendCsv(
+            batch.table(),
+            new ByteArrayInputStream(BatchText.csv(logs, batch).getBytes(StandardCharsets.UTF_8)),
+            null);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void ask(Plan plan) throws Exception {
+    Computation computation = new Computation(plan, workspace);
+    List<Bundle> contributions = new ArrayList<>();
+    int largest =
+        IntStream.range(0, stores.size())
+            .boxed()
+            .max(Comparator.comparingDouble(SiteLogs::size))
+            .orElseThrow();
+    for (int site = 0; site < stores.size(); site++) {
+      long start = cpuNanos();
+      Bundle bundle;
+      try (Snapshot snapshot = stores.get(site).pin()) {
+        bundle =
+            computation.contribute(
+                new SiteData(
+                    name(site),
+                    "isp",
+                    "eu",
+                    pseudonyms.get(site),
+                    stores.get(site),
+                    snapshot,
+                    memory));
+      }
+      double millis = (cpuNanos() - start) / 1e6;
+      add(Figure.SITE_MS, millis / stores.size());
+      add(Figure.MEDIAN_SITE_MS, site == 0 ? millis : 0);
+      add(Figure.LARGEST_SITE_MS, site == largest ? millis : 0);
+      add(Figure.SITE_BYTES, (double) bundle.getSerializedSize() / stores.size());
+      bundle
+          .getBatchesList()
+          .forEach(batch -> add(Figure.SITE_ROWS, (double) batch.getRows() / stores.size()));
+      contributions.add(bundle);
+    }
+    Bundle seal = timed(Figure.MERGE_MS, () -> computation.merge(contributions, List.of()).rows());
+    add(Figure.SEAL_BYTES, seal.getSerializedSize());
+    List<Bundle> slices = new ArrayList<>(List.of(seal));
+    timed(Figure.SPLIT_MS, () -> computation.split(seal, MANY));
+    for (int stage = 1; stage < plan.getStagesCount() - 1; stage++) {
+      int number = stage;
+      slices.addAll(timed(Figure.LATER_STAGES_MS, () -> computation.reduce(number, slices, ONE)));
+    }
+    timed(Figure.LATER_STAGES_MS, () -> computation.finish(slices));
+    add(Figure.QUESTIONS, 1);
+    workspace.tidy();
+  }
+
+  private <T> T timed(Figure figure, Callable<T> step) throws Exception {
+    long start = cpuNanos();
+    T result = step.call();
+    add(figure, (cpuNanos() - start) / 1e6);
+    return result;
+  }
+
+  private void add(Figure figure, double amount) {
+    figures[figure.ordinal()] += amount;
+  }
+
+  private static long cpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+
+  private static String name(int site) {
+    return "site-%04d".formatted(site);
+  }
+}

@@ -1,0 +1,127 @@
+package org.muster.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Interruption;
+
+class LanesTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private final AtomicInteger running = new AtomicInteger();
+  private final AtomicInteger mostRunning = new AtomicInteger();
+
+  /** Uses the processor until it is stopped or released. */
+  private final class Spin implements Lanes.Work {
+    final AtomicInteger starts = new AtomicInteger();
+    final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    volatile boolean released;
+
+    @Override
+    public void run() {
+      starts.incrementAndGet();
+      mostRunning.accumulateAndGet(running.incrementAndGet(), Math::max);
+      try {
+        while (!released) {
+          Interruption.check();
+        }
+        ended.complete(true);
+      } finally {
+        running.decrementAndGet();
+      }
+    }
+
+    @Override
+    public void shed() {
+      ended.complete(false);
+    }
+  }
+
+  @Test
+  void aShortJobPassesManyLongOnesAndTheyAllFinishInTheEnd() {
+    try (Lanes lanes = new Lanes("test", 1, 100, 0)) {
+      List<Spin> longJobs = Stream.generate(Spin::new).limit(5).toList();
+      longJobs.forEach(job -> lanes.submit(0, 0, job));
+
+      assertThat(submitShort(lanes)).succeedsWithin(PATIENCE).isEqualTo(true);
+
+      longJobs.forEach(job -> job.released = true);
+      longJobs.forEach(job -> assertThat(job.ended).succeedsWithin(PATIENCE).isEqualTo(true));
+      assertThat(longJobs.getFirst().starts).as("a job that found room").hasValue(1);
+      assertThat(mostRunning).hasValueLessThanOrEqualTo(4);
+    }
+  }
+
+  @Test
+  void cancelledJobsStopAndDoNotStartAgainInAnyLane() {
+    try (Lanes lanes = new Lanes("test", 1, 100, 0)) {
+      List<Spin> longJobs = Stream.generate(Spin::new).limit(3).toList();
+      List<Cancellable> handles = longJobs.stream().map(job -> lanes.submit(0, 0, job)).toList();
+      assertThat(submitShort(lanes)).succeedsWithin(PATIENCE);
+
+      handles.reversed().forEach(Cancellable::cancel);
+
+      await().atMost(PATIENCE).during(Duration.ofMillis(200)).until(() -> running.get() == 0);
+      assertThat(longJobs).noneMatch(job -> job.ended.isDone());
+    }
+  }
+
+  @Test
+  void aHeavyJobPassesAnEndlessOneAndKeepsItsPriority() {
+    try (Lanes lanes = new Lanes("test", 1, 100, 0)) {
+      lanes.submit(0, 0, new Spin());
+      CompletableFuture<String> niceness = new CompletableFuture<>();
+      lanes.submit(
+          1,
+          0,
+          new Lanes.Work() {
+            @Override
+            public void run() {
+              ThreadMXBean times = ManagementFactory.getThreadMXBean();
+              long end = times.getCurrentThreadCpuTime() + Duration.ofSeconds(3).toNanos();
+              while (times.getCurrentThreadCpuTime() < end) {
+                Interruption.check();
+              }
+              niceness.complete(niceness());
+            }
+
+            @Override
+            public void shed() {
+              niceness.cancel(false);
+            }
+          });
+
+      assertThat(niceness).succeedsWithin(PATIENCE).isEqualTo(niceness());
+    }
+  }
+
+  /** Of the calling thread. Empty on a system other than Linux. */
+  private static String niceness() {
+    try {
+      String status = Files.readString(Path.of("/proc/thread-self/stat"));
+      return Splitter.on(' ').splitToList(status.substring(status.lastIndexOf(')'))).get(17);
+    } catch (IOException notLinux) {
+      return "";
+    }
+  }
+
+  private CompletableFuture<Boolean> submitShort(Lanes lanes) {
+    Spin job = new Spin();
+    job.released = true;
+    lanes.submit(1, 0, job);
+    return job.ended;
+  }
+}

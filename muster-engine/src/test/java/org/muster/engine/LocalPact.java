@@ -1,0 +1,180 @@
+package org.muster.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.muster.core.plan.Plan;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Contribution;
+import org.muster.core.query.Layout;
+import org.muster.core.query.Query;
+import org.muster.engine.rows.QueryException;
+import org.muster.protocol.dataflow.seams.Computed;
+import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.dataflow.seams.Merged;
+import org.muster.protocol.dataflow.seams.Submission;
+import org.muster.runtime.loop.EventLoops;
+import org.muster.store.SiteStore;
+
+/** Real stores and engines without a network: takes a plan through every step, in order. */
+public final class LocalPact implements AutoCloseable {
+  private final EventLoops loops = new EventLoops(1);
+  private final AtomicLong nanos = new AtomicLong();
+  private final Workers workers;
+  private final List<SiteProfile> profiles;
+  private final List<SiteStore> stores = new ArrayList<>();
+  private final List<DuckDbEngine> engines = new ArrayList<>();
+
+  public LocalPact(Path directory, int sites) throws IOException {
+    this(directory, sites, 256 << 20);
+  }
+
+  public LocalPact(Path directory, List<SiteProfile> sites) throws IOException {
+    this(directory, sites, 256 << 20);
+  }
+
+  LocalPact(Path directory, int sites, long memoryBytes) throws IOException {
+    this(
+        directory,
+        IntStream.range(0, sites)
+            .mapToObj(number -> new SiteProfile("site-%04d".formatted(number), "isp", "eu"))
+            .toList(),
+        memoryBytes);
+  }
+
+  LocalPact(Path directory, List<SiteProfile> sites, long memoryBytes) throws IOException {
+    profiles = sites;
+    workers =
+        new Workers(
+            2,
+            directory.resolve("spill"),
+            memoryBytes,
+            new Ticker() {
+              @Override
+              public long read() {
+                return nanos.get();
+              }
+            });
+    for (SiteProfile profile : sites) {
+      String site = profile.site();
+      stores.add(SiteStore.open(directory.resolve(site), site));
+      engines.add(new DuckDbEngine(loops.newLoop(), workers, stores.getLast(), profile));
+    }
+  }
+
+  public SiteStore store(int site) {
+    return stores.get(site);
+  }
+
+  /** Moves the clock by which rows leave memory. */
+  void advance(Duration time) {
+    nanos.addAndGet(time.toNanos());
+  }
+
+  Workers workers() {
+    return workers;
+  }
+
+  public DuckDbEngine engine(int site) {
+    return engines.get(site);
+  }
+
+  /** The rows as JSON. Throws {@link QueryException} if the query fails. */
+  public String run(Plan plan, int partitions) {
+    return run(plan, Layout.newBuilder().setPartitions(partitions).build());
+  }
+
+  public String run(Plan plan, Layout layout) {
+    Query query = Query.newBuilder().setPlan(plan).build();
+    Engine engine = engines.getFirst();
+    List<List<Bundle>> inboxes = new ArrayList<>();
+    for (int partition = 0; partition < layout.getPartitions(); partition++) {
+      inboxes.add(new ArrayList<>());
+    }
+    for (Bundle sealed : seal(query)) {
+      deliver(value(done -> engine.split(query, sealed, layout, done)), inboxes);
+    }
+    for (int stage = 1; stage < plan.getStagesCount() - 1; stage++) {
+      int number = stage;
+      List<List<Bundle>> outputs = new ArrayList<>();
+      for (List<Bundle> inbox :
+          plan.getStages(stage).getSingle() ? inboxes.subList(0, 1) : inboxes) {
+        outputs.add(value(done -> engine.reduce(query, number, inbox, layout, done)));
+      }
+      outputs.forEach(slices -> deliver(slices, inboxes));
+    }
+    ByteString rows = value(done -> engine.finish(query, inboxes.getFirst(), done));
+    return rows.toStringUtf8();
+  }
+
+  /** The merged contributions of two cells. */
+  public List<Bundle> seal(Query query) {
+    List<List<Submission>> cells = List.of(new ArrayList<>(), new ArrayList<>());
+    for (int site = 0; site < engines.size(); site++) {
+      cells.get(site % 2).add(submission(site, query));
+    }
+    List<Merged> merges = cells.stream().map(cell -> merge(query, cell)).toList();
+    // So every test of the engine or of SQL also shows that no honest contribution is rejected.
+    merges.forEach(merged -> assertThat(merged.rejected()).isEmpty());
+    return merges.stream().map(Merged::rows).toList();
+  }
+
+  Submission submission(int site, Query query) {
+    Contribution contribution = contribute(site, query);
+    if (contribution.hasFailure()) {
+      throw new QueryException(contribution.getFailure());
+    }
+    if (!contribution.hasRows()) {
+      throw new AssertionError(contribution);
+    }
+    SiteProfile profile = profiles.get(site);
+    return new Submission(
+        profile.site(), profile.kind(), profile.region(), contribution.getRows().getBundle());
+  }
+
+  Merged merge(Query query, List<Submission> cell) {
+    return value(done -> engines.getFirst().merge(query, List.of(), cell, done));
+  }
+
+  public Contribution contribute(int site, Query query) {
+    return await(done -> engines.get(site).contribute(query, done));
+  }
+
+  public static <T> T value(Consumer<Consumer<Computed<T>>> step) {
+    return switch (await(step)) {
+      case Computed.Value(T value) -> value;
+      case Computed.QueryFault(String message) -> throw new QueryException(message);
+      case Computed.PeerFault(String message) -> throw new AssertionError(message);
+    };
+  }
+
+  private static <T> T await(Consumer<Consumer<T>> step) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    step.accept(result::complete);
+    return result.orTimeout(2, TimeUnit.MINUTES).join();
+  }
+
+  private static void deliver(List<Bundle> slices, List<List<Bundle>> inboxes) {
+    for (int partition = 0; partition < slices.size(); partition++) {
+      inboxes.get(partition).add(slices.get(partition));
+    }
+  }
+
+  @Override
+  public void close() {
+    workers.close();
+    stores.forEach(SiteStore::close);
+    loops.close();
+  }
+}

@@ -1,0 +1,84 @@
+package org.muster.engine.rows.packing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.muster.core.plan.Exchange;
+import org.muster.core.plan.Type;
+import org.muster.core.query.Batch;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.QueryException;
+import org.muster.engine.rows.RowSink;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.Vector;
+
+class PackingTest {
+  private static final Exchange ADDRESSES =
+      Exchange.newBuilder().addTypes(Type.newBuilder().setKind(Type.Kind.INET)).addKeys(0).build();
+  private static final List<Field> FIELDS = Field.of(ADDRESSES.getTypesList());
+
+  private final NumberPacking packing = new NumberPacking();
+  private final Random random = new Random(1);
+
+  @Test
+  void numbersOfEveryWidthComeBack() throws IOException {
+    for (int round = 0; round < 2000; round++) {
+      long[] values = new long[1 + random.nextInt(200)];
+      int shift = round % 64;
+      long base = random.nextBoolean() ? 0 : random.nextLong();
+      boolean heavyTail = random.nextBoolean();
+      Arrays.setAll(
+          values,
+          _ -> base + (random.nextLong() >>> (heavyTail && random.nextInt(9) > 0 ? 60 : shift)));
+      if (random.nextBoolean()) {
+        Arrays.sort(values);
+      }
+      ByteString.Output bytes = ByteString.newOutput();
+      CodedOutputStream out = CodedOutputStream.newInstance(bytes);
+      packing.write(values, values.length, out);
+      out.flush();
+      Vector read = new Vector(Field.BIGINT);
+      packing.read(bytes.toByteString().newCodedInput(), read, values.length);
+      assertThat(read.values()).isEqualTo(values);
+    }
+  }
+
+  @Test
+  void scatteredAddressesTakeUnderTwentyBitsEach() {
+    assertThat(addresses(20_000).getData().size()).isLessThan(20 * 20_000 / 8);
+  }
+
+  @Test
+  void damagedBytesAreRejectedOrReadButNeverCrashTheReader() {
+    Batch batch = addresses(300);
+    int rejected = 0;
+    for (int round = 0; round < 3000; round++) {
+      byte[] bytes = batch.getData().toByteArray();
+      bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+      Batch damaged = batch.toBuilder().setData(ByteString.copyFrom(bytes)).build();
+      try {
+        new Batches(FIELDS, List.of(damaged))
+            .copyTo(run -> assertThat(run.size()).isEqualTo(300), RowSink.RUN_BYTES);
+      } catch (QueryException expected) {
+        rejected++;
+      }
+    }
+    assertThat(rejected).isPositive();
+  }
+
+  private Batch addresses(int count) {
+    Rows rows = Rows.empty(FIELDS);
+    rows.vectors().forEach(vector -> vector.grow(count));
+    Arrays.fill(rows.vector(0).values(), 4);
+    Arrays.setAll(rows.vector(2).values(), _ -> random.nextLong(1L << 32));
+    Packer packer = new Packer(0, ADDRESSES, false);
+    packer.accept(rows);
+    return packer.finish();
+  }
+}

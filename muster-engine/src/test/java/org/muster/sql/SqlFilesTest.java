@@ -1,0 +1,144 @@
+package org.muster.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.engine.rows.QueryException;
+import org.muster.sql.reference.LoadedPact;
+import org.muster.sql.reference.Postgres;
+import org.muster.sql.reference.SampleLogs;
+
+/**
+ * Runs the SQL files and the cookbook without a network. With {@code -Dsql.record=true}, PostgreSQL
+ * first fills in the files' rows; read the difference before committing it.
+ */
+@SuppressWarnings("NullAway.Init")
+final class SqlFilesTest {
+  private static final SampleLogs LOGS = SampleLogs.standard();
+  private static final SampleLogs ONE_SITE = new SampleLogs(LOGS.sites().subList(0, 1));
+
+  private static Postgres postgres;
+  private static Postgres.Session reference;
+  private static Postgres.Session oneSiteReference;
+  private static LoadedPact pact;
+  private static LoadedPact oneSite;
+
+  @BeforeAll
+  static void load() throws IOException, SQLException {
+    postgres = new Postgres();
+    reference = postgres.load(LOGS);
+    oneSiteReference = postgres.load(ONE_SITE);
+    pact = new LoadedPact(LOGS);
+    oneSite = new LoadedPact(ONE_SITE);
+    if (Boolean.getBoolean("sql.record")) {
+      for (SqlFile file : SqlFile.all()) {
+        List<SqlFile.Case> recorded = new ArrayList<>();
+        for (SqlFile.Case each : file.cases()) {
+          recorded.add(each.hasRows() ? each.expecting(reference.ask(each.sql())) : each);
+        }
+        file.write(recorded);
+      }
+    }
+  }
+
+  @AfterAll
+  static void close() throws IOException {
+    postgres.close();
+    pact.close();
+    oneSite.close();
+  }
+
+  @TestFactory
+  Stream<DynamicTest> theExpectedRowsArePostgresRows() throws IOException {
+    return SqlFile.tests(SqlFile.Case::hasRows, each -> each.check(reference.ask(each.sql())));
+  }
+
+  @TestFactory
+  Stream<DynamicTest> onTwoCellsAndThreePartitions() throws IOException {
+    return SqlFile.tests(
+        _ -> true,
+        each -> {
+          try {
+            each.check(pact.ask(each.sql(), 3));
+          } catch (InvalidQueryException e) {
+            each.check(SqlFile.Kind.REJECTED, e);
+          } catch (QueryException e) {
+            each.check(SqlFile.Kind.FAILS, e);
+          }
+        });
+  }
+
+  @TestFactory
+  Stream<DynamicTest> onOneSite() throws IOException {
+    return SqlFile.tests(
+        SqlFile.Case::hasRows,
+        each -> each.expecting(oneSiteReference.ask(each.sql())).check(oneSite.ask(each.sql(), 1)));
+  }
+
+  /** These logs have NULLs and extreme values. CookbookTest has the attacks for recipes to find. */
+  @TestFactory
+  Stream<DynamicTest> theCookbookFindsWhatPostgresFinds() throws IOException {
+    assertThat(Cookbook.questions()).hasSizeGreaterThanOrEqualTo(20);
+    return Cookbook.questions().stream()
+        .map(
+            sql ->
+                DynamicTest.dynamicTest(
+                    sql,
+                    () ->
+                        assertThat(pact.ask(sql, 3).differenceFrom(reference.ask(sql), true))
+                            .as(sql)
+                            .isEmpty()));
+  }
+
+  /** Testing the networks in turn would outlast a deadline, so the list must be joined with. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT src_ip, count(*) FROM flows WHERE src_ip <<= ANY (ARRAY[%s]::inet[]) GROUP BY 1",
+        "SELECT DISTINCT src_ip, src_ip << ANY (ARRAY[NULL, %s]::cidr[]) FROM flows",
+        "SELECT count(*) FILTER (WHERE NOT src_ip <<= ANY (ARRAY[%s]::cidr[])) FROM flows",
+        "SELECT network FROM blocklist WHERE network && ANY (ARRAY[%s]::cidr[])"
+      })
+  void looksUpFiveThousandNetworks(String template) throws SQLException {
+    String sql =
+        template.formatted(
+            Stream.concat(
+                    Stream.of("203.0.0.0/16", "203.0.113.7", "2001:db8::/32"),
+                    IntStream.range(3, 5_000)
+                        .mapToObj(i -> "45.%d.%d.0/24".formatted(i / 256, i % 256)))
+                .collect(Collectors.joining("', '", "'", "'")));
+
+    assertThat(pact.ask(sql, 3).differenceFrom(reference.ask(sql), false)).isEmpty();
+    assertThat(pact.ask("EXPLAIN " + sql, 1).lines()).anyMatch(line -> line.contains("Join"));
+  }
+
+  @Test
+  void joinsWithTenThousandIndicators() throws SQLException {
+    String indicators =
+        Stream.concat(
+                SampleLogs.SOURCES.stream().limit(4),
+                IntStream.range(4, 10_000)
+                    .mapToObj(i -> "2001:db8:ffff:ffff:abcd:ef01:%x:%x".formatted(i, i)))
+            .map(address -> "('" + address + "'::inet, 'campaign')")
+            .collect(Collectors.joining(", "));
+    for (String join : List.of("JOIN", "LEFT JOIN")) {
+      String sql =
+          "SELECT ip, count(site) FROM (VALUES %s) i(ip, label) %s flows ON src_ip = ip GROUP BY ip"
+              .formatted(indicators, join);
+      assertThat(pact.ask(sql, 3).differenceFrom(reference.ask(sql), false)).isEmpty();
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package org.muster.sql.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.muster.sql.InvalidQueryException;
+import org.muster.sql.reference.LoadedPact;
+import org.muster.sql.reference.Postgres;
+import org.muster.sql.reference.ResultRows;
+import org.muster.sql.reference.SampleLogs;
+
+/**
+ * A seed names one query, and the logs that it is asked of. For a long run: {@code mvn test -Dquick
+ * -Dtest=DifferentialTest -Dfuzz.first=0 -Dfuzz.count=20000 -Dfuzz.threads=8}.
+ */
+final class DifferentialTest {
+  private static final int FIRST = Integer.getInteger("fuzz.first", 0);
+  private static final int COUNT = Integer.getInteger("fuzz.count", 500);
+  private static final int THREADS = Integer.getInteger("fuzz.threads", 2);
+  private static final int QUERIES_PER_PACT = 50;
+
+  /** Each must appear in some query that both engines answered alike, with rows. */
+  private static final List<String> CONSTRUCTS =
+      List.of(
+          "LEFT JOIN",
+          "RIGHT JOIN",
+          "FULL JOIN",
+          "LATERAL",
+          "<<=",
+          ".site < ",
+          "sites ",
+          "VALUES",
+          " IN (SELECT",
+          "NOT IN (SELECT",
+          "NOT EXISTS",
+          " ALL (",
+          "WITH w0",
+          "UNION (",
+          "UNION ALL",
+          "INTERSECT",
+          "EXCEPT",
+          "SELECT DISTINCT",
+          "NULLS FIRST",
+          "NULLS LAST",
+          "LIMIT",
+          "OFFSET",
+          "count(DISTINCT",
+          "FILTER",
+          "bool_and",
+          "bool_or",
+          "bit_or",
+          "stddev",
+          "var",
+          "percentile_",
+          " OVER ",
+          "HAVING",
+          "CASE",
+          "coalesce",
+          "nullif",
+          "CAST(",
+          "LIKE",
+          "BETWEEN",
+          "date_trunc",
+          "extract",
+          "' MINUTE",
+          " minutes'",
+          "family",
+          "masklen",
+          "host",
+          "subnet",
+          ".*)",
+          " OVER ()",
+          "::interval",
+          " * INTERVAL",
+          " / 3.0 * 3");
+
+  private enum Outcome {
+    ROWS,
+    NO_ROWS,
+    /** PostgreSQL itself failed, as on an overflow, so there is nothing to compare with. */
+    NO_REFERENCE,
+    REJECTED,
+    DIFFERENT
+  }
+
+  private record Trial(int seed, String sql, Outcome outcome, String detail) {
+    @Override
+    public String toString() {
+      return "%n%s, seed %d: %s%n%s".formatted(outcome, seed, detail, sql);
+    }
+  }
+
+  @Test
+  void agreesWithPostgres() throws Exception {
+    List<Trial> trials = new ArrayList<>();
+    try (Postgres postgres = new Postgres();
+        ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
+      Map<Integer, List<Integer>> seedsByPact =
+          IntStream.range(FIRST, FIRST + COUNT)
+              .boxed()
+              .collect(Collectors.groupingBy(seed -> seed / QUERIES_PER_PACT));
+      List<Future<List<Trial>>> runs = new ArrayList<>();
+      seedsByPact.forEach(
+          (pact, seeds) -> runs.add(threads.submit(() -> run(postgres, pact, seeds))));
+      for (Future<List<Trial>> run : runs) {
+        trials.addAll(run.get());
+      }
+    }
+    Function<Outcome, List<Trial>> with =
+        outcome -> trials.stream().filter(trial -> trial.outcome == outcome).toList();
+    Arrays.stream(Outcome.values())
+        .forEach(outcome -> System.out.println(outcome + ": " + with.apply(outcome).size()));
+    with.apply(Outcome.REJECTED).forEach(System.out::println);
+
+    assertThat(with.apply(Outcome.DIFFERENT)).isEmpty();
+    assertThat(with.apply(Outcome.ROWS).size()).isGreaterThanOrEqualTo(COUNT / 2);
+    assertThat(with.apply(Outcome.REJECTED).size()).isLessThanOrEqualTo(COUNT / 50);
+    assertThat(with.apply(Outcome.NO_REFERENCE).size()).isLessThanOrEqualTo(COUNT / 20);
+    List<Trial> answered = with.apply(Outcome.ROWS);
+    assertThat(CONSTRUCTS)
+        .allMatch(construct -> answered.stream().anyMatch(trial -> trial.sql.contains(construct)));
+  }
+
+  private static List<Trial> run(Postgres postgres, int pactNumber, List<Integer> seeds)
+      throws IOException, SQLException {
+    Random random = new Random(new SplittableRandom(pactNumber).nextLong());
+    // Some sites are missing, and now and then all but one.
+    List<Integer> sites =
+        pactNumber % 10 == 5
+            ? List.of(random.nextInt(4))
+            : IntStream.range(0, 6)
+                .filter(site -> site == 1 || random.nextInt(5) > 0)
+                .boxed()
+                .toList();
+    SampleLogs logs = SampleLogs.draw(pactNumber, sites, 6 + random.nextInt(12));
+    try (LoadedPact pact = new LoadedPact(logs);
+        Postgres.Session reference = postgres.load(logs)) {
+      return seeds.stream().map(seed -> compare(seed, pact, reference)).toList();
+    }
+  }
+
+  private static Trial compare(int seed, LoadedPact pact, Postgres.Session reference) {
+    QueryGenerator.Generated query = new QueryGenerator(seed).generate();
+    ResultRows expected;
+    try {
+      expected = reference.ask(query.sql());
+    } catch (SQLException e) {
+      return new Trial(seed, query.sql(), Outcome.NO_REFERENCE, e.toString());
+    }
+    if (expected.rows().size() > 100_000) {
+      return new Trial(seed, query.sql(), Outcome.NO_REFERENCE, "too many rows");
+    }
+    try {
+      return pact.ask(query.sql(), 1 + seed % 4)
+          .differenceFrom(expected, query.ordered())
+          .map(difference -> new Trial(seed, query.sql(), Outcome.DIFFERENT, difference))
+          .orElse(
+              new Trial(
+                  seed,
+                  query.sql(),
+                  expected.rows().isEmpty() ? Outcome.NO_ROWS : Outcome.ROWS,
+                  ""));
+    } catch (InvalidQueryException e) {
+      return new Trial(seed, query.sql(), Outcome.REJECTED, String.valueOf(e.getMessage()));
+    } catch (RuntimeException | AssertionError e) {
+      return new Trial(
+          seed,
+          query.sql(),
+          Outcome.DIFFERENT,
+          e + " at " + Arrays.stream(e.getStackTrace()).limit(3).toList());
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package org.muster.ingest;
+
+import com.google.common.base.Ascii;
+
+/** Why a record was not stored. */
+public enum DropReason {
+  BAD_SYNTAX,
+  MISSING_FIELD,
+  BAD_VALUE,
+  NO_HEADER,
+  /**
+   * A firewall line does not say what became of the packet, and the operator has not said either.
+   */
+  NO_VERDICT,
+  TOO_LONG,
+  TRUNCATED,
+  UNKNOWN_VERSION,
+  BAD_TEMPLATE,
+  NO_TEMPLATE,
+  SENDER_NOT_ALLOWED,
+  /** Records came faster than the disk took them. */
+  QUEUE_FULL;
+
+  @Override
+  public String toString() {
+    return Ascii.toLowerCase(name());
+  }
+}

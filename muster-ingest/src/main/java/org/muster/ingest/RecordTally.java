@@ -1,0 +1,91 @@
+package org.muster.ingest;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSortedMap;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+
+/** What became of a source's records. Thread-safe. */
+public final class RecordTally {
+  private final LongAdder stored = new LongAdder();
+  private final LongAdder alreadyStored = new LongAdder();
+  private final LongAdder skipped = new LongAdder();
+  private final Map<DropReason, Long> malformed = new EnumMap<>(DropReason.class);
+  private final Map<DropReason, String> latest = new EnumMap<>(DropReason.class);
+
+  public void addStored(long rows) {
+    stored.add(rows);
+  }
+
+  /** Rows that the site did not store, because an earlier import had sent the same batch. */
+  public void addAlreadyStored(long rows) {
+    alreadyStored.add(rows);
+  }
+
+  public void addSkipped() {
+    skipped.increment();
+  }
+
+  /** Returns how many there now are for that reason. */
+  public synchronized long addMalformed(String place, MalformedException problem) {
+    latest.put(problem.reason(), describe(place, problem));
+    return malformed.merge(problem.reason(), 1L, Long::sum);
+  }
+
+  public long stored() {
+    return stored.sum();
+  }
+
+  public long alreadyStored() {
+    return alreadyStored.sum();
+  }
+
+  public long skipped() {
+    return skipped.sum();
+  }
+
+  public synchronized ImmutableSortedMap<DropReason, Long> malformed() {
+    return ImmutableSortedMap.copyOf(malformed);
+  }
+
+  public long malformedInAll() {
+    return malformed().values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** The counts in words. It quotes no input, so anyone may be shown it. */
+  public String summary() {
+    String reasons =
+        malformed().entrySet().stream()
+            .map(count -> count.getValue() + " " + count.getKey())
+            .collect(joining(", ", " (", ")"));
+    return String.format(
+        Locale.ROOT,
+        "%,d rows stored; %s%,d other records skipped; %,d malformed%s",
+        stored(),
+        alreadyStored() == 0
+            ? ""
+            : String.format(
+                Locale.ROOT, "%,d already stored by an earlier import; ", alreadyStored()),
+        skipped(),
+        malformedInAll(),
+        malformedInAll() > 0 ? reasons : "");
+  }
+
+  /** The last problem of each reason, with its place. */
+  public synchronized ImmutableList<String> latestProblems() {
+    return ImmutableList.copyOf(latest.values());
+  }
+
+  /** Safe to print: the detail quotes input that an attacker may have chosen. */
+  public static String describe(String place, MalformedException problem) {
+    String detail = Ascii.truncate(String.valueOf(problem.getMessage()), 200, "...");
+    return CharMatcher.javaIsoControl()
+        .replaceFrom(place + ": " + detail + " (" + problem.reason() + ")", '?');
+  }
+}

@@ -1,0 +1,44 @@
+package org.muster.ingest.files;
+
+import static org.apache.commons.compress.compressors.CompressorStreamFactory.BZIP2;
+import static org.apache.commons.compress.compressors.CompressorStreamFactory.GZIP;
+import static org.apache.commons.compress.compressors.CompressorStreamFactory.XZ;
+import static org.apache.commons.compress.compressors.CompressorStreamFactory.ZSTANDARD;
+
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.commons.compress.compressors.CompressorException;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
+
+/**
+ * Undoes gzip, bzip2, xz and zstd, which it knows by their first bytes and not by a file's name.
+ */
+public final class Compression {
+  /** The library knows more, but their signatures are so short that plain text can match them. */
+  private static final Set<String> KINDS = Set.of(GZIP, BZIP2, XZ, ZSTANDARD);
+
+  private static final int MEMORY_LIMIT_KILOBYTES = 128 << 10;
+
+  private Compression() {}
+
+  /** Any other stream is passed through. */
+  public static InputStream undo(InputStream raw) throws IOException {
+    BufferedInputStream in = new BufferedInputStream(raw, 1 << 16);
+    Optional<String> kind = detect(in);
+    return kind.isEmpty()
+        ? in
+        : new CompressorStreamFactory(true, MEMORY_LIMIT_KILOBYTES)
+            .createCompressorInputStream(kind.get(), in);
+  }
+
+  private static Optional<String> detect(BufferedInputStream in) {
+    try {
+      return Optional.of(CompressorStreamFactory.detect(in)).filter(KINDS::contains);
+    } catch (CompressorException notCompressed) {
+      return Optional.empty();
+    }
+  }
+}

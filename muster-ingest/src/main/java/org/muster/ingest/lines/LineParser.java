@@ -1,0 +1,34 @@
+package org.muster.ingest.lines;
+
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.muster.ingest.DropReason;
+import org.muster.ingest.MalformedException;
+import org.muster.ingest.RecordSink;
+
+/** Reads the lines of one file or stream, in order. */
+public abstract class LineParser {
+  /** Gives the sink the line's rows, or its problem. Never throws on account of the line. */
+  public final void accept(String line, Supplier<String> place, RecordSink sink) {
+    try {
+      if (line.length() > LineReader.MAX_LINE_BYTES) {
+        throw new MalformedException(DropReason.TOO_LONG, "the line is longer than 1 MB");
+      }
+      if (!line.isBlank()) {
+        parse(line, sink);
+      }
+    } catch (MalformedException e) {
+      sink.malformed(place.get(), e);
+    } catch (IllegalArgumentException | ArithmeticException e) {
+      sink.malformed(place.get(), new MalformedException(DropReason.BAD_VALUE, e.getMessage()));
+    }
+  }
+
+  /** The line that a new parser must see first, if it is to go on in the middle of the file. */
+  public Optional<String> header() {
+    return Optional.empty();
+  }
+
+  /** Must build all of a line's rows before it gives any, so that a line counts whole. */
+  abstract void parse(String line, RecordSink sink);
+}

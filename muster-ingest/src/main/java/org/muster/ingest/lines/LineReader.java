@@ -1,0 +1,73 @@
+package org.muster.ingest.lines;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits a stream that may still be growing into lines. Unlike a {@code BufferedReader}, it holds
+ * back a line that is half written, knows its offset in bytes, and keeps little of an endless line.
+ */
+public final class LineReader {
+  /** A longer line is cut to one byte more than this, which {@link LineParser} refuses. */
+  public static final int MAX_LINE_BYTES = 1 << 20;
+
+  private final InputStream in;
+  private final byte[] buffer = new byte[1 << 16];
+  private final ByteArrayOutputStream line = new ByteArrayOutputStream();
+  private int position;
+  private int limit;
+  private long consumed;
+  private long offset;
+
+  public LineReader(InputStream in) {
+    this.in = in;
+  }
+
+  /** The next line that has its newline; null if there is none yet. */
+  public @Nullable String next() throws IOException {
+    while (true) {
+      int end = position;
+      while (end < limit && buffer[end] != '\n') {
+        end++;
+      }
+      line.write(buffer, position, Math.min(end - position, MAX_LINE_BYTES + 1 - line.size()));
+      consumed += end - position;
+      if (end < limit) {
+        position = end + 1;
+        consumed++;
+        return take();
+      }
+      position = 0;
+      // Emptied first, in case the read throws.
+      limit = 0;
+      limit = Math.max(0, in.read(buffer));
+      if (limit == 0) {
+        return null;
+      }
+    }
+  }
+
+  /** For a stream that has ended: like {@link #next}, but the last line needs no newline. */
+  public @Nullable String nextOrRest() throws IOException {
+    String next = next();
+    return next == null && line.size() > 0 ? take() : next;
+  }
+
+  /** The bytes of all the lines that have been returned. */
+  public long offset() {
+    return offset;
+  }
+
+  private String take() {
+    boolean cut = line.size() > MAX_LINE_BYTES;
+    String text = line.toString(cut ? ISO_8859_1 : UTF_8);
+    line.reset();
+    offset = consumed;
+    return !cut && text.endsWith("\r") ? text.substring(0, text.length() - 1) : text;
+  }
+}

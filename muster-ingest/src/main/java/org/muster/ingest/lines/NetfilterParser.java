@@ -1,0 +1,81 @@
+package org.muster.ingest.lines;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.muster.core.schema.FirewallEvent;
+import org.muster.ingest.DropReason;
+import org.muster.ingest.MalformedException;
+import org.muster.ingest.Protocols;
+import org.muster.ingest.RecordSink;
+
+/** The kernel's packet log, as iptables, nftables and ufw write it. */
+public final class NetfilterParser extends LineParser {
+  private static final Pattern INTERFACES = Pattern.compile("IN=\\S{0,32} OUT=");
+
+  private static final int LONGEST_PREAMBLE = 1_000;
+
+  private final LineOptions options;
+
+  public NetfilterParser(LineOptions options) {
+    this.options = options;
+  }
+
+  @Override
+  void parse(String line, RecordSink sink) {
+    Matcher start = INTERFACES.matcher(line);
+    if (!start.find() || start.start() > LONGEST_PREAMBLE) {
+      if (line.contains(" SRC=")) {
+        throw new MalformedException(DropReason.MISSING_FIELD, "no IN= and OUT=");
+      }
+      sink.skipped();
+      return;
+    }
+    Fields fields = pairs(line.substring(start.start()));
+    NetfilterPrefix prefix = NetfilterPrefix.of(line.substring(0, start.start()));
+    if (prefix.precedesTheDecision()) {
+      sink.skipped();
+      return;
+    }
+    int protocol = Protocols.number(fields.text("PROTO"));
+    sink.row(
+        new FirewallEvent(
+            SyslogTime.millis(line, options.clock()),
+            fields.address("SRC"),
+            fields.address("DST"),
+            fields.port("SPT", protocol),
+            fields.port("DPT", protocol),
+            protocol,
+            action(prefix),
+            Strings.emptyToNull(prefix.rule())));
+  }
+
+  /** The first of each name: an ICMP error goes on to quote the packet that caused it. */
+  private static Fields pairs(String text) {
+    Map<String, String> values = new HashMap<>();
+    for (String word : Splitter.on(' ').split(text)) {
+      int equals = word.indexOf('=');
+      if (equals > 0) {
+        values.putIfAbsent(word.substring(0, equals), word.substring(equals + 1));
+      }
+    }
+    return values::get;
+  }
+
+  private String action(NetfilterPrefix prefix) {
+    return prefix
+        .verdict()
+        .or(() -> Optional.ofNullable(options.defaultAction()))
+        .orElseThrow(
+            () ->
+                new MalformedException(
+                    DropReason.NO_VERDICT,
+                    "the prefix '"
+                        + prefix.rule()
+                        + "' names no verdict; put one in it, or set the default action"));
+  }
+}

@@ -1,0 +1,84 @@
+package org.muster.ingest.lines;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.muster.core.schema.FirewallEvent;
+import org.muster.ingest.DropReason;
+import org.muster.ingest.MalformedException;
+import org.muster.ingest.Protocols;
+import org.muster.ingest.RecordSink;
+
+/** The filterlog of pfSense and OPNsense: values separated by commas, after a syslog header. */
+public final class PfParser extends LineParser {
+  private static final Pattern VALUES = Pattern.compile(" (-?\\d{0,10},\\d{0,10},.*)");
+  private static final int TRACKER = 3;
+  private static final int ACTION = 6;
+  private static final int VERSION = 8;
+  private static final ImmutableMap<String, Integer> IPV4 =
+      ImmutableMap.of("protocol", 15, "source", 18, "destination", 19, "from", 20, "to", 21);
+  private static final ImmutableMap<String, Integer> IPV6 =
+      ImmutableMap.of("protocol", 13, "source", 15, "destination", 16, "from", 17, "to", 18);
+
+  private final LineOptions options;
+
+  public PfParser(LineOptions options) {
+    this.options = options;
+  }
+
+  @Override
+  void parse(String line, RecordSink sink) {
+    int tag = line.indexOf("filterlog");
+    if (tag < 0) {
+      sink.skipped();
+      return;
+    }
+    Matcher matcher = VALUES.matcher(line);
+    List<String> values =
+        matcher.find(tag) ? Splitter.on(',').splitToList(matcher.group(1)) : List.of();
+    if (values.size() <= VERSION) {
+      throw new MalformedException(DropReason.BAD_SYNTAX, "too few values after filterlog");
+    }
+    String action =
+        switch (values.get(ACTION)) {
+          case "pass" -> "allow";
+          case "block" -> "deny";
+          case "reject" -> "reject";
+          case "rdr", "nat", "binat", "match", "scrub" -> null;
+          default ->
+              throw new MalformedException(DropReason.BAD_VALUE, "action " + values.get(ACTION));
+        };
+    if (action == null) {
+      sink.skipped();
+      return;
+    }
+    Fields fields = fields(values);
+    int protocol = Protocols.number(fields.text("protocol"));
+    String rule = values.get(TRACKER).isEmpty() ? values.getFirst() : values.get(TRACKER);
+    sink.row(
+        new FirewallEvent(
+            SyslogTime.millis(line, options.clock()),
+            fields.address("source"),
+            fields.address("destination"),
+            fields.port("from", protocol),
+            fields.port("to", protocol),
+            protocol,
+            action,
+            rule.isEmpty() ? null : rule));
+  }
+
+  private static Fields fields(List<String> values) {
+    ImmutableMap<String, Integer> layout =
+        switch (values.get(VERSION)) {
+          case "4" -> IPV4;
+          case "6" -> IPV6;
+          default -> throw new MalformedException(DropReason.BAD_VALUE, "neither IPv4 nor IPv6");
+        };
+    return name -> {
+      int index = layout.getOrDefault(name, values.size());
+      return index < values.size() && !values.get(index).isEmpty() ? values.get(index) : null;
+    };
+  }
+}

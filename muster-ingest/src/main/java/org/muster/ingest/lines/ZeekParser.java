@@ -1,0 +1,158 @@
+package org.muster.ingest.lines;
+
+import com.google.common.base.Splitter;
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.schema.Direction;
+import org.muster.core.schema.Flow;
+import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.Timestamps;
+import org.muster.ingest.DropReason;
+import org.muster.ingest.MalformedException;
+import org.muster.ingest.Protocols;
+import org.muster.ingest.RecordSink;
+
+/**
+ * Zeek's conn.log, as TSV or as JSON. Records that name another log as their path are skipped. That
+ * includes {@code conn_long}, which reports the running totals of connections that conn.log will
+ * report again when they end.
+ */
+public final class ZeekParser extends LineParser {
+  private static final Splitter TABS = Splitter.on('\t');
+  private static final String FIELDS = "#fields\t";
+  private static final String PATH = "#path\t";
+
+  /** A site may split its conn.log, into paths such as {@code conn-inbound}. */
+  private static final Pattern CONN = Pattern.compile("conn([-.].*)?");
+
+  /** The exponent is short, so that hostile input cannot ask for a billion digits. */
+  private static final Pattern DECIMAL = Pattern.compile("-?[0-9.]{1,40}([eE][-+]?[0-9]{1,2})?");
+
+  /** As seconds this is the year 5138; as milliseconds, which Zeek can also write, 1973. */
+  private static final long LATEST_MILLIS_IF_SECONDS = 100_000_000_000_000L;
+
+  private final Map<String, Integer> columns = new HashMap<>();
+
+  /** The {@code #fields} line of a conn.log, or the {@code #path} line of another log. */
+  private @Nullable String header;
+
+  /** A JSON conn_long.log has no path in its records, and is known only by its name. */
+  public ZeekParser(String fileName) {
+    header = fileName.contains("conn_long") ? PATH + "conn_long" : null;
+  }
+
+  @Override
+  public Optional<String> header() {
+    return Optional.ofNullable(header);
+  }
+
+  @Override
+  void parse(String line, RecordSink sink) {
+    if (line.startsWith(PATH)) {
+      header = isConn(line.substring(PATH.length())) ? null : line;
+    } else if (header != null && header.startsWith(PATH)) {
+      if (!line.startsWith("#")) {
+        sink.skipped();
+      }
+    } else if (line.startsWith(FIELDS)) {
+      header = line;
+      columns.clear();
+      TABS.split(line.substring(FIELDS.length()))
+          .forEach(name -> columns.put(name, columns.size()));
+    } else if (!line.startsWith("#")) {
+      boolean json = line.indexOf('\t') < 0 && line.indexOf('{') >= 0;
+      emit(json ? Fields.of(Fields.jsonObject(line)) : tabSeparated(line), sink);
+    }
+  }
+
+  private Fields tabSeparated(String line) {
+    if (header == null) {
+      throw new MalformedException(DropReason.NO_HEADER, "neither JSON nor after a #fields line");
+    }
+    List<String> values = TABS.splitToList(line);
+    if (values.size() != columns.size()) {
+      throw new MalformedException(
+          DropReason.BAD_SYNTAX, values.size() + " fields, but #fields names " + columns.size());
+    }
+    return name -> {
+      Integer column = columns.get(name);
+      return column == null || values.get(column).equals("-") ? null : values.get(column);
+    };
+  }
+
+  /** Takes the IP byte counts: orig_bytes is inferred from sequence numbers, and can be wild. */
+  private static void emit(Fields fields, RecordSink sink) {
+    String path = fields.find("_path");
+    if (path != null && !isConn(path)) {
+      sink.skipped();
+      return;
+    }
+    // Zeek's other logs have the same first columns, and would pass for empty flows.
+    if (fields.find("conn_state") == null && fields.find("orig_pkts") == null) {
+      throw new MalformedException(DropReason.MISSING_FIELD, "no conn_state: is this a conn.log?");
+    }
+    IpAddress source = fields.address("id.orig_h");
+    int named =
+        Protocols.number(fields.text(fields.find("ip_proto") == null ? "proto" : "ip_proto"));
+    int protocol = named == Protocols.ICMP && source.family() == 6 ? Protocols.ICMP_V6 : named;
+    String duration = fields.find("duration");
+    ZeekHistory history = protocol == Protocols.TCP ? ZeekHistory.of(fields) : null;
+    Flow out =
+        new Flow(
+            time(fields.text("ts")),
+            duration == null ? null : Flow.duration(millis(duration)),
+            source,
+            fields.address("id.resp_h"),
+            fields.port("id.orig_p", protocol),
+            fields.port("id.resp_p", protocol),
+            protocol,
+            fields.numberOrZero("orig_pkts"),
+            fields.numberOrZero("orig_ip_bytes"),
+            history == null ? null : history.originatorFlags(),
+            direction(fields),
+            false,
+            null);
+    out.withReply(
+            fields.numberOrZero("resp_pkts"),
+            fields.numberOrZero("resp_ip_bytes"),
+            history == null ? null : history.responderFlags())
+        .forEach(sink::row);
+  }
+
+  private static boolean isConn(String path) {
+    return CONN.matcher(path).matches();
+  }
+
+  /** Zeek leaves these fields out if it has not been told the site's networks. */
+  private static @Nullable Direction direction(Fields fields) {
+    String originator = fields.find("local_orig");
+    String responder = fields.find("local_resp");
+    return originator == null || responder == null
+        ? null
+        : Direction.between(isTrue(originator), isTrue(responder));
+  }
+
+  private static boolean isTrue(String text) {
+    return text.equals("T") || text.equals("true");
+  }
+
+  private static long time(String text) {
+    if (text.indexOf(':') >= 0) {
+      return Timestamps.parse(text);
+    }
+    long millis = millis(text);
+    return millis > LATEST_MILLIS_IF_SECONDS ? millis / 1000 : millis;
+  }
+
+  private static long millis(String seconds) {
+    if (!DECIMAL.matcher(seconds).matches()) {
+      throw new MalformedException(DropReason.BAD_VALUE, "'" + seconds + "' is not in seconds");
+    }
+    return new BigDecimal(seconds).movePointRight(3).toBigInteger().longValueExact();
+  }
+}

@@ -1,0 +1,54 @@
+package org.muster.ingest.netflow;
+
+import java.nio.ByteBuffer;
+import org.muster.ingest.DropReason;
+import org.muster.ingest.MalformedException;
+
+/** Reads that fail as a malformed datagram when they run past the end. */
+final class CheckedReads {
+  private CheckedReads() {}
+
+  /** The next bytes as a buffer of their own. */
+  static ByteBuffer take(ByteBuffer from, int length) {
+    need(from, length);
+    ByteBuffer part = from.slice(from.position(), length);
+    from.position(from.position() + length);
+    return part;
+  }
+
+  static int unsigned16(ByteBuffer from) {
+    return (int) unsigned(from, 2);
+  }
+
+  /** Of up to eight bytes, since exporters may send a counter in fewer than its type has. */
+  static long unsigned(ByteBuffer from, int length) {
+    need(from, length);
+    long value = 0;
+    for (int i = 0; i < length; i++) {
+      value = value << 8 | Byte.toUnsignedLong(from.get());
+    }
+    return value;
+  }
+
+  static void skip(ByteBuffer from, int length) {
+    need(from, length);
+    from.position(from.position() + length);
+  }
+
+  static boolean onlyZerosRemain(ByteBuffer from) {
+    for (int i = from.position(); i < from.limit(); i++) {
+      if (from.get(i) != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static void need(ByteBuffer from, int length) {
+    if (length < 0 || length > from.remaining()) {
+      throw new MalformedException(
+          DropReason.TRUNCATED,
+          length + " bytes are called for, and " + from.remaining() + " remain");
+    }
+  }
+}

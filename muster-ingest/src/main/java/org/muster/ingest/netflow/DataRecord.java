@@ -1,0 +1,215 @@
+package org.muster.ingest.netflow;
+
+import org.jspecify.annotations.Nullable;
+import org.muster.core.schema.Direction;
+import org.muster.core.schema.FirewallEvent;
+import org.muster.core.schema.Flow;
+import org.muster.core.schema.IpAddress;
+import org.muster.ingest.DropReason;
+import org.muster.ingest.MalformedException;
+import org.muster.ingest.Protocols;
+import org.muster.ingest.RecordSink;
+import org.muster.ingest.netflow.RunningTotals.FlowKey;
+import org.muster.ingest.netflow.RunningTotals.Volume;
+
+/** One record's values, and their meaning as rows. Reused from record to record. */
+@SuppressWarnings("EnumOrdinal") // An EnumMap would box every value of every record.
+final class DataRecord {
+  private static final int ELEMENTS = Element.values().length;
+  private static final int SYN = 2;
+  private static final int ACK = 16;
+
+  // Values of firewallEvent.
+  private static final int FLOW_DELETED = 2;
+  private static final int FLOW_DENIED = 3;
+
+  // Values of biflowDirection, which say what the record's source is.
+  private static final int FROM_INITIATOR = 1;
+  private static final int FROM_RESPONDER = 2;
+  private static final int FROM_OUTSIDE_THE_PERIMETER = 3;
+
+  /** The flowEndReason of a flow that goes on. */
+  private static final int ACTIVE_TIMEOUT = 2;
+
+  private final long[] values = new long[ELEMENTS];
+  private final long[] highHalves = new long[ELEMENTS];
+  private long present;
+
+  void clear() {
+    present = 0;
+  }
+
+  /** A template may name an element twice, as for a tunnel. The first that is set counts. */
+  void set(Element element, long value) {
+    if (get(element) == 0) {
+      values[element.ordinal()] = value;
+      present |= 1L << element.ordinal();
+    }
+  }
+
+  void setWide(Element element, long high, long low) {
+    if (!has(element)) {
+      highHalves[element.ordinal()] = high;
+      set(element, low);
+    }
+  }
+
+  boolean has(Element element) {
+    return (present & 1L << element.ordinal()) != 0;
+  }
+
+  /** Zero if absent. */
+  long get(Element element) {
+    return has(element) ? values[element.ordinal()] : 0;
+  }
+
+  /** Throws {@link IllegalArgumentException} if a value is out of range. */
+  void emit(
+      Exporter exporter,
+      FlowTimes times,
+      @Nullable Integer sampling,
+      RunningTotals totals,
+      RecordSink sink) {
+    if (isRepeatedAtTeardown()) {
+      sink.skipped();
+      return;
+    }
+    // Some templates have both families, and fill the unused one with zeros.
+    boolean ipv6 =
+        has(Element.SOURCE_V6) && get(Element.SOURCE_V4) == 0 && get(Element.DESTINATION_V4) == 0;
+    IpAddress source = address(ipv6 ? Element.SOURCE_V6 : Element.SOURCE_V4, ipv6);
+    IpAddress destination = address(ipv6 ? Element.DESTINATION_V6 : Element.DESTINATION_V4, ipv6);
+    int protocol = has(Element.PROTOCOL) ? small(Element.PROTOCOL) : Protocols.UNKNOWN;
+    Integer sourcePort = smallIf(Protocols.hasPorts(protocol), Element.SOURCE_PORT);
+    Integer destinationPort = smallIf(Protocols.hasPorts(protocol), Element.DESTINATION_PORT);
+    long start = times.startMillis();
+    if (get(Element.FIREWALL_EVENT) == FLOW_DENIED) {
+      sink.row(
+          new FirewallEvent(
+              start, source, destination, sourcePort, destinationPort, protocol, "deny", null));
+      return;
+    }
+    Volume volume = volume();
+    if (hasOnlyTotals() && FlowTimes.startAsSent(this) != 0) {
+      FlowKey key =
+          new FlowKey(
+              exporter,
+              FlowTimes.startAsSent(this),
+              source,
+              destination,
+              sourcePort,
+              destinationPort,
+              protocol);
+      volume = totals.increment(key, volume, hasEnded());
+      if (volume.isEmpty() && !volume().isEmpty()) {
+        sink.skipped();
+        return;
+      }
+    }
+    Integer flags = smallIf(protocol == Protocols.TCP, Element.TCP_FLAGS);
+    Flow flow =
+        new Flow(
+            start,
+            times.durationMillis(),
+            source,
+            destination,
+            sourcePort,
+            destinationPort,
+            protocol,
+            volume.packets(),
+            volume.bytes(),
+            flags,
+            get(Element.BIFLOW_DIRECTION) == FROM_OUTSIDE_THE_PERIMETER ? Direction.INBOUND : null,
+            isReply(flags),
+            sampling);
+    Integer flagsBack = smallIf(protocol == Protocols.TCP, Element.REVERSE_TCP_FLAGS);
+    flow.withReply(volume.packetsBack(), volume.bytesBack(), flagsBack).forEach(sink::row);
+  }
+
+  /**
+   * A firewall such as Cisco's ASA reports a connection when it is created, now and then while it
+   * lasts, and when it is deleted. The last report has the whole volume, so only that one counts.
+   * Firewalls that use the ordinary delta counters report each byte once, in whichever event.
+   */
+  private boolean isRepeatedAtTeardown() {
+    long event = get(Element.FIREWALL_EVENT);
+    return event != 0 && event != FLOW_DELETED && event != FLOW_DENIED && !hasDeltas();
+  }
+
+  private boolean hasDeltas() {
+    return has(Element.BYTES)
+        || has(Element.PACKETS)
+        || has(Element.OUT_BYTES)
+        || has(Element.OUT_PACKETS);
+  }
+
+  private boolean hasInitiatorCounters() {
+    return has(Element.INITIATOR_BYTES) || has(Element.INITIATOR_PACKETS);
+  }
+
+  private boolean hasOnlyTotals() {
+    return !hasDeltas() && !hasInitiatorCounters();
+  }
+
+  private boolean hasEnded() {
+    return get(Element.FIREWALL_EVENT) == FLOW_DELETED
+        || (has(Element.END_REASON) && get(Element.END_REASON) != ACTIVE_TIMEOUT);
+  }
+
+  private Volume volume() {
+    return new Volume(
+        counter(
+            either(Element.PACKETS, Element.INITIATOR_PACKETS),
+            Element.OUT_PACKETS,
+            Element.TOTAL_PACKETS),
+        counter(
+            either(Element.BYTES, Element.INITIATOR_BYTES), Element.OUT_BYTES, Element.TOTAL_BYTES),
+        get(either(Element.REVERSE_PACKETS, Element.REVERSE_TOTAL_PACKETS)),
+        get(either(Element.REVERSE_BYTES, Element.REVERSE_TOTAL_BYTES)));
+  }
+
+  /**
+   * A record of both directions has the initiator as its source, unless it says otherwise (RFC
+   * 5103). In a record of one direction, only a SYN without any ACK shows who began.
+   */
+  private @Nullable Boolean isReply(@Nullable Integer flags) {
+    boolean twoWay =
+        hasInitiatorCounters() || has(Element.REVERSE_BYTES) || has(Element.REVERSE_TOTAL_BYTES);
+    long stated =
+        has(Element.BIFLOW_DIRECTION) ? get(Element.BIFLOW_DIRECTION) : twoWay ? FROM_INITIATOR : 0;
+    if (stated == FROM_INITIATOR || stated == FROM_RESPONDER) {
+      return stated == FROM_RESPONDER;
+    }
+    boolean onlySyn = flags != null && (flags & (SYN | ACK)) == SYN;
+    return onlySyn ? Boolean.FALSE : null;
+  }
+
+  /** Totals repeat earlier records of the same flow, so they serve only where no delta is sent. */
+  private long counter(Element in, Element out, Element total) {
+    if (!has(in) && !has(out)) {
+      return get(total);
+    }
+    return get(in) != 0 ? get(in) : get(out);
+  }
+
+  private Element either(Element preferred, Element otherwise) {
+    return has(preferred) ? preferred : otherwise;
+  }
+
+  private IpAddress address(Element element, boolean ipv6) {
+    if (!has(element)) {
+      throw new MalformedException(DropReason.MISSING_FIELD, "a record without both addresses");
+    }
+    return ipv6
+        ? IpAddress.ipv6(highHalves[element.ordinal()], get(element))
+        : IpAddress.ipv4((int) get(element));
+  }
+
+  private int small(Element element) {
+    return Math.clamp(get(element), -1, Integer.MAX_VALUE);
+  }
+
+  private @Nullable Integer smallIf(boolean meaningful, Element element) {
+    return meaningful && has(element) ? small(element) : null;
+  }
+}

@@ -1,0 +1,130 @@
+package org.muster.ingest.netflow;
+
+import org.jspecify.annotations.Nullable;
+
+/** The information elements that the common schema needs, by their numbers at IANA. */
+enum Element {
+  BYTES,
+  PACKETS,
+  INITIATOR_BYTES,
+  INITIATOR_PACKETS,
+  OUT_BYTES,
+  OUT_PACKETS,
+  TOTAL_BYTES,
+  TOTAL_PACKETS,
+  TCP_FLAGS,
+  REVERSE_BYTES,
+  REVERSE_PACKETS,
+  REVERSE_TOTAL_BYTES,
+  REVERSE_TOTAL_PACKETS,
+  REVERSE_TCP_FLAGS,
+  PROTOCOL,
+  SOURCE_PORT,
+  DESTINATION_PORT,
+  SOURCE_V4,
+  DESTINATION_V4,
+  SOURCE_V6,
+  DESTINATION_V6,
+  START_UPTIME,
+  END_UPTIME,
+  START_SECONDS,
+  END_SECONDS,
+  START_MILLIS,
+  END_MILLIS,
+  START_NTP,
+  END_NTP,
+  START_MICROS_AGO,
+  END_MICROS_AGO,
+  DURATION_MILLIS,
+  BOOT_MILLIS,
+  EVENT_MILLIS,
+  FIREWALL_EVENT,
+  END_REASON,
+  BIFLOW_DIRECTION,
+  INPUT_INTERFACE,
+  SAMPLER,
+  SAMPLING_INTERVAL,
+  PACKETS_SAMPLED,
+  PACKETS_PASSED_OVER,
+  SAMPLING_SIZE,
+  SAMPLING_POPULATION;
+
+  /** RFC 5103: under this enterprise number, an element describes the opposite direction. */
+  private static final long REVERSE_ENTERPRISE = 29_305;
+
+  /** Null for an element that is of no use here, or whose length is impossible for it. */
+  static @Nullable Element find(long enterprise, int number, int length) {
+    Element element =
+        enterprise == 0
+            ? forward(number)
+            : enterprise == REVERSE_ENTERPRISE ? reverse(number) : null;
+    return element != null && element.fits(length) ? element : null;
+  }
+
+  private boolean fits(int length) {
+    return switch (this) {
+      case SOURCE_V4, DESTINATION_V4 -> length == 4;
+      case SOURCE_V6, DESTINATION_V6 -> length == 16;
+      default -> length >= 1 && length <= Long.BYTES;
+    };
+  }
+
+  private static @Nullable Element forward(int number) {
+    return switch (number) {
+      case 1 -> BYTES;
+      case 2 -> PACKETS;
+      case 4 -> PROTOCOL;
+      case 6 -> TCP_FLAGS;
+      case 7, 180, 182 -> SOURCE_PORT;
+      case 8 -> SOURCE_V4;
+      case 10 -> INPUT_INTERFACE;
+      case 11, 181, 183 -> DESTINATION_PORT;
+      case 12 -> DESTINATION_V4;
+      case 21 -> END_UPTIME;
+      case 22 -> START_UPTIME;
+      case 23 -> OUT_BYTES;
+      case 24 -> OUT_PACKETS;
+      case 27 -> SOURCE_V6;
+      case 28 -> DESTINATION_V6;
+      case 34, 50 -> SAMPLING_INTERVAL;
+      case 48, 302 -> SAMPLER;
+      case 85 -> TOTAL_BYTES;
+      case 86 -> TOTAL_PACKETS;
+      case 136 -> END_REASON;
+      case 150 -> START_SECONDS;
+      case 151 -> END_SECONDS;
+      case 152 -> START_MILLIS;
+      case 153 -> END_MILLIS;
+      case 154, 156 -> START_NTP;
+      case 155, 157 -> END_NTP;
+      case 158 -> START_MICROS_AGO;
+      case 159 -> END_MICROS_AGO;
+      case 160 -> BOOT_MILLIS;
+      case 161 -> DURATION_MILLIS;
+      case 231 -> INITIATOR_BYTES;
+      case 298 -> INITIATOR_PACKETS;
+      case 232 -> REVERSE_BYTES;
+      case 299 -> REVERSE_PACKETS;
+      // Cisco's ASA used its own number before there was a standard one.
+      case 233, 40_005 -> FIREWALL_EVENT;
+      case 239 -> BIFLOW_DIRECTION;
+      case 305 -> PACKETS_SAMPLED;
+      case 306 -> PACKETS_PASSED_OVER;
+      case 309 -> SAMPLING_SIZE;
+      case 310 -> SAMPLING_POPULATION;
+      case 323 -> EVENT_MILLIS;
+      default -> null;
+    };
+  }
+
+  private static @Nullable Element reverse(int number) {
+    return switch (number) {
+      case 1 -> REVERSE_BYTES;
+      case 2 -> REVERSE_PACKETS;
+      case 6 -> REVERSE_TCP_FLAGS;
+      case 85 -> REVERSE_TOTAL_BYTES;
+      case 86 -> REVERSE_TOTAL_PACKETS;
+      default -> null;
+    };
+  }
+}

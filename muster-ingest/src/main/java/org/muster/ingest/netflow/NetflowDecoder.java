@@ -1,0 +1,219 @@
+package org.muster.ingest.netflow;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.function.Supplier;
+import org.muster.ingest.DropReason;
+import org.muster.ingest.MalformedException;
+import org.muster.ingest.RecordSink;
+import org.muster.ingest.netflow.WaitingSets.Waiting;
+
+/** Decodes the messages of any number of exporters. For one thread. No input makes it throw. */
+public final class NetflowDecoder {
+  private static final int NETFLOW_V5 = 5;
+  private static final int V5_MOST_RECORDS = 30;
+
+  /**
+   * The two highest bits of the header's last field are the sampling mode, and the rest the rate.
+   */
+  private static final int V5_SAMPLING_MASK = 0x3fff;
+
+  private static final int SET_HEADER_BYTES = 4;
+
+  /** Version 5's fixed record, written as the version 9 template that describes it. */
+  private static final Template V5_RECORD =
+      Template.parse(
+          ByteBuffer.wrap(
+              HexFormat.of()
+                  .parseHex(
+                      "0100000d" // 13 fields:
+                          + "00080004000c0004" // addresses
+                          + "00000008" // next hop and interfaces
+                          + "0002000400010004" // packets and bytes
+                          + "0016000400150004" // first and last uptime
+                          + "00070002000b0002" // ports
+                          + "00000001" // padding
+                          + "0006000100040001" // TCP flags and protocol
+                          + "00000009")), // type of service, AS numbers and masks
+          false,
+          false);
+
+  private final RecordSink sink;
+  private final ExporterTemplates templates = new ExporterTemplates();
+  private final SamplingRates rates = new SamplingRates();
+  private final RunningTotals totals = new RunningTotals();
+  private final WaitingSets waiting;
+  private final DataRecord record = new DataRecord();
+
+  public NetflowDecoder(RecordSink sink) {
+    this.sink = sink;
+    waiting = new WaitingSets(sink);
+  }
+
+  /**
+   * Decodes one message, or several back to back, and keeps no reference to the buffer.
+   *
+   * @param sender tells exporters apart
+   * @param origin names the place of a problem
+   * @param nowMillis by any clock that {@link #giveUpWaiting} also uses
+   */
+  public void decode(String sender, String origin, ByteBuffer bytes, long nowMillis) {
+    do {
+      int start = bytes.position();
+      Supplier<String> place = () -> origin + ", message at byte " + start;
+      try {
+        message(sender, bytes, place, nowMillis);
+      } catch (MalformedException e) {
+        sink.malformed(place.get(), e);
+        return;
+      }
+    } while (!CheckedReads.onlyZerosRemain(bytes));
+  }
+
+  /** Reports data sets that arrived before this time, and whose template has not come, as lost. */
+  public void giveUpWaiting(long beforeMillis) {
+    waiting.giveUpBefore(beforeMillis);
+  }
+
+  /** Rises whenever {@link #saveTemplates} would give something new. */
+  public long templateChanges() {
+    return templates.changes() + rates.changes();
+  }
+
+  public SavedTemplates saveTemplates() {
+    SavedTemplates.Builder saved = SavedTemplates.newBuilder();
+    templates.saveInto(saved);
+    rates.saveInto(saved);
+    return saved.build();
+  }
+
+  public void restoreTemplates(SavedTemplates saved) {
+    templates.restore(saved);
+    rates.restore(saved);
+  }
+
+  private void message(String sender, ByteBuffer bytes, Supplier<String> place, long now) {
+    int version = CheckedReads.unsigned16(bytes);
+    int countOrLength = CheckedReads.unsigned16(bytes);
+    switch (version) {
+      case NETFLOW_V5 -> {
+        if (countOrLength > V5_MOST_RECORDS) {
+          throw new MalformedException(
+              DropReason.BAD_VALUE, "it claims " + countOrLength + " records");
+        }
+        ByteBuffer fields = CheckedReads.take(bytes, 20);
+        long uptime = CheckedReads.unsigned(fields, 4);
+        long export =
+            CheckedReads.unsigned(fields, 4) * 1000 + CheckedReads.unsigned(fields, 4) / 1_000_000;
+        int length = countOrLength * V5_RECORD.shortestRecord();
+        int present = Math.min(length, bytes.remaining());
+        int sampling = fields.getShort(18) & V5_SAMPLING_MASK;
+        Header header = new Header(new Exporter(sender, version, 0), export, uptime, sampling);
+        records(header, V5_RECORD, CheckedReads.take(bytes, present), place);
+        CheckedReads.skip(bytes, length - present);
+      }
+      case Exporter.NETFLOW_V9 -> {
+        ByteBuffer fields = CheckedReads.take(bytes, 16);
+        long uptime = CheckedReads.unsigned(fields, 4);
+        long export = CheckedReads.unsigned(fields, 4) * 1000;
+        Exporter exporter = new Exporter(sender, version, fields.getInt(12));
+        sets(new Header(exporter, export, uptime, 0), bytes, place, now);
+      }
+      case Exporter.IPFIX -> {
+        ByteBuffer body = CheckedReads.take(bytes, countOrLength - 4);
+        ByteBuffer fields = CheckedReads.take(body, 12);
+        Exporter exporter = new Exporter(sender, version, fields.getInt(8));
+        sets(new Header(exporter, CheckedReads.unsigned(fields, 4) * 1000, 0, 0), body, place, now);
+      }
+      default -> throw new MalformedException(DropReason.UNKNOWN_VERSION, "version " + version);
+    }
+  }
+
+  private void sets(Header header, ByteBuffer bytes, Supplier<String> place, long now) {
+    boolean ipfix = header.exporter().isIpfix();
+    int templateSet = ipfix ? 2 : 0;
+    while (bytes.remaining() >= SET_HEADER_BYTES && !CheckedReads.onlyZerosRemain(bytes)) {
+      // Version 9 has no length, and exporters get its count wrong. No set has the number 9.
+      if (!ipfix && bytes.getShort(bytes.position()) == Exporter.NETFLOW_V9) {
+        return;
+      }
+      int id = CheckedReads.unsigned16(bytes);
+      ByteBuffer set = CheckedReads.take(bytes, CheckedReads.unsigned16(bytes) - SET_HEADER_BYTES);
+      try {
+        if (id == templateSet || id == templateSet + 1) {
+          templateRecords(header.exporter(), set, id != templateSet);
+        } else if (id >= Template.FIRST_ID) {
+          dataSet(header, id, set, place, now);
+        } else {
+          throw new MalformedException(
+              DropReason.BAD_SYNTAX, "the set number " + id + " is reserved");
+        }
+      } catch (MalformedException e) {
+        sink.malformed(place.get(), e);
+      }
+    }
+  }
+
+  private void templateRecords(Exporter exporter, ByteBuffer set, boolean options) {
+    while (set.remaining() >= 4 && !CheckedReads.onlyZerosRemain(set)) {
+      Template template = Template.parse(set, exporter.isIpfix(), options);
+      // RFC 7011 has a collector ignore withdrawals over UDP, where they may be out of order.
+      if (!template.fields().isEmpty()) {
+        templates.learn(exporter, template);
+        for (Waiting early : waiting.take(new ExporterTemplates.Key(exporter, template.id()))) {
+          records(early.header(), template, early.set().asReadOnlyByteBuffer(), early::place);
+        }
+      }
+    }
+  }
+
+  private void dataSet(Header header, int id, ByteBuffer set, Supplier<String> place, long now) {
+    Template template = templates.find(new ExporterTemplates.Key(header.exporter(), id));
+    if (template == null) {
+      waiting.add(new Waiting(header, id, ByteString.copyFrom(set), place.get(), now));
+    } else {
+      records(header, template, set, place);
+    }
+  }
+
+  private void records(Header header, Template template, ByteBuffer set, Supplier<String> place) {
+    long bootMillis = templates.bootMillis(header.exporter());
+    while (set.remaining() >= template.shortestRecord()) {
+      try {
+        template.read(set, record);
+      } catch (MalformedException cutShort) {
+        sink.malformed(place.get(), cutShort);
+        return;
+      }
+      if (!template.options()) {
+        emit(header, bootMillis, place);
+        continue;
+      }
+      if (record.has(Element.BOOT_MILLIS)) {
+        templates.noteBoot(header.exporter(), record.get(Element.BOOT_MILLIS));
+      }
+      rates.learn(header.exporter(), record);
+      sink.skipped();
+    }
+  }
+
+  private void emit(Header header, long bootMillis, Supplier<String> place) {
+    try {
+      if (header.sampling() != 0) {
+        record.set(Element.SAMPLING_INTERVAL, header.sampling());
+      }
+      Exporter exporter = header.exporter();
+      record.emit(
+          exporter,
+          FlowTimes.of(record, header, bootMillis),
+          rates.of(exporter, record),
+          totals,
+          sink);
+    } catch (MalformedException e) {
+      sink.malformed(place.get(), e);
+    } catch (IllegalArgumentException e) {
+      sink.malformed(place.get(), new MalformedException(DropReason.BAD_VALUE, e.getMessage()));
+    }
+  }
+}

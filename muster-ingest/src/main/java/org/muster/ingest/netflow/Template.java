@@ -1,0 +1,93 @@
+package org.muster.ingest.netflow;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.muster.ingest.DropReason;
+import org.muster.ingest.MalformedException;
+
+/**
+ * The layout of a data set's records.
+ *
+ * @param options its records describe the exporter, and are not flows
+ * @param fields none, if this withdraws the template
+ * @param shortestRecord fewer bytes than this at the end of a set are padding
+ * @param record the template as it was sent
+ */
+record Template(
+    int id, boolean options, List<Field> fields, int shortestRecord, ByteString record) {
+  static final int FIRST_ID = 256;
+
+  private static final int VARIABLE_LENGTH = 0xffff;
+  private static final int ENTERPRISE_BIT = 0x8000;
+  private static final int INTERFACE_SCOPE = 2;
+  private static final int MOST_FIELDS = 512;
+
+  record Field(@Nullable Element element, int length) {}
+
+  static Template parse(ByteBuffer set, boolean ipfix, boolean options) {
+    int start = set.position();
+    int id = CheckedReads.unsigned16(set);
+    int count = CheckedReads.unsigned16(set);
+    int scopeFields = 0;
+    if (options && !ipfix) {
+      // Version 9 gives two lengths in bytes here, and numbers its scope fields apart.
+      scopeFields = count / 4;
+      count = scopeFields + CheckedReads.unsigned16(set) / 4;
+    } else if (options && count > 0) {
+      CheckedReads.skip(set, 2);
+    }
+    if (count > MOST_FIELDS || (count > 0 && id < FIRST_ID)) {
+      throw new MalformedException(
+          DropReason.BAD_TEMPLATE, "template " + id + ", " + count + " fields");
+    }
+    List<Field> fields = new ArrayList<>();
+    int shortest = 0;
+    for (int i = 0; i < count; i++) {
+      int number = CheckedReads.unsigned16(set);
+      int length = CheckedReads.unsigned16(set);
+      boolean vendors = ipfix && (number & ENTERPRISE_BIT) != 0;
+      Element element =
+          vendors
+              ? Element.find(CheckedReads.unsigned(set, 4), number & ~ENTERPRISE_BIT, length)
+              : Element.find(0, number, length);
+      if (length > 0) {
+        fields.add(new Field(i < scopeFields ? version9Scope(number, length) : element, length));
+        shortest += length == VARIABLE_LENGTH ? 1 : length;
+      }
+    }
+    if (count > 0 && fields.isEmpty()) {
+      throw new MalformedException(
+          DropReason.BAD_TEMPLATE, "template " + id + " has empty records");
+    }
+    ByteString record = ByteString.copyFrom(set.slice(start, set.position() - start));
+    return new Template(id, options, List.copyOf(fields), shortest, record);
+  }
+
+  /** Of version 9's scopes, only an interface narrows what an options record applies to. */
+  private static @Nullable Element version9Scope(int type, int length) {
+    return type == INTERFACE_SCOPE && length <= Long.BYTES ? Element.INPUT_INTERFACE : null;
+  }
+
+  void read(ByteBuffer set, DataRecord into) {
+    into.clear();
+    for (Field field : fields) {
+      Element element = field.element();
+      if (element == null) {
+        CheckedReads.skip(
+            set, field.length() == VARIABLE_LENGTH ? variableLength(set) : field.length());
+      } else if (field.length() > Long.BYTES) {
+        into.setWide(element, CheckedReads.unsigned(set, 8), CheckedReads.unsigned(set, 8));
+      } else {
+        into.set(element, CheckedReads.unsigned(set, field.length()));
+      }
+    }
+  }
+
+  private static int variableLength(ByteBuffer set) {
+    int length = (int) CheckedReads.unsigned(set, 1);
+    return length < 255 ? length : CheckedReads.unsigned16(set);
+  }
+}

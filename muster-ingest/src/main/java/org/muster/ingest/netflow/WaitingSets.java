@@ -1,0 +1,59 @@
+package org.muster.ingest.netflow;
+
+import com.google.common.collect.LinkedListMultimap;
+import com.google.protobuf.ByteString;
+import java.util.Iterator;
+import java.util.List;
+import org.muster.ingest.DropReason;
+import org.muster.ingest.MalformedException;
+import org.muster.ingest.RecordSink;
+
+/**
+ * Data that came before its template, which may be minutes behind. The oldest is given up first.
+ */
+final class WaitingSets {
+  private static final long MOST_BYTES = 8 << 20;
+  private static final int OVERHEAD_BYTES = 256;
+
+  record Waiting(Header header, int templateId, ByteString set, String place, long arrivedAt) {}
+
+  private final LinkedListMultimap<ExporterTemplates.Key, Waiting> sets =
+      LinkedListMultimap.create();
+  private final RecordSink sink;
+  private long bytes;
+
+  WaitingSets(RecordSink sink) {
+    this.sink = sink;
+  }
+
+  void add(Waiting waiting) {
+    sets.put(new ExporterTemplates.Key(waiting.header().exporter(), waiting.templateId()), waiting);
+    bytes += weight(waiting);
+    giveUpBefore(Long.MIN_VALUE);
+  }
+
+  List<Waiting> take(ExporterTemplates.Key key) {
+    List<Waiting> taken = sets.removeAll(key);
+    taken.forEach(waiting -> bytes -= weight(waiting));
+    return taken;
+  }
+
+  void giveUpBefore(long millis) {
+    for (Iterator<Waiting> oldestFirst = sets.values().iterator(); oldestFirst.hasNext(); ) {
+      Waiting waiting = oldestFirst.next();
+      if (waiting.arrivedAt() >= millis && bytes <= MOST_BYTES) {
+        return;
+      }
+      oldestFirst.remove();
+      bytes -= weight(waiting);
+      sink.malformed(
+          waiting.place(),
+          new MalformedException(
+              DropReason.NO_TEMPLATE, "a set of template " + waiting.templateId()));
+    }
+  }
+
+  private static long weight(Waiting waiting) {
+    return (long) OVERHEAD_BYTES + waiting.set().size();
+  }
+}

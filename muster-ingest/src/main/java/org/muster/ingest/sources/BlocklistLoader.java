@@ -1,0 +1,86 @@
+package org.muster.ingest.sources;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import org.muster.core.plan.Table;
+import org.muster.ingest.files.LogFiles;
+import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.lines.LineOptions;
+import org.muster.store.Bookmark;
+import org.muster.store.LogBatch;
+import org.muster.store.SiteStore;
+
+/** Keeps the site's blocklist equal to the union of some files. */
+final class BlocklistLoader {
+  private static final String SOURCE = "blocklists";
+
+  private final List<Path> files;
+  private final LineOptions options;
+  private final SiteStore store;
+  private final SourceStatus status;
+  private String seen = "";
+  private String loaded;
+  private String refused = "";
+  private String refusal = "";
+
+  BlocklistLoader(List<Path> files, LineOptions options, SiteStore store, SourceStatus status)
+      throws IOException {
+    this.files = files;
+    this.options = options;
+    this.store = store;
+    this.status = status;
+    loaded = store.position(SOURCE).orElse("");
+  }
+
+  /** Loads files only once they have stayed the same from one step to the next. */
+  boolean step() throws IOException {
+    String version = version();
+    boolean stable = version.equals(seen);
+    seen = version;
+    if (version.equals(refused)) {
+      throw new IOException(refusal);
+    }
+    if (stable && !version.equals(loaded)) {
+      RowList list = read(version);
+      if (version.equals(version())) {
+        store.append(
+            LogBatch.of(Table.BLOCKLIST, list.rows).withBookmark(new Bookmark(SOURCE, version)));
+        status.stored(list.rows.size());
+        loaded = version;
+      }
+    }
+    return false;
+  }
+
+  private RowList read(String version) throws IOException {
+    RowList list = new RowList(status);
+    LogFiles reader = new LogFiles(LogFormat.BLOCKLIST, list);
+    for (Path file : files) {
+      int rowsBefore = list.rows.size();
+      long malformedBefore = status.tally().malformedInAll();
+      try (InputStream in = Files.newInputStream(file)) {
+        reader.read(file, in, options);
+      }
+      // A feed that is down tends to leave an error page in the list's place.
+      if (list.rows.size() == rowsBefore && status.tally().malformedInAll() > malformedBefore) {
+        refused = version;
+        refusal = file + " is no blocklist, so the last one stays in force";
+        throw new IOException(refusal);
+      }
+    }
+    return list;
+  }
+
+  private String version() throws IOException {
+    StringBuilder version = new StringBuilder();
+    for (Path file : files) {
+      BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+      version.append(file + " " + attributes.size() + " " + attributes.lastModifiedTime() + "\n");
+    }
+    return version.toString();
+  }
+}

@@ -1,0 +1,70 @@
+package org.muster.ingest.sources;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import org.muster.ingest.RecordSink;
+
+/** A UDP socket, and a thread that hands its datagrams on. */
+final class DatagramReceiver implements Closeable {
+  /** Exporters send in bursts. Linux grants no more than net.core.rmem_max. */
+  private static final int SOCKET_BUFFER_BYTES = 16 << 20;
+
+  private static final Duration TICK = Duration.ofMillis(500);
+
+  /** Called on one thread. */
+  interface Handler {
+    void received(InetSocketAddress sender, ByteBuffer datagram);
+
+    /** About twice a second, whether or not datagrams come. */
+    default void tick() {}
+  }
+
+  private final DatagramSocket socket;
+  private final DatagramPacket packet = new DatagramPacket(new byte[1 << 16], 1 << 16);
+  private final ListeningAddress listener;
+  private final RecordSink sink;
+  private final Handler handler;
+  private final Poller poller;
+  private long tickedAtNanos = System.nanoTime();
+
+  DatagramReceiver(ListeningAddress listener, String name, RecordSink sink, Handler handler)
+      throws IOException {
+    this.listener = listener;
+    this.sink = sink;
+    this.handler = handler;
+    socket = new DatagramSocket(listener.address());
+    socket.setReceiveBufferSize(SOCKET_BUFFER_BYTES);
+    socket.setSoTimeout((int) TICK.toMillis());
+    poller = new Poller(new SourceStatus(name), TICK, this::receive);
+  }
+
+  private boolean receive() throws IOException {
+    if (System.nanoTime() - tickedAtNanos >= TICK.toNanos()) {
+      tickedAtNanos = System.nanoTime();
+      handler.tick();
+    }
+    try {
+      socket.receive(packet);
+    } catch (SocketTimeoutException quiet) {
+      return true;
+    }
+    if (listener.admits(packet.getAddress(), sink)) {
+      handler.received(
+          (InetSocketAddress) packet.getSocketAddress(),
+          ByteBuffer.wrap(packet.getData(), 0, packet.getLength()));
+    }
+    return true;
+  }
+
+  @Override
+  public void close() {
+    poller.close();
+    socket.close();
+  }
+}

@@ -1,0 +1,36 @@
+package org.muster.ingest.sources;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.muster.ingest.files.Compression;
+
+/** The first bytes of a log, by which it is known. Names and inode numbers are both reused. */
+record FileStart(ByteString bytes) {
+  static final int LENGTH = 1024;
+
+  static FileStart of(Path file) throws IOException {
+    try (InputStream raw = Files.newInputStream(file);
+        InputStream in = Compression.undo(raw)) {
+      return new FileStart(ByteString.copyFrom(in.readNBytes(LENGTH)));
+    }
+  }
+
+  Fingerprint fingerprint() {
+    return fingerprint(bytes.size());
+  }
+
+  /** The fingerprint may be from a time when the file was shorter. */
+  boolean matches(Fingerprint fingerprint) {
+    int length = fingerprint.getLength();
+    return length > 0 && length <= bytes.size() && fingerprint(length).equals(fingerprint);
+  }
+
+  private Fingerprint fingerprint(int length) {
+    long hash = Hashing.sha256().hashBytes(bytes.toByteArray(), 0, length).asLong();
+    return Fingerprint.newBuilder().setLength(length).setHash(hash).build();
+  }
+}

@@ -1,0 +1,34 @@
+package org.muster.ingest.sources;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.IpNetwork;
+import org.muster.ingest.DropReason;
+import org.muster.ingest.MalformedException;
+import org.muster.ingest.RecordSink;
+
+/**
+ * Where a source listens, and to whom.
+ *
+ * @param allowed the networks that may send; none means anyone
+ */
+public record ListeningAddress(InetSocketAddress address, List<IpNetwork> allowed) {
+  /** Tells the sink of a sender that is turned away. */
+  boolean admits(InetAddress sender, RecordSink sink) {
+    IpAddress from = IpAddress.of(sender.getAddress());
+    if (allowed.isEmpty() || allowed.stream().anyMatch(network -> network.contains(from))) {
+      return true;
+    }
+    sink.malformed(
+        from.toString(),
+        new MalformedException(DropReason.SENDER_NOT_ALLOWED, "not in " + allowed));
+    return false;
+  }
+
+  @Override
+  public String toString() {
+    return address.getHostString() + ":" + address.getPort();
+  }
+}

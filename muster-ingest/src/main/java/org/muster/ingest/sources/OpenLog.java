@@ -1,0 +1,119 @@
+package org.muster.ingest.sources;
+
+import com.google.common.io.ByteStreams;
+import com.google.protobuf.ByteString;
+import java.io.BufferedInputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
+import org.apache.commons.compress.compressors.CompressorInputStream;
+import org.muster.ingest.files.Compression;
+import org.muster.ingest.lines.LineReader;
+
+/** One file that is being read. It stays readable when it is renamed or deleted. */
+final class OpenLog implements Closeable {
+  private final Path path;
+  private final BasicFileAttributes attributes;
+  private final FileChannel channel;
+  private final InputStream content;
+  private final boolean compressed;
+  private final long skipped;
+  private final LineReader lines;
+  private FileStart start;
+
+  OpenLog(Path path, long offset) throws IOException {
+    this.path = path;
+    attributes = Files.readAttributes(path, BasicFileAttributes.class);
+    channel = FileChannel.open(path);
+    try {
+      if (!isStillAt(path)) {
+        throw new IOException(path + " was rotated while it was being opened");
+      }
+      InputStream opened = Compression.undo(Channels.newInputStream(channel));
+      compressed = opened instanceof CompressorInputStream;
+      BufferedInputStream unpacked = new BufferedInputStream(opened);
+      unpacked.mark(FileStart.LENGTH);
+      start = new FileStart(ByteString.copyFrom(unpacked.readNBytes(FileStart.LENGTH)));
+      unpacked.reset();
+
+      if (compressed) {
+        content = unpacked;
+        ByteStreams.exhaust(ByteStreams.limit(content, offset));
+      } else {
+        content = Channels.newInputStream(channel.position(offset));
+      }
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+    skipped = offset;
+    lines = new LineReader(content);
+  }
+
+  Path path() {
+    return path;
+  }
+
+  LineReader lines() {
+    return lines;
+  }
+
+  long offset() {
+    return skipped + lines.offset();
+  }
+
+  FileStart start() {
+    return start;
+  }
+
+  long modifiedMillis() {
+    return attributes.lastModifiedTime().toMillis();
+  }
+
+  boolean isStillAt(Path name) throws IOException {
+    try {
+      Object key = Files.readAttributes(name, BasicFileAttributes.class).fileKey();
+      return Objects.equals(key, attributes.fileKey());
+    } catch (NoSuchFileException gone) {
+      return false;
+    }
+  }
+
+  /**
+   * Whether it has been emptied, and perhaps filled again: what was just read cannot be trusted.
+   */
+  boolean wasTruncated() throws IOException {
+    if (compressed) {
+      return false;
+    }
+    FileStart now = readStart();
+    boolean same = now.bytes().startsWith(start.bytes());
+    if (same) {
+      start = now;
+    }
+    return !same;
+  }
+
+  boolean isShorterThanRead() throws IOException {
+    return !compressed && channel.size() < channel.position();
+  }
+
+  @Override
+  public void close() throws IOException {
+    content.close();
+  }
+
+  private FileStart readStart() throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(FileStart.LENGTH);
+    channel.read(bytes, 0);
+    return new FileStart(ByteString.copyFrom(bytes.flip()));
+  }
+}

@@ -1,0 +1,46 @@
+package org.muster.ingest.sources;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+
+/** A thread that repeats one step until it is closed, whatever the step throws. */
+final class Poller implements Closeable {
+  private static final Duration TIME_TO_STOP = Duration.ofSeconds(2);
+
+  interface Step {
+    /** Returns true if there is more to do at once. */
+    boolean run() throws IOException;
+  }
+
+  private final CountDownLatch stop = new CountDownLatch(1);
+  private final Thread thread;
+
+  Poller(SourceStatus status, Duration pause, Step step) {
+    thread =
+        Thread.ofPlatform().name(status.name()).daemon().unstarted(() -> loop(status, pause, step));
+    thread.start();
+  }
+
+  private void loop(SourceStatus status, Duration pause, Step step) {
+    boolean more;
+    do {
+      try {
+        more = step.run();
+        status.working();
+      } catch (IOException | RuntimeException e) {
+        more = false;
+        status.failing(e);
+      }
+    } while (!Uninterruptibles.awaitUninterruptibly(stop, more ? Duration.ZERO : pause));
+  }
+
+  /** Lets the step end by itself, since an interrupt would close any file that it is using. */
+  @Override
+  public void close() {
+    stop.countDown();
+    Uninterruptibles.joinUninterruptibly(thread, TIME_TO_STOP);
+  }
+}

@@ -1,0 +1,115 @@
+package org.muster.ingest.sources;
+
+import com.google.common.base.Ticker;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.muster.ingest.MalformedException;
+import org.muster.ingest.RecordTally;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** How one source is doing. It logs what the operator should know, and does not repeat itself. */
+public final class SourceStatus {
+  private static final Logger LOG = LoggerFactory.getLogger(SourceStatus.class);
+
+  /** How long a source may be silent, and for how long malformed records count against it. */
+  private static final Duration PERIOD = Duration.ofMinutes(10);
+
+  private final String name;
+  private final boolean continuous;
+  private final Ticker ticker;
+  private final RecordTally tally = new RecordTally();
+  private volatile @Nullable String trouble;
+  private long storedAtNanos;
+  private long periodStartNanos;
+  private long storedInPeriod;
+  private long malformedBeforePeriod;
+
+  /** For a source that stores only now and then, as a blocklist's does. */
+  SourceStatus(String name) {
+    this(name, false, Ticker.systemTicker());
+  }
+
+  /**
+   * @param continuous rows should keep coming, so it is trouble if they do not
+   */
+  SourceStatus(String name, boolean continuous, Ticker ticker) {
+    this.name = name;
+    this.continuous = continuous;
+    this.ticker = ticker;
+    storedAtNanos = ticker.read();
+    periodStartNanos = storedAtNanos;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  /** Since the peer started. */
+  public RecordTally tally() {
+    return tally;
+  }
+
+  /** What keeps the source from working just now. It quotes no log line. */
+  public Optional<String> trouble() {
+    return Optional.ofNullable(trouble).or(() -> continuous ? lackOfRows() : Optional.empty());
+  }
+
+  private synchronized Optional<String> lackOfRows() {
+    if (tally.stored() == 0 && tally.skipped() + tally.malformedInAll() > 0) {
+      return describe("none of its records gives a row, so check its format");
+    }
+    if (tally.malformedInAll() - malformedBeforePeriod > storedInPeriod) {
+      return describe("most of its recent records are malformed, and /v1/sources says why");
+    }
+    Duration silence = Duration.ofNanos(ticker.read() - storedAtNanos);
+    return silence.compareTo(PERIOD) > 0
+        ? describe("it has stored no row for " + silence.toMinutes() + " minutes")
+        : Optional.empty();
+  }
+
+  private Optional<String> describe(String lack) {
+    return Optional.of(lack + " (" + tally.summary() + ")");
+  }
+
+  synchronized void stored(long rows) {
+    tally.addStored(rows);
+    if (rows == 0) {
+      return;
+    }
+    storedAtNanos = ticker.read();
+    if (storedAtNanos - periodStartNanos > PERIOD.toNanos()) {
+      periodStartNanos = storedAtNanos;
+      malformedBeforePeriod = tally.malformedInAll();
+      storedInPeriod = 0;
+    }
+    storedInPeriod += rows;
+  }
+
+  void malformed(String place, MalformedException problem) {
+    long count = tally.addMalformed(place, problem);
+    if (Long.bitCount(count) == 1) {
+      LOG.warn("{}: {}; {} such so far", name, RecordTally.describe(place, problem), count);
+    }
+  }
+
+  void failing(Exception cause) {
+    // The file system's exceptions give only a path, and leave the rest to their names.
+    boolean clear = cause instanceof IOException && !(cause instanceof FileSystemException);
+    String why = clear ? String.valueOf(cause.getMessage()) : cause.toString();
+    if (trouble == null) {
+      LOG.warn("{} is held up, and keeps trying: {}", name, why);
+    }
+    trouble = why;
+  }
+
+  void working() {
+    if (trouble != null) {
+      LOG.info("{} works again", name);
+    }
+    trouble = null;
+  }
+}

@@ -1,0 +1,100 @@
+package org.muster.ingest.sources;
+
+import com.google.common.base.Ticker;
+import com.google.common.io.Closer;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.BindException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.muster.core.runtime.Disk;
+import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.lines.LineOptions;
+import org.muster.store.SiteStore;
+
+/** The running sources of one site. Close them before the store: they commit what they hold. */
+public final class Sources implements Closeable {
+  private static final Duration LOOK_EVERY = Duration.ofMillis(500);
+  private static final Duration QUIET_TIME = Duration.ofSeconds(2);
+
+  private interface Binding {
+    Closeable open(RowQueue queue, String name) throws IOException;
+  }
+
+  private final SiteStore store;
+  private final Closer closer = Closer.create();
+  private final List<SourceStatus> statuses = new CopyOnWriteArrayList<>();
+
+  public Sources(SiteStore store) {
+    this.store = store;
+  }
+
+  /** Starts at the file's first line, unless this site has followed it before. */
+  public void follow(Path file, LogFormat format, LineOptions options) {
+    SourceStatus status = add(format + " " + file, true);
+    FileFollower follower =
+        closer.register(
+            new FileFollower(
+                file,
+                () -> format.newParser(String.valueOf(file.getFileName()), options),
+                store,
+                status,
+                QUIET_TIME));
+    closer.register(new Poller(status, LOOK_EVERY, follower::step));
+  }
+
+  /** A site has one blocklist, so all its files must be given in one call. */
+  public void loadBlocklists(List<Path> files, LineOptions options) throws IOException {
+    SourceStatus status = add("blocklist", false);
+    closer.register(
+        new Poller(status, LOOK_EVERY, new BlocklistLoader(files, options, store, status)::step));
+  }
+
+  /** Collects NetFlow v5, v9 and IPFIX over UDP. */
+  public void collectFlows(ListeningAddress listener, Disk templates) throws IOException {
+    String file = "port-" + listener.address().getPort();
+    listen(
+        "netflow " + listener,
+        (queue, name) ->
+            new DatagramReceiver(
+                listener, name, queue, new NetflowCollector(queue, templates, file)));
+  }
+
+  public void serveSyslog(ListeningAddress listener, LogFormat format, LineOptions options)
+      throws IOException {
+    listen(
+        format + " " + listener,
+        (queue, name) ->
+            new SyslogServer(listener, name, () -> format.newParser(name, options), queue));
+  }
+
+  /** Thread-safe. */
+  public List<SourceStatus> statuses() {
+    return List.copyOf(statuses);
+  }
+
+  @Override
+  public void close() throws IOException {
+    closer.close();
+  }
+
+  private void listen(String name, Binding binding) throws IOException {
+    RowQueue queue = closer.register(new RowQueue(store, add(name, true)));
+    try {
+      closer.register(binding.open(queue, name));
+    } catch (BindException taken) {
+      throw new IOException(
+          "Cannot listen for %s (%s): stop what is using that port, or configure another."
+              .formatted(name, taken.getMessage()),
+          taken);
+    }
+  }
+
+  private SourceStatus add(String name, boolean continuous) {
+    SourceStatus status = new SourceStatus(name, continuous, Ticker.systemTicker());
+    statuses.add(status);
+    return status;
+  }
+}

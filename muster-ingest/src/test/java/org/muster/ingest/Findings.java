@@ -1,0 +1,67 @@
+package org.muster.ingest;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.muster.core.schema.Flow;
+import org.muster.core.schema.Row;
+import org.muster.core.schema.RowText;
+import org.muster.ingest.files.LogFiles;
+import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.lines.LineOptions;
+
+/** A sink that keeps everything. */
+public final class Findings implements RecordSink {
+  public static final Path SAMPLES = Path.of("muster-ingest/src/test/resources/samples");
+  public static final LineOptions OPTIONS =
+      new LineOptions(Clock.fixed(Instant.parse("2027-01-04T12:00:00Z"), ZoneOffset.UTC), "drop");
+
+  public final List<Row> rows = new ArrayList<>();
+  public final List<String> problems = new ArrayList<>();
+  public int skipped;
+
+  /** Reads files in order; relative paths are among the samples. */
+  public static Findings of(LogFormat format, String... files) throws IOException {
+    Findings findings = new Findings();
+    LogFiles reader = new LogFiles(format, findings);
+    for (String name : files) {
+      Path file = SAMPLES.resolve(name);
+      try (InputStream in = Files.newInputStream(file)) {
+        reader.read(file.getFileName(), in, OPTIONS);
+      }
+    }
+    reader.finish();
+    return findings;
+  }
+
+  @Override
+  public void row(Row row) {
+    rows.add(row);
+  }
+
+  @Override
+  public void skipped() {
+    skipped++;
+  }
+
+  @Override
+  public void malformed(String place, MalformedException problem) {
+    problems.add(RecordTally.describe(place, problem));
+  }
+
+  /** Each row with its fields in the order of the schema. */
+  public List<String> lines() {
+    return rows.stream().map(row -> String.join(",", RowText.format(row))).toList();
+  }
+
+  public long sum(ToLongFunction<Flow> column) {
+    return rows.stream().map(Flow.class::cast).mapToLong(column).sum();
+  }
+}

@@ -1,0 +1,71 @@
+package org.muster.ingest.lines;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.muster.core.schema.FirewallEvent;
+import org.muster.ingest.Findings;
+import org.muster.ingest.ZeekLog;
+import org.muster.ingest.files.LogFormat;
+
+/** Variants and damage that the sample files do not have. */
+class LineParsersTest {
+  @ParameterizedTest(name = "{1}")
+  @CsvFileSource(resources = "lines.txt", delimiter = '|', quoteCharacter = '`')
+  void parses(String format, String line, String expected) {
+    Findings found = new Findings();
+    LogFormat.named(format).newParser("list", Findings.OPTIONS).accept(line, () -> "here", found);
+    String outcome =
+        String.join(" ", found.lines())
+            + String.join(" ", found.problems).replaceAll(".*\\(|\\)", "")
+            + "skipped".repeat(found.skipped);
+    assertThat(outcome).isEqualTo(expected);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      [UFW LIMIT BLOCK]                           | deny
+      DropInvalid:                                | drop
+      [WAN_IN-2001-R]                             | reject
+      [WAN_IN-default-A]                          | allow
+      [LAN_IN-A-2000] DESCR="Drop guests"         | allow
+      [LAN_IN-RET-2000] DESCR="Drop guests"       | no_verdict
+      NEW-CONN:                                   | no_verdict
+      dropbear:                                   | no_verdict
+      blocklist-hit:                              | no_verdict
+      would-drop:                                 | no_verdict
+      ACCEPT-from-drop-zone:                      | no_verdict
+      ''                                          | no_verdict
+      """)
+  void aVerdictIsNeverGuessed(String prefix, String expected) {
+    Findings found = new Findings();
+    String line =
+        "Jan  1 01:00:00 gate kernel: " + prefix + " IN=a OUT= SRC=10.0.0.1 DST=10.0.0.2 PROTO=47";
+    new NetfilterParser(new LineOptions(Findings.OPTIONS.clock(), null))
+        .accept(line, () -> "here", found);
+    Stream<String> actions = found.rows.stream().map(row -> ((FirewallEvent) row).action());
+    Stream<String> reasons = found.problems.stream().map(text -> text.replaceAll(".*\\(|\\)", ""));
+    assertThat(Stream.concat(actions, reasons)).containsExactly(expected);
+  }
+
+  @ParameterizedTest(name = "{0} {1}")
+  @CsvSource({"conn.log, conn, 1", "piped, conn_long, 0", "piped, dns, 0", "conn_long.log, , 0"})
+  void onlyZeeksConnLogGivesRowsAlsoAfterARestart(String file, @Nullable String path, int rows) {
+    LineParser parser = new ZeekParser(file);
+    Findings found = new Findings();
+    String header = (path == null ? "" : "#path\t" + path + "\n") + ZeekLog.header(0);
+    header.lines().forEach(line -> parser.accept(line, () -> "here", found));
+    LineParser resumed = new ZeekParser("renamed");
+    resumed.accept(parser.header().orElseThrow(), () -> "here", found);
+    resumed.accept(ZeekLog.line(1).strip(), () -> "here", found);
+    assertThat(found.rows).hasSize(rows);
+    assertThat(found.problems).isEmpty();
+  }
+}

@@ -1,0 +1,115 @@
+package org.muster.ingest.netflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.muster.core.schema.Direction;
+import org.muster.core.schema.Flow;
+import org.muster.ingest.Findings;
+
+/** What the sample files do not show, in IPFIX messages that are made for the purpose. */
+class NetflowDecoderTest {
+  // The numbers of information elements.
+  private static final int BYTES = 1;
+  private static final int PROTOCOL = 4;
+  private static final int FLAGS = 6;
+  private static final int SOURCE = 8;
+  private static final int INTERFACE = 10;
+  private static final int DESTINATION = 12;
+  private static final int SAMPLING_INTERVAL = 34;
+  private static final int TOTAL_BYTES = 85;
+  private static final int END_REASON = 136;
+  private static final int DOMAIN = 149;
+  private static final int START_SECONDS = 150;
+  private static final int FIREWALL_EVENT = 233;
+  private static final int BIFLOW_DIRECTION = 239;
+  private static final int SELECTOR = 302;
+  private static final int PACKETS_SAMPLED = 305;
+  private static final int PACKETS_PASSED_OVER = 306;
+
+  private static final int START = 1_799_000_000;
+
+  private final Findings found = new Findings();
+  private NetflowDecoder decoder = new NetflowDecoder(found);
+
+  @Test
+  void runningTotalsCountEachByteOnce() {
+    flow(Map.of(TOTAL_BYTES, 100, END_REASON, 2));
+    flow(Map.of(TOTAL_BYTES, 7, END_REASON, 2, START_SECONDS, START + 1));
+    flow(Map.of(TOTAL_BYTES, 250, END_REASON, 2));
+    flow(Map.of(TOTAL_BYTES, 250, END_REASON, 2));
+    flow(Map.of(TOTAL_BYTES, 300, END_REASON, 3));
+    assertThat(flows().map(Flow::bytes)).containsExactly(100L, 7L, 150L, 50L);
+  }
+
+  @Test
+  void aFirewallThatSendsOrdinaryDeltasKeepsItsUpdates() {
+    flow(Map.of(FIREWALL_EVENT, 1, BYTES, 60));
+    flow(Map.of(FIREWALL_EVENT, 5, BYTES, 1000));
+    flow(Map.of(FIREWALL_EVENT, 2, BYTES, 40));
+    assertThat(found.sum(Flow::bytes)).isEqualTo(1100);
+  }
+
+  @Test
+  void theNarrowestSamplingRateAppliesAlsoAfterARestart() {
+    flow(Map.of(BYTES, 1));
+    send(true, Map.of(DOMAIN, 0, SAMPLING_INTERVAL, 10));
+    send(true, Map.of(INTERFACE, 3, SAMPLING_INTERVAL, 100));
+    send(true, Map.of(SELECTOR, 7, PACKETS_SAMPLED, 1, PACKETS_PASSED_OVER, 999));
+    SavedTemplates saved = decoder.saveTemplates();
+    decoder = new NetflowDecoder(found);
+    decoder.restoreTemplates(saved);
+
+    flow(Map.of(BYTES, 1, INTERFACE, 4));
+    flow(Map.of(BYTES, 1, INTERFACE, 3));
+    flow(Map.of(BYTES, 1, INTERFACE, 3, SELECTOR, 7));
+    flow(Map.of(BYTES, 1, SELECTOR, 7, SAMPLING_INTERVAL, 5));
+    assertThat(flows().map(Flow::sampling)).containsExactly(null, 10, 100, 1000, 5);
+    assertThat(flows().map(Flow::bytes)).containsOnly(1L);
+  }
+
+  @Test
+  void replyIsSetOnlyWhereTheRecordShowsWhoBegan() {
+    flow(Map.of(BYTES, 1, FLAGS, 2));
+    flow(Map.of(BYTES, 1, FLAGS, 27));
+    flow(Map.of(BYTES, 1, FLAGS, 27, BIFLOW_DIRECTION, 1));
+    flow(Map.of(BYTES, 1, FLAGS, 27, BIFLOW_DIRECTION, 2));
+    flow(Map.of(BYTES, 1, FLAGS, 27, BIFLOW_DIRECTION, 3));
+    assertThat(flows().map(Flow::reply)).containsExactly(false, null, false, true, null);
+    assertThat(flows().map(Flow::direction))
+        .containsExactly(null, null, null, null, Direction.INBOUND);
+  }
+
+  private Stream<Flow> flows() {
+    assertThat(found.problems).isEmpty();
+    return found.rows.stream().map(Flow.class::cast);
+  }
+
+  private void flow(Map<Integer, Integer> fields) {
+    Map<Integer, Integer> all =
+        new HashMap<>(Map.of(SOURCE, 1, DESTINATION, 2, PROTOCOL, 6, START_SECONDS, START));
+    all.putAll(fields);
+    send(false, all);
+  }
+
+  /** One message with a template and one record of it, whose fields all have four bytes. */
+  private void send(boolean options, Map<Integer, Integer> fields) {
+    int count = fields.size();
+    ByteBuffer message = ByteBuffer.allocate(200);
+    message.putShort((short) 10).putShort((short) 0).putInt(START + 60).putLong(0);
+    message.putShort((short) (options ? 3 : 2)).putShort((short) ((options ? 10 : 8) + 4 * count));
+    message.putShort((short) 256).putShort((short) count);
+    if (options) {
+      message.putShort((short) 1);
+    }
+    fields.keySet().forEach(element -> message.putShort(element.shortValue()).putShort((short) 4));
+    message.putShort((short) 256).putShort((short) (4 + 4 * count));
+    fields.keySet().forEach(element -> message.putInt(fields.getOrDefault(element, 0)));
+    message.putShort(2, (short) message.position());
+    decoder.decode("router", "test", message.flip(), 0);
+  }
+}

@@ -1,0 +1,152 @@
+package org.muster.ingest.sources;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.muster.ingest.Findings.OPTIONS;
+import static org.muster.ingest.Findings.SAMPLES;
+import static org.muster.store.SampleRows.count;
+
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.muster.core.plan.Table;
+import org.muster.core.runtime.Disk;
+import org.muster.core.schema.IpNetwork;
+import org.muster.ingest.DropReason;
+import org.muster.ingest.RecordTally;
+import org.muster.ingest.files.LogFormat;
+import org.muster.runtime.files.FileDisk;
+import org.muster.store.SiteStore;
+
+@Timeout(60)
+class SourcesTest {
+  @TempDir Path folder;
+  private SiteStore store;
+  private Sources sources;
+  private Disk templates;
+  private InetSocketAddress address;
+
+  @BeforeEach
+  void start() throws IOException {
+    store = SiteStore.open(folder.resolve("store"), "site");
+    sources = new Sources(store);
+    templates = new FileDisk(folder.resolve("templates"));
+    try (ServerSocket free = new ServerSocket(0)) {
+      address = new InetSocketAddress(InetAddress.getLoopbackAddress(), free.getLocalPort());
+    }
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    sources.close();
+    store.close();
+  }
+
+  @Test
+  void theCollectorOutlivesRubbishAndKeepsTemplatesAcrossARestart() throws Exception {
+    sources.collectFlows(new ListeningAddress(address, List.of()), templates);
+    assertThatThrownBy(
+            () -> sources.collectFlows(new ListeningAddress(address, List.of()), templates))
+        .hasMessageContaining("stop what is using that port");
+    send("rubbish".getBytes(UTF_8));
+    send(sample("netflow-v5/netflow5_test_juniper_mx80.dat"));
+    send(sample("ipfix/ipfix_test_openbsd_pflow_tpl.dat"));
+    await(() -> tally().stored() == 29 && !templates.names().isEmpty());
+    assertThat(tally().malformed()).containsOnlyKeys(DropReason.UNKNOWN_VERSION);
+
+    sources.close();
+    sources = new Sources(store);
+    sources.collectFlows(new ListeningAddress(address, List.of()), templates);
+    send(sample("ipfix/ipfix_test_openbsd_pflow_data.dat"));
+    await(() -> count(store, Table.FLOWS) == 29 + 26);
+  }
+
+  @Test
+  void aSenderThatIsNotAllowedIsCountedAndNotStored() throws Exception {
+    sources.collectFlows(
+        new ListeningAddress(address, List.of(IpNetwork.parse("10.0.0.0/8"))), templates);
+    send(sample("netflow-v5/netflow5_test_juniper_mx80.dat"));
+    await(() -> tally().malformed().containsKey(DropReason.SENDER_NOT_ALLOWED));
+    sources.close();
+    assertThat(count(store, Table.FLOWS)).isZero();
+  }
+
+  @Test
+  void syslogComesByDatagramByLineAndByCountedFrame() throws Exception {
+    sources.serveSyslog(new ListeningAddress(address, List.of()), LogFormat.PF, OPTIONS);
+    List<String> lines = Files.readAllLines(SAMPLES.resolve("pf-filterlog/pf-logs.log"));
+    String message = lines.getLast();
+    send(message.getBytes(UTF_8));
+    stream("x".repeat(2 << 20) + "\n" + String.join("\r\n", lines));
+    stream((message.length() + " " + message).repeat(3) + "9999999999 <1>");
+    await(() -> tally().stored() == 1 + 9 + 3 && tally().malformedInAll() == 2);
+    assertThat(count(store, Table.FIREWALL)).isEqualTo(13);
+    assertThat(tally().malformed()).containsOnlyKeys(DropReason.TOO_LONG, DropReason.BAD_SYNTAX);
+  }
+
+  @Test
+  void blocklistsAreReloadedButNotReplacedByAnErrorPage() throws Exception {
+    Path own = Files.writeString(folder.resolve("own.txt"), "192.0.2.1\n");
+    Path feed = Files.writeString(folder.resolve("drop.txt"), "; DROP\n10.0.0.0/8 ; SBL1\n");
+    BlocklistLoader loader =
+        new BlocklistLoader(List.of(own, feed), OPTIONS, store, new SourceStatus("lists"));
+    loader.step();
+    loader.step();
+    assertThat(count(store, Table.BLOCKLIST)).isEqualTo(2);
+
+    Files.writeString(feed, "<html>503</html>\n");
+    loader.step();
+    assertThatThrownBy(loader::step).hasMessageContaining("is no blocklist");
+    assertThat(count(store, Table.BLOCKLIST)).isEqualTo(2);
+
+    Files.writeString(feed, "10.0.0.0/8\n2001:db8::/32\n");
+    sources.loadBlocklists(List.of(own, feed), OPTIONS);
+    await(() -> count(store, Table.BLOCKLIST) == 3);
+    sources.close();
+
+    loader = new BlocklistLoader(List.of(own, feed), OPTIONS, store, new SourceStatus("lists"));
+    loader.step();
+    loader.step();
+    assertThat(store.head().sequence()).isEqualTo(2);
+  }
+
+  private RecordTally tally() {
+    return sources.statuses().getFirst().tally();
+  }
+
+  private static byte[] sample(String name) throws IOException {
+    return Files.readAllBytes(SAMPLES.resolve(name));
+  }
+
+  private void send(byte[] datagram) throws IOException {
+    try (DatagramSocket socket = new DatagramSocket()) {
+      socket.send(new DatagramPacket(datagram, datagram.length, address));
+    }
+  }
+
+  private void stream(String text) throws IOException {
+    try (Socket socket = new Socket(address.getAddress(), address.getPort())) {
+      socket.getOutputStream().write(text.getBytes(UTF_8));
+    }
+  }
+
+  private static void await(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(20);
+    }
+  }
+}

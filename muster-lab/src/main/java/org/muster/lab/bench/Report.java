@@ -1,0 +1,29 @@
+package org.muster.lab.bench;
+
+import java.util.List;
+import org.muster.lab.load.Exactness;
+
+/** The result of one run. */
+public record Report(Size size, List<Phase> phases, Exactness exactness) {
+  /**
+   * What a figure must be quoted with.
+   *
+   * @param coresPerMachine of the machine that drove the load
+   * @param secondsUntilReady from the driver's start
+   */
+  public record Size(
+      String profile,
+      long seed,
+      int sites,
+      int processes,
+      int machines,
+      int coresPerMachine,
+      double scale,
+      boolean emulatedLinks,
+      double secondsUntilReady,
+      int neverReady) {}
+
+  public String text() {
+    return ReportText.of(this);
+  }
+}

@@ -1,0 +1,16 @@
+package org.muster.lab.chaos;
+
+import java.io.IOException;
+import java.util.List;
+import org.muster.lab.fleet.LocalFleet;
+
+/** One way of maltreating a pact on this machine. It undoes its faults before it returns. */
+public interface Drill {
+  /** The findings are the drill's own. The promises that hold in every drill are checked later. */
+  List<Finding> run(LocalFleet pact, Clients clients) throws IOException, InterruptedException;
+
+  /** What the peers' JVMs must be started with. */
+  default List<String> javaOptions() throws IOException {
+    return List.of();
+  }
+}

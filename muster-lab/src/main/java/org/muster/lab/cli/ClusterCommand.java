@@ -1,0 +1,139 @@
+package org.muster.lab.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.muster.lab.testpact.PactDesign;
+import org.muster.lab.testpact.PactSite;
+import org.muster.lab.testpact.TestPact;
+import org.muster.testkit.synthetic.LogDesign;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(name = "cluster", description = "Run a test pact on this machine.")
+public final class ClusterCommand {
+  static final class Folder {
+    @Option(
+        names = "--dir",
+        required = true,
+        paramLabel = "<folder>",
+        description = "Holds the pact. Its cluster.json says how to reach each site.")
+    private Path path;
+  }
+
+  static final class Design {
+    @Option(names = "--sites", required = true, description = "How many sites the pact has.")
+    private int sites;
+
+    @Option(
+        names = "--founders",
+        paramLabel = "<sites>",
+        description = "How many of them the charter names. The rest are admitted. Default: all.")
+    private @Nullable Integer founders;
+
+    @Option(names = "--empty", description = "No synthetic logs.")
+    private boolean empty;
+
+    @Option(
+        names = "--scale",
+        description = "Of the synthetic logs; 1 is full size. Default: ${DEFAULT-VALUE}.")
+    private double scale = PactDesign.DEFAULT_SCALE;
+
+    @Option(
+        names = "--two-way",
+        description = "Synthetic logs in both directions, with attacks for the cookbook to find.")
+    private boolean twoWay;
+
+    @Option(
+        names = "--flooded-sites",
+        paramLabel = "<sites>",
+        description = "Put this many sites, from site-0001 on, under a flood. Implies --two-way.")
+    private int floodedSites;
+
+    @Option(
+        names = "--flood-sources",
+        paramLabel = "<sources>",
+        description = "Spoofed sources in 15 minutes, at any scale. Default: ${DEFAULT-VALUE}.")
+    private int floodSources = 1_000_000;
+
+    @Option(
+        names = "--default-policy",
+        description = "Give each site the policy that a real one gets, instead of no limits.")
+    private boolean defaultPolicy;
+
+    @Option(
+        names = "--older-every",
+        paramLabel = "<processes>",
+        description = "Run one process in so many on the previous plan version. Default: none.")
+    private int olderEvery;
+
+    @Option(names = "--per-process", paramLabel = "<sites>", description = "Default: 1.")
+    private int perProcess = 1;
+
+    @Option(
+        names = "--address-per-site",
+        description = "Give each peer a loopback address, so that a firewall can cut it off.")
+    private boolean addressPerSite;
+
+    @Option(
+        names = "--wide-area",
+        description = "Emulate round trips of 30 to 250 ms, and 20 Mbit/s at a fifth of the sites.")
+    private boolean wideArea;
+
+    @Option(names = "--java-option", paramLabel = "<option>", description = "For each peer's JVM.")
+    private List<String> javaOptions = new ArrayList<>();
+
+    PactDesign build() {
+      PactDesign design =
+          PactDesign.of(sites)
+              .withFounders(requireNonNullElse(founders, sites))
+              .withSitesPerProcess(perProcess)
+              .withAddressPerSite(addressPerSite)
+              .withDefaultPolicy(defaultPolicy)
+              .withOlderEvery(olderEvery)
+              .withJavaOptions(javaOptions);
+      design = wideArea ? design.withNetwork(PactDesign.Network.WIDE_AREA) : design;
+      LogDesign.TwoWay traffic = new LogDesign.TwoWay(floodedSites, floodSources);
+      return empty ? design : design.withLogs(scale, twoWay || floodedSites > 0 ? traffic : null);
+    }
+  }
+
+  @Spec private CommandSpec spec;
+
+  @Command(description = "Found a pact, and return when all its sites are ready.")
+  void up(@Mixin Folder folder, @Mixin Design options) throws IOException {
+    PactDesign design;
+    try {
+      design = options.build();
+    } catch (IllegalArgumentException wrong) {
+      throw new ParameterException(spec.commandLine(), wrong.getMessage());
+    }
+    PactSite first = TestPact.found(folder.path, design).detached().start().site(0);
+    PrintWriter out = spec.commandLine().getOut();
+    out.printf("%,d sites are ready. %s/cluster.json lists them.%n", design.sites(), folder.path);
+    out.printf(
+        "Try: ./muster query --url %s --token %s 'SELECT count(*) FROM flows'%n",
+        first.url(), first.token());
+  }
+
+  @Command(description = "Admit and start one more site, and return when it is ready.")
+  void add(@Mixin Folder folder) throws IOException {
+    PactSite site = TestPact.open(folder.path).detached().add();
+    spec.commandLine().getOut().printf("%s is ready at %s.%n", site.site(), site.url());
+  }
+
+  @Command(description = "Stop every process of the pact. Its files stay.")
+  void down(@Mixin Folder folder) throws IOException {
+    TestPact.open(folder.path).close();
+    spec.commandLine().getOut().println("The pact is down.");
+  }
+}

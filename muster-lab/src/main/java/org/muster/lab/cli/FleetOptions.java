@@ -1,0 +1,111 @@
+package org.muster.lab.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.muster.lab.bench.Profile;
+import org.muster.lab.fleet.Fleet;
+import org.muster.lab.fleet.Hosts;
+import org.muster.testkit.synthetic.LogDesign;
+import picocli.CommandLine.Option;
+
+/** What every machine of a test pact, and its client, must be told alike. */
+final class FleetOptions {
+  /** On one machine each process gets an address of its own, those that join too. */
+  private static final int SPARE_ADDRESSES = 250;
+
+  @Option(
+      names = "--profile",
+      defaultValue = "laptop",
+      description =
+          "laptop (the default), wide, deep or attack. It gives the other options' defaults.")
+  private Profile profile;
+
+  @Option(names = "--sites", description = "How many sites the pact starts with.")
+  private @Nullable Integer sites;
+
+  @Option(names = "--per-process", description = "How many sites share a process.")
+  private @Nullable Integer sitesPerProcess;
+
+  @Option(names = "--scale", description = "1 is 300,000 flows in 15 minutes at the median site.")
+  private @Nullable Double scale;
+
+  @Option(
+      names = "--history",
+      defaultValue = "30",
+      description = "Minutes of logs at the founding (30).")
+  private int historyMinutes;
+
+  @Option(
+      names = "--seed",
+      defaultValue = "1",
+      description = "Gives the keys, logs, questions and faults (1).")
+  private long seed;
+
+  @Option(names = "--plain-links", description = "Add no delay, and limit no link.")
+  private boolean plainLinks;
+
+  @Option(
+      names = "--hosts",
+      description = "The machines that run `muster share`, such as rack0..99 or a,b,c.")
+  private @Nullable String hosts;
+
+  @Option(
+      names = "--founded",
+      paramLabel = "SECONDS",
+      description = "With --hosts: when the pact was first started, as from `date +%%s`.")
+  private @Nullable Long foundedSeconds;
+
+  @Option(names = "--java-option", description = "For the peers' JVMs. May be repeated.")
+  private List<String> javaOptions = new ArrayList<>();
+
+  Profile profile() {
+    return profile;
+  }
+
+  boolean hasHosts() {
+    return hosts != null;
+  }
+
+  List<String> javaOptions() {
+    return javaOptions;
+  }
+
+  Fleet fleet() throws IOException {
+    return fleet(profile.sites(), profile.sitesPerProcess());
+  }
+
+  Fleet fleet(int usualSites, int usualSitesPerProcess) throws IOException {
+    int founders = requireNonNullElse(sites, usualSites);
+    int together = requireNonNullElse(sitesPerProcess, usualSitesPerProcess);
+    if (founders < 1 || together < 1) {
+      throw new IOException("--sites and --per-process must be at least 1.");
+    }
+    List<String> machines =
+        hosts == null ? Hosts.loopback(founders / together + SPARE_ADDRESSES) : Hosts.parse(hosts);
+    if (machines.isEmpty()) {
+      throw new IOException("--hosts names no machine.");
+    }
+    return new Fleet(seed, machines, founders, together, !plainLinks);
+  }
+
+  LogDesign scenario() throws IOException {
+    return scenario(profile.scale());
+  }
+
+  LogDesign scenario(double usualScale) throws IOException {
+    if (hosts != null && foundedSeconds == null) {
+      throw new IOException(
+          "With --hosts, give every machine the same --founded, in seconds since 1970.");
+    }
+    long origin = foundedSeconds == null ? System.currentTimeMillis() : foundedSeconds * 1000;
+    try {
+      return new LogDesign(seed, requireNonNullElse(scale, usualScale), origin, historyMinutes);
+    } catch (IllegalArgumentException outOfRange) {
+      throw new IOException(outOfRange.getMessage(), outOfRange);
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package org.muster.lab.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.muster.lab.fleet.Fault;
+import org.muster.lab.fleet.Fleet;
+import org.muster.lab.fleet.Injector;
+import org.muster.lab.fleet.Share;
+import org.muster.testkit.synthetic.LogDesign;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "share",
+    sortOptions = false,
+    description = {
+      "Run this machine's share of a test pact on many machines.",
+      "It starts the sites that are not running. With --churn-at it then injects their faults, and"
+          + " without, it waits until they are ready. The sites keep running when it ends."
+    })
+public final class ShareCommand implements Callable<Integer> {
+  private static final Duration PATIENCE = Duration.ofMinutes(8);
+
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--index",
+      description =
+          "This machine's place in --hosts, from 0. Leave it out to run all of loopback hosts.")
+  private @Nullable Integer index;
+
+  @Option(names = "--dir", required = true, description = "Where its sites keep everything.")
+  private Path folder;
+
+  @Option(names = "--empty", description = "No synthetic logs: `muster chaos` will send them.")
+  private boolean empty;
+
+  @Option(
+      names = "--restart",
+      description = "Stop the sites first, to start them with this build on the same data.")
+  private boolean restart;
+
+  @Option(names = "--stop", description = "Only stop the sites.")
+  private boolean stop;
+
+  @Option(
+      names = "--copy-logs",
+      paramLabel = "FOLDER",
+      description = "Only copy the sites' logs and the faults' log there.")
+  private @Nullable Path logFolder;
+
+  @Mixin private FleetOptions pact;
+  @Mixin private WorkloadOptions phases;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Fleet fleet = pact.fleet();
+    boolean placed = index == null ? fleet.isLocal() : index >= 0 && index < fleet.hosts().size();
+    if (!pact.hasHosts() || !placed) {
+      throw new IOException(
+          "Give --hosts, and as --index this machine's place among them, from 0.");
+    }
+    LogDesign scenario = pact.scenario();
+    Path root = Files.createDirectories(folder).toRealPath();
+    Share share =
+        new Share(
+            fleet,
+            fleet.design(empty ? null : scenario, pact.javaOptions()),
+            machine -> index == null || machine == index,
+            root);
+    if (logFolder != null) {
+      share.copyLogs(logFolder);
+      return ExitCode.OK;
+    }
+    share.claim(
+        "seed %s, %s sites, %s a process, %s hosts, %s"
+            .formatted(
+                fleet.seed(),
+                fleet.founders(),
+                fleet.sitesPerProcess(),
+                fleet.hosts().size(),
+                empty ? "empty" : scenario));
+    if (stop || restart) {
+      share.stopAll();
+    }
+    if (!stop) {
+      run(fleet, share);
+    }
+    return ExitCode.OK;
+  }
+
+  private void run(Fleet fleet, Share share) throws IOException, InterruptedException {
+    PrintWriter out = spec.commandLine().getOut();
+    long start = System.nanoTime();
+    share.startAll();
+    Optional<Long> churnAt = phases.churnAtMillis();
+    if (churnAt.isPresent()) {
+      List<Fault> faults =
+          phases.churn(phases.workload(pact.profile())).schedule(fleet, churnAt.get());
+      new Injector(share, Optional.empty()).run(faults);
+      out.println("The churn here is over.");
+    } else {
+      share.awaitReady(PATIENCE);
+      out.printf(
+          "%d sites ready in %.0f s.%n",
+          share.sites().cardinality(), (System.nanoTime() - start) / 1e9);
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package org.muster.lab.cli;
+
+import java.io.PrintWriter;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.muster.lab.simulation.scenarios.Scenario;
+import org.muster.lab.simulation.scenarios.ScenarioReport;
+import org.muster.lab.simulation.scenarios.Setup;
+import org.muster.lab.simulation.scenarios.Sweep;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "simulate",
+    description = "Runs the protocol in a simulated pact, and checks every promise.")
+public final class SimulateCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Parameters(
+      defaultValue = "mixed",
+      description = "One of ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+  Scenario scenario;
+
+  @Option(names = "--seed", description = "The first seed. Default: ${DEFAULT-VALUE}.")
+  long seed = 1;
+
+  @Option(names = "--seeds", description = "How many seeds to run. Default: ${DEFAULT-VALUE}.")
+  int seeds = 1;
+
+  @Option(names = "--sites", description = "The pact's size. Default: the scenario's own.")
+  @Nullable Integer sites;
+
+  @Option(names = "--seconds", description = "Simulated length of the scenario's main phase.")
+  @Nullable Integer seconds;
+
+  @Option(
+      names = "--cores",
+      description = "The most that a site can use. Default: the scenario's own.")
+  @Nullable Double cores;
+
+  @Option(names = "--threads", description = "Seeds that run at once. Default: one a core.")
+  int threads = Runtime.getRuntime().availableProcessors();
+
+  @Option(names = "--narrate", description = "Prints every frame, fault and reply of one seed.")
+  boolean narrate;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    if (seeds < 1
+        || threads < 1
+        || !isPositive(sites)
+        || !isPositive(seconds)
+        || !isPositive(cores)) {
+      throw new ParameterException(spec.commandLine(), "Sizes and counts must be above zero.");
+    }
+    // The peers' warnings would only tell of the faults that the simulation itself injects.
+    System.setProperty("org.slf4j.simpleLogger.log.org.muster", "error");
+    Setup setup =
+        new Setup(
+            seed,
+            sites == null ? OptionalInt.empty() : OptionalInt.of(sites),
+            seconds == null ? OptionalInt.empty() : OptionalInt.of(seconds),
+            cores == null ? OptionalDouble.empty() : OptionalDouble.of(cores));
+    PrintWriter out = spec.commandLine().getOut();
+    return seeds == 1 || narrate ? runOne(setup, out) : sweep(setup, out);
+  }
+
+  private int runOne(Setup setup, PrintWriter out) {
+    try {
+      ScenarioReport report =
+          narrate ? scenario.narrate(setup, out::println) : scenario.run(setup, out::println);
+      out.printf(
+          "Every promise held: %,d sites, %,d queries, %,d answers, %,d frames; trace %016x%n",
+          report.sites(), report.queries(), report.answers(), report.frames(), report.trace());
+      return ExitCode.OK;
+    } catch (Scenario.Failure failure) {
+      failure.printStackTrace(spec.commandLine().getErr());
+      return ExitCode.SOFTWARE;
+    }
+  }
+
+  private int sweep(Setup first, PrintWriter out) throws InterruptedException {
+    Sweep sweep =
+        Sweep.run(scenario, first, seeds, threads, failure -> out.println(failure.getMessage()));
+    out.println(sweep.summary());
+    return sweep.failures().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private static boolean isPositive(@Nullable Number number) {
+    return number == null || number.doubleValue() > 0;
+  }
+}

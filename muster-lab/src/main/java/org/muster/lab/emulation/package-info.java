@@ -1,0 +1,2 @@
+/** Emulates a wide-area network between real peers, by delaying what their links receive. */
+package org.muster.lab.emulation;

@@ -1,0 +1,34 @@
+package org.muster.lab.fleet;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.BitSet;
+import java.util.SortedMap;
+import java.util.stream.IntStream;
+import org.muster.client.MusterClient;
+
+/** The counters of the sites that replied at one time. */
+public record CounterReadings(long millis, SortedMap<Integer, JsonNode> bySite) {
+  public static CounterReadings read(Fleet fleet, BitSet sites) throws InterruptedException {
+    return new CounterReadings(
+        System.currentTimeMillis(), Survey.of(fleet, sites, MusterClient::counters));
+  }
+
+  public IntStream sites() {
+    return bySite.keySet().stream().mapToInt(Integer::intValue);
+  }
+
+  /** 0 for a site that did not reply. A counter that peers do not have is a bug. */
+  public long value(int site, String counter) {
+    JsonNode counters = bySite.get(site);
+    return counters == null ? 0 : counters.required(counter).asLong();
+  }
+
+  public long growth(CounterReadings earlier, int site, String counter) {
+    return value(site, counter) - earlier.value(site, counter);
+  }
+
+  /** The sites at which a counter has grown. */
+  public IntStream grown(CounterReadings earlier, String counter) {
+    return sites().filter(site -> growth(earlier, site, counter) > 0);
+  }
+}

@@ -1,0 +1,50 @@
+package org.muster.lab.fleet;
+
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Which sites were healthy, by the injector's schedule and never by the pact's own opinion.
+ *
+ * @param restartMillis how long a process that is started may take before it must be counted
+ */
+public record Health(Fleet fleet, List<Fault> faults, long restartMillis) {
+  private static final long RESUME_MILLIS = 5_000;
+
+  /** Machines' clocks differ a little. */
+  private static final long CLOCK_MARGIN_MILLIS = 100;
+
+  /** The sites that nothing was done to between two times. */
+  public BitSet healthy(long fromMillis, long toMillis) {
+    BitSet sites = fleet.founderSites();
+    for (Fault fault : faults) {
+      if (fault.kind() == Fault.Kind.JOIN) {
+        if (recoveredMillis(fault) < fromMillis) {
+          fleet.sitesOf(fault.process()).forEach(sites::set);
+        }
+      } else if (fault.startMillis() - CLOCK_MARGIN_MILLIS <= toMillis
+          && recoveredMillis(fault) >= fromMillis) {
+        fleet.sitesOf(fault.process()).forEach(sites::clear);
+      }
+    }
+    return sites;
+  }
+
+  public BitSet healthyNow() {
+    long now = System.currentTimeMillis();
+    return healthy(now, now);
+  }
+
+  /** The founders, and the sites that have been started by some time. */
+  public int members(long millis) {
+    long joins =
+        faults.stream()
+            .filter(fault -> fault.kind() == Fault.Kind.JOIN && fault.startMillis() <= millis)
+            .count();
+    return fleet.founders() + (int) joins * fleet.sitesPerProcess();
+  }
+
+  private long recoveredMillis(Fault fault) {
+    return fault.endMillis() + (fault.kind() == Fault.Kind.STALL ? RESUME_MILLIS : restartMillis);
+  }
+}

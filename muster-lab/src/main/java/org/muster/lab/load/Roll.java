@@ -1,0 +1,106 @@
+package org.muster.lab.load;
+
+import com.google.common.collect.ImmutableSet;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.muster.client.Answer;
+import org.muster.testkit.SeededPact;
+import org.muster.testkit.synthetic.LogDesign;
+
+/** A manifest by site number, in a twentieth of the room, since a run keeps thousands. */
+public final class Roll {
+  private static final ImmutableSet<String> REASONS =
+      ImmutableSet.of(
+          "unreachable",
+          "late",
+          "declined",
+          "stale",
+          "recovering",
+          "overloaded",
+          "failed",
+          "outdated");
+
+  private final int members;
+  private final BitSet covered = new BitSet();
+  private final BitSet named = new BitSet();
+  private final int[] sequences;
+  private final int[] snapshotHashes;
+  private final SortedMap<Integer, String> reasons = new TreeMap<>();
+  private Optional<String> flaw = Optional.empty();
+
+  private Roll(int members, int highestSite) {
+    this.members = members;
+    sequences = new int[highestSite + 1];
+    snapshotHashes = new int[highestSite + 1];
+  }
+
+  static Roll of(Answer.Manifest manifest) {
+    Stream<String> sites = manifest.covered().stream().map(Answer.Covered::site);
+    Roll roll = new Roll(manifest.members(), sites.mapToInt(LogDesign::siteNumber).max().orElse(0));
+    for (Answer.Covered entry : manifest.covered()) {
+      int site = roll.name(entry.site());
+      roll.covered.set(site);
+      roll.sequences[site] = Math.toIntExact(entry.sequence());
+      roll.snapshotHashes[site] = entry.snapshot().hashCode();
+    }
+    for (Answer.Missing entry : manifest.missing()) {
+      roll.reasons.put(roll.name(entry.site()), entry.reason().intern());
+      if (!REASONS.contains(entry.reason())) {
+        roll.flaw = Optional.of(entry.site() + " is missing for an unknown reason");
+      }
+    }
+    if (roll.named.cardinality() != roll.members) {
+      roll.flaw =
+          Optional.of("it names " + roll.named.cardinality() + " of " + roll.members + " members");
+    }
+    return roll;
+  }
+
+  /** What is wrong with the manifest in itself, if anything. */
+  Optional<String> flaw(int founders) {
+    int unnamed = named.nextClearBit(0);
+    return unnamed < founders ? Optional.of("it leaves out " + SeededPact.siteName(unnamed)) : flaw;
+  }
+
+  double coverage() {
+    return (double) covered.cardinality() / members;
+  }
+
+  public boolean covers(int site) {
+    return covered.get(site);
+  }
+
+  public int[] coveredSites() {
+    return covered.stream().toArray();
+  }
+
+  public String reasonFor(int site) {
+    return reasons.getOrDefault(site, "unnamed");
+  }
+
+  public long sequence(int site) {
+    return sequences[site];
+  }
+
+  public boolean hasSnapshot(int site, String snapshot) {
+    return snapshotHashes[site] == snapshot.hashCode();
+  }
+
+  SortedMap<String, Long> sequences() {
+    SortedMap<String, Long> bySite = new TreeMap<>();
+    covered.stream().forEach(site -> bySite.put(SeededPact.siteName(site), sequence(site)));
+    return bySite;
+  }
+
+  private int name(String site) {
+    int number = LogDesign.siteNumber(site);
+    if (named.get(number)) {
+      flaw = Optional.of("it names " + site + " twice");
+    }
+    named.set(number);
+    return number;
+  }
+}

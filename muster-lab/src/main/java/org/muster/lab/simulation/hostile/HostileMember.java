@@ -1,0 +1,174 @@
+package org.muster.lab.simulation.hostile;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.transport.Frame;
+import org.muster.core.transport.Transport;
+import org.muster.protocol.dataflow.rules.Procedures;
+import org.muster.protocol.overlay.Overlay;
+
+/**
+ * Wraps one peer's transport. It answers some requests with lies, leaves the rest to the peer, and
+ * makes attacks of its own. All of it runs on the peer's loop.
+ */
+public final class HostileMember implements Transport {
+  private static final long ATTACK_GAP_MILLIS = 1_000;
+
+  /** The calls whose replies are signed for one query, and so must not pass for another. */
+  private static final Set<String> REPLAYED =
+      Set.of(Procedures.RUN.name(), Procedures.COLLECT.name(), Procedures.CONTRIBUTE.name());
+
+  private record Running(Overlay overlay, Lies lies, Thefts thefts, Rumours rumours) {}
+
+  private final Transport transport;
+  private final Map<Long, String> proceduresByCall = new HashMap<>();
+  private final Map<String, ByteString> lastReplies = new HashMap<>();
+  private volatile Set<Misconduct> misconduct;
+  private @Nullable Running running;
+  private volatile int attempts;
+
+  public HostileMember(Transport transport, Set<Misconduct> misconduct) {
+    this.transport = transport;
+    this.misconduct = misconduct;
+  }
+
+  /** Call it with the overlay that uses this transport, before that overlay starts. */
+  public void takeOver(Overlay overlay) {
+    running =
+        new Running(
+            overlay, new Lies(overlay), new Thefts(overlay), new Rumours(overlay, transport));
+    attackRegularly();
+  }
+
+  /** Replaces what it tries. */
+  public void turnTo(Set<Misconduct> other) {
+    misconduct = other;
+  }
+
+  /** How many lies it has told and attacks it has made. */
+  public int attempts() {
+    return attempts;
+  }
+
+  /** One sentence for each time that it got rows or a place in a queue to which it had no right. */
+  public List<String> gains() {
+    return running().thefts().gains();
+  }
+
+  @Override
+  public void start(Receiver peer) {
+    transport.start(
+        new Receiver() {
+          @Override
+          public void received(String site, Frame frame) {
+            if (frame.hasRequest() && intercepts(site, frame.getRequest())) {
+              peer.heard(site);
+            } else {
+              peer.received(site, frame);
+            }
+          }
+
+          @Override
+          public void heard(String site) {
+            peer.heard(site);
+          }
+
+          @Override
+          public void broken(String site) {
+            peer.broken(site);
+          }
+        });
+  }
+
+  @Override
+  public Cancellable send(String site, Frame frame, long order, Runnable left) {
+    String procedure = proceduresByCall.remove(frame.getReply().getCall());
+    if (procedure != null) {
+      lastReplies.put(procedure, frame.getReply().getBody());
+    }
+    return transport.send(site, frame, order, left);
+  }
+
+  @Override
+  public long backlogMillis() {
+    return transport.backlogMillis();
+  }
+
+  @Override
+  public void disconnect(String site) {
+    transport.disconnect(site);
+  }
+
+  /** Says whether it has replied to the request in the peer's stead. */
+  private boolean intercepts(String caller, Frame.Request request) {
+    Optional<ByteString> lie;
+    try {
+      count(running().thefts().saw(request, misconduct));
+      lie = lieTo(request);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException("An honest peer sent a malformed request", e);
+    }
+    if (lie.isPresent()) {
+      count(1);
+      var reply = Frame.Reply.newBuilder().setCall(request.getCall()).setBody(lie.get());
+      transport.send(caller, Frame.newBuilder().setReply(reply).build(), URGENT, () -> {});
+    } else if (REPLAYED.contains(request.getProcedure())) {
+      proceduresByCall.put(request.getCall(), request.getProcedure());
+    }
+    return lie.isPresent();
+  }
+
+  /** A quarter of the time it is honest, so that it keeps getting roles and replies to replay. */
+  private Optional<ByteString> lieTo(Frame.Request request) throws InvalidProtocolBufferException {
+    List<Misconduct> kinds = misconduct.stream().sorted().toList();
+    var random = running().overlay().loop().random();
+    if (kinds.isEmpty() || request.getCall() == 0 || random.nextInt(4) == 0) {
+      return Optional.empty();
+    }
+    int first = random.nextInt(kinds.size());
+    for (int step = 0; step < kinds.size(); step++) {
+      Misconduct kind = kinds.get((first + step) % kinds.size());
+      Optional<ByteString> lie =
+          kind == Misconduct.REPLAYS
+              ? Optional.ofNullable(lastReplies.get(request.getProcedure()))
+              : running().lies().replyTo(request, kind).map(MessageLite::toByteString);
+      if (lie.isPresent()) {
+        return lie;
+      }
+    }
+    return Optional.empty();
+  }
+
+  private void attackRegularly() {
+    running()
+        .overlay()
+        .loop()
+        .schedule(
+            ATTACK_GAP_MILLIS,
+            () -> {
+              count(running().rumours().spread(misconduct));
+              count(running().thefts().askOwnQueries(misconduct));
+              attackRegularly();
+            });
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes.
+  private void count(int more) {
+    attempts += more;
+  }
+
+  private Running running() {
+    return requireNonNull(running, "It has not taken over a peer");
+  }
+}

@@ -1,0 +1,199 @@
+package org.muster.lab.simulation.hostile;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.muster.core.attestation.Claim;
+import org.muster.core.attestation.Subject;
+import org.muster.core.query.Attestation;
+import org.muster.core.query.Contribution;
+import org.muster.core.query.CoveredSite;
+import org.muster.core.query.Manifest;
+import org.muster.core.query.MissingSite;
+import org.muster.core.query.Outcome;
+import org.muster.core.query.Query;
+import org.muster.core.roster.Member;
+import org.muster.core.transport.Frame;
+import org.muster.protocol.answers.AnswerCodec;
+import org.muster.protocol.dataflow.context.Attestations;
+import org.muster.protocol.dataflow.context.FailureReports;
+import org.muster.protocol.dataflow.wire.CollectReply;
+import org.muster.protocol.dataflow.wire.CollectRequest;
+import org.muster.protocol.dataflow.wire.ContributeReply;
+import org.muster.protocol.dataflow.wire.ContributeRequest;
+import org.muster.protocol.dataflow.wire.RunRequest;
+import org.muster.protocol.dataflow.wire.Seal;
+import org.muster.protocol.dataflow.wire.SignedQuery;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.recovery.Note;
+import org.muster.protocol.recovery.NoteReply;
+
+/** False replies, each of them properly signed with the liar's own key. */
+record Lies(Overlay overlay) {
+  private static final String FAILURE = "division by zero";
+  private static final String STRANGER = "nobody";
+  private static final ByteString INVENTED_ROWS = ByteString.copyFromUtf8("[[0,0]]");
+
+  /** Empty if this kind of misconduct has no lie for the request. */
+  Optional<MessageLite> replyTo(Frame.Request request, Misconduct kind)
+      throws InvalidProtocolBufferException {
+    ByteString body = request.getBody();
+    return switch (request.getProcedure()) {
+      case "run" -> asRoot(open(RunRequest.parseFrom(body).getQuery()), kind);
+      case "collect" -> asAggregator(open(CollectRequest.parseFrom(body).getQuery()), kind);
+      case "contribute" -> asSite(open(ContributeRequest.parseFrom(body).getQuery()), kind);
+      case "note" -> asWitness(kind);
+      default -> Optional.empty();
+    };
+  }
+
+  static Query open(SignedQuery signed) throws InvalidProtocolBufferException {
+    return Query.parseFrom(signed.getQuery());
+  }
+
+  private Optional<MessageLite> asRoot(Query query, Misconduct kind) {
+    Outcome.Builder outcome = Outcome.newBuilder();
+    switch (kind) {
+      case FORGED_ANSWERS ->
+          outcome.setAnswer(AnswerCodec.draft(query, forgedManifest(query), INVENTED_ROWS));
+      case FALSE_FAILURES -> outcome.setFailure(FAILURE);
+      case FALSE_OVERLOAD -> {
+        if (draw(2) == 0) {
+          outcome.setOverloaded("The pact is overloaded.");
+        } else {
+          outcome
+              .getRefusalBuilder()
+              .setMessage("Nobody replied.")
+              .setReached(1)
+              .addAllMissing(othersMissing());
+        }
+      }
+      default -> {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(outcome.build());
+  }
+
+  private Optional<MessageLite> asAggregator(Query query, Misconduct kind) {
+    return switch (kind) {
+      case FORGED_SEALS -> {
+        List<CoveredSite> covered =
+            draw(2) == 0 ? everyone() : List.of(snapshotOf(STRANGER), snapshotOf(overlay.self()));
+        Seal.Builder seal =
+            Seal.newBuilder()
+                .addAllCovered(covered)
+                .setWhole(true)
+                .setAttestation(seal(query, covered));
+        seal.getIdBuilder().setCustody(overlay.loop().random().nextLong());
+        yield Optional.of(CollectReply.newBuilder().setSeal(seal).build());
+      }
+      case FALSE_FAILURES -> Optional.of(CollectReply.newBuilder().setFailure(FAILURE).build());
+      default -> Optional.empty();
+    };
+  }
+
+  private Optional<MessageLite> asSite(Query query, Misconduct kind) {
+    ContributeReply.Builder reply = ContributeReply.newBuilder();
+    switch (kind) {
+      case IMPOSSIBLE_ROWS -> reply.setContribution(impossibleRows(query));
+      case FORGED_CONTRIBUTIONS ->
+          reply.setContribution(forgedContribution(query)).addOtherMembers(STRANGER);
+      case FALSE_FAILURES -> {
+        Contribution failure = Contribution.newBuilder().setFailure(FAILURE).build();
+        reply.setContribution(new FailureReports(overlay).signed(query, failure));
+      }
+      default -> {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(reply.build());
+  }
+
+  private Optional<MessageLite> asWitness(Misconduct kind) {
+    Note invented = Note.newBuilder().setSequence(1L << 40).build();
+    return kind == Misconduct.FALSE_NOTES
+        ? Optional.of(NoteReply.newBuilder().setEarlier(invented).build())
+        : Optional.empty();
+  }
+
+  private Contribution impossibleRows(Query query) {
+    Contribution.Builder contribution = Contribution.newBuilder();
+    Contribution.Rows.Builder rows = contribution.getRowsBuilder();
+    rows.setSnapshot(snapshotOf(overlay.self()))
+        .getBundleBuilder()
+        .addBatchesBuilder()
+        .setRows(-1_000);
+    return new Attestations(overlay, overlay.notary()).signed(query, contribution.build());
+  }
+
+  private Contribution forgedContribution(Query query) {
+    List<String> others = Rumours.others(overlay);
+    Contribution.Builder contribution = Contribution.newBuilder();
+    if (draw(2) == 0) {
+      contribution.getRowsBuilder().setSnapshot(snapshotOf(overlay.self()));
+      return contribution.build();
+    }
+    contribution.getRowsBuilder().setSnapshot(snapshotOf(others.get(draw(others.size()))));
+    return new Attestations(overlay, overlay.notary()).signed(query, contribution.build());
+  }
+
+  /** It covers every site under the liar's seal, or has one member, or is below any coverage. */
+  private Manifest forgedManifest(Query query) {
+    int way = draw(3);
+    List<CoveredSite> covered = way == 0 ? everyone() : List.of(snapshotOf(overlay.self()));
+    Manifest.Builder manifest =
+        Manifest.newBuilder()
+            .addAllCovered(covered)
+            .addAllMissing(way == 2 ? othersMissing() : List.of())
+            .addSeals(
+                seal(query, covered)
+                    .addAllCovers(IntStream.range(0, covered.size()).boxed().toList()));
+    Claim claim = Claim.ofAnswer(Subject.of(query), manifest.build(), INVENTED_ROWS);
+    return manifest.setRoot(attest(claim)).build();
+  }
+
+  private Attestation.Builder seal(Query query, List<CoveredSite> covered) {
+    ByteString evidence = ByteString.copyFrom(new byte[Claim.EVIDENCE_BYTES]);
+    return attest(Claim.ofSeal(Subject.of(query), covered, evidence)).setEvidence(evidence);
+  }
+
+  private Attestation.Builder attest(Claim claim) {
+    return Attestation.newBuilder()
+        .setSite(overlay.self())
+        .setPublicKey(overlay.keyOf(overlay.self()))
+        .setSignature(claim.sign(overlay.notary()));
+  }
+
+  private List<CoveredSite> everyone() {
+    return overlay.roster().members().stream()
+        .map(Member::site)
+        .sorted(Comparator.naturalOrder())
+        .map(Lies::snapshotOf)
+        .toList();
+  }
+
+  private List<MissingSite> othersMissing() {
+    return Rumours.others(overlay).stream()
+        .sorted()
+        .map(
+            site ->
+                MissingSite.newBuilder().setSite(site).setReason(MissingSite.Reason.LATE).build())
+        .toList();
+  }
+
+  private static CoveredSite snapshotOf(String site) {
+    return CoveredSite.newBuilder()
+        .setSite(site)
+        .setSnapshot(ByteString.copyFromUtf8("invented"))
+        .build();
+  }
+
+  private int draw(int ways) {
+    return overlay.loop().random().nextInt(ways);
+  }
+}

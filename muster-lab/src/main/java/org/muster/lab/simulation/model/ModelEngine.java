@@ -1,0 +1,262 @@
+package org.muster.lab.simulation.model;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import org.muster.core.plan.checks.PlanVersion;
+import org.muster.core.query.Batch;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Cargo;
+import org.muster.core.query.Contribution;
+import org.muster.core.query.CoveredSite;
+import org.muster.core.query.Layout;
+import org.muster.core.query.MissingSite;
+import org.muster.core.query.Query;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
+import org.muster.protocol.dataflow.seams.Computed;
+import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.dataflow.seams.Merged;
+import org.muster.protocol.dataflow.seams.Submission;
+
+/** An engine that computes {@link Provenance} in the time that DuckDB would take over the rows. */
+public final class ModelEngine implements Engine {
+  private static final double MILLIS_PER_JOB = 1;
+  private static final double MILLIS_PER_ROW = 110e-6;
+  private static final double MILLIS_PER_DEALT_ROW = 70e-6;
+
+  /** Enough for a custodian, which goes by real sizes, to tell a large merge from a small one. */
+  private static final int MERGED_BYTES_IN_MEMORY = 40 << 10;
+
+  private record Total(Provenance provenance, Volume volume, long destination) {}
+
+  private final ModelSite site;
+  private final Loop loop;
+  private final WorkQueue work;
+
+  public ModelEngine(ModelSite site, Loop loop) {
+    this.site = site;
+    this.loop = loop;
+    work = new WorkQueue(loop);
+  }
+
+  /** Jobs that are running or waiting. */
+  public int jobs() {
+    return work.size();
+  }
+
+  @Override
+  public Cancellable contribute(Query query, Consumer<Contribution> done) {
+    Shape shape = Shape.of(query.getSql());
+    double millis = site.charge(MILLIS_PER_JOB + shape.scanMillis() * site.size());
+    return work.submit(query, millis, () -> done.accept(contribution(query, shape)));
+  }
+
+  @Override
+  public Cancellable merge(
+      Query query,
+      List<Bundle> earlier,
+      List<Submission> submissions,
+      Consumer<Computed<Merged>> done) {
+    List<Bundle> bundles = new ArrayList<>(earlier);
+    ImmutableMap.Builder<String, String> rejected = ImmutableMap.builder();
+    for (Submission submission : submissions) {
+      // The model has no values to check, so a negative number of rows stands for every breach.
+      if (submission.rows().getBatchesList().stream().anyMatch(batch -> batch.getRows() < 0)) {
+        rejected.put(submission.site(), "a negative number of rows");
+      } else {
+        bundles.add(submission.rows());
+      }
+    }
+    return compute(
+        query,
+        rows(bundles) * MILLIS_PER_ROW,
+        () -> new Merged(merged(query, bundles), rejected.buildOrThrow()),
+        done);
+  }
+
+  @Override
+  public Cancellable split(
+      Query query, Bundle merged, Layout layout, Consumer<Computed<List<Bundle>>> done) {
+    Supplier<List<Bundle>> slices =
+        () -> {
+          ModelDealer dealer = new ModelDealer(query, layout, loop.random());
+          for (Batch batch : merged.getBatchesList()) {
+            Parcel parcel = Parcel.decode(batch.getData());
+            dealer.deal(batch.getExchange(), parcel.provenance(), parcel.volume());
+          }
+          return dealer.slices();
+        };
+    return compute(query, rows(List.of(merged)) * MILLIS_PER_DEALT_ROW, slices, done);
+  }
+
+  @Override
+  public Cancellable reduce(
+      Query query,
+      int stage,
+      List<Bundle> slices,
+      Layout layout,
+      Consumer<Computed<List<Bundle>>> done) {
+    Shape shape = Shape.of(query.getSql());
+    Total input = input(shape, stage, slices);
+    if (stage == 1) {
+      site.countRehashed(input.volume().rows());
+    }
+    Supplier<List<Bundle>> outputs =
+        () -> {
+          ModelDealer dealer = new ModelDealer(query, layout, loop.random());
+          for (int exchange = 0; exchange < shape.flows().size(); exchange++) {
+            ModelExchange flow = shape.flows().get(exchange);
+            if (flow.stage() == stage) {
+              Volume survivors = input.volume().times(flow.survival());
+              dealer.deal(exchange, input.provenance().through(exchange), survivors);
+            }
+          }
+          return dealer.slices();
+        };
+    return compute(query, input.volume().rows() * MILLIS_PER_ROW, outputs, done);
+  }
+
+  @Override
+  public Cancellable finish(Query query, List<Bundle> slices, Consumer<Computed<ByteString>> done) {
+    Shape shape = Shape.of(query.getSql());
+    Total input = input(shape, shape.lastStage(), slices);
+    return compute(query, input.volume().rows() * MILLIS_PER_ROW, input.provenance()::toJson, done);
+  }
+
+  @Override
+  public Cancellable shrink(List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done) {
+    return convoy(cargoes, () -> ModelConvoy.shrink(cargoes), done);
+  }
+
+  @Override
+  public Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
+    return convoy(cargoes, () -> ModelConvoy.restore(cargoes), done);
+  }
+
+  @Override
+  public PlanVersion planVersion() {
+    return site.planVersion();
+  }
+
+  @Override
+  public long backlogMillis() {
+    return work.backlogMillis();
+  }
+
+  private <T> Cancellable convoy(
+      List<Cargo> cargoes, Supplier<T> result, Consumer<Computed<T>> done) {
+    long rows = cargoes.stream().mapToLong(cargo -> cargo.getBatch().getRows()).sum();
+    Query aheadOfAll = Query.newBuilder().setIssuedAtMillis(Long.MIN_VALUE).build();
+    return compute(aheadOfAll, rows * ModelConvoy.MILLIS_PER_ROW, result, done);
+  }
+
+  private <T> Cancellable compute(
+      Query query, double coreMillis, Supplier<T> result, Consumer<Computed<T>> done) {
+    checkArgument(
+        !query.getSql().startsWith(Shape.CHANGED_OPERATOR.name())
+            || planVersion().stamp(query).equals(query),
+        "An engine was given a plan of another version");
+    return work.submit(
+        query,
+        site.charge(MILLIS_PER_JOB + coreMillis),
+        () ->
+            done.accept(
+                site.isFailing()
+                    ? new Computed.PeerFault<>("This peer's disk is failing.")
+                    : new Computed.Value<>(result.get())));
+  }
+
+  private Contribution contribution(Query query, Shape shape) {
+    Optional<MissingSite.Reason> absence = site.absence();
+    if (absence.isPresent()) {
+      return Contribution.newBuilder().setAbsent(absence.get()).build();
+    }
+    CoveredSite snapshot = site.head();
+    if (shape == Shape.DIVISION_BY_ZERO && snapshot.getSequence() % 2 == 1) {
+      return Contribution.newBuilder().setFailure("division by zero").build();
+    }
+    Bundle.Builder bundle = Bundle.newBuilder();
+    for (int exchange = 0; exchange < shape.flows().size(); exchange++) {
+      ModelExchange flow = shape.flows().get(exchange);
+      if (flow.stage() == 0) {
+        Provenance provenance = Provenance.of(query.getSql(), snapshot, exchange);
+        double size = flow.grows() ? site.size() : site.scale();
+        Volume volume = flow.perSite().times(size).mergedTo(flow.commonKeys());
+        bundle.addBatches(
+            ModelDealer.parcel(query, flow, provenance, volume, Parcel.UNDEALT)
+                .toBatch(exchange, 0));
+      }
+    }
+    return Contribution.newBuilder()
+        .setRows(Contribution.Rows.newBuilder().setSnapshot(snapshot).setBundle(bundle))
+        .build();
+  }
+
+  private static Bundle merged(Query query, List<Bundle> bundles) {
+    Shape shape = Shape.of(query.getSql());
+    Bundle.Builder merged = Bundle.newBuilder();
+    for (int exchange = 0; exchange < shape.flows().size(); exchange++) {
+      ModelExchange flow = shape.flows().get(exchange);
+      if (flow.stage() == 0) {
+        Total total = total(bundles, Integer.valueOf(exchange)::equals);
+        Volume volume = total.volume().mergedTo(flow.commonKeys());
+        merged.addBatches(
+            ModelDealer.parcel(query, flow, total.provenance(), volume, total.destination())
+                .toBatch(exchange, MERGED_BYTES_IN_MEMORY)
+                .addAllHeavyKeys(ModelDealer.heavyKeys(volume)));
+      }
+    }
+    return merged.build();
+  }
+
+  private static Total input(Shape shape, int stage, List<Bundle> slices) {
+    ModelExchange.Reader reader = shape.reader(stage);
+    Total total = total(slices, reader.reads()::contains);
+    checkArgument(
+        !reader.single() || ModelDealer.isForPartitionZero(total.destination()),
+        "A single stage was given another partition's rows");
+    return total;
+  }
+
+  private static Total total(List<Bundle> bundles, IntPredicate wanted) {
+    Provenance provenance = Provenance.NOTHING;
+    Volume volume = Volume.NOTHING;
+    long destination = Parcel.UNDEALT;
+    for (Bundle bundle : bundles) {
+      for (Batch batch : bundle.getBatchesList()) {
+        if (wanted.test(batch.getExchange())) {
+          Parcel parcel = Parcel.decode(batch.getData());
+          provenance = provenance.plus(parcel.provenance());
+          volume = volume.plus(parcel.volume());
+          destination = commonDestination(destination, parcel.destination());
+        }
+      }
+    }
+    return new Total(provenance, volume, destination);
+  }
+
+  private static long commonDestination(long one, long other) {
+    checkArgument(
+        one == Parcel.UNDEALT || other == Parcel.UNDEALT || one == other,
+        "Rows of two partitions, or of two layouts, have met");
+    return one == Parcel.UNDEALT ? other : one;
+  }
+
+  private static long rows(List<Bundle> bundles) {
+    long rows = 0;
+    for (Bundle bundle : bundles) {
+      for (Batch batch : bundle.getBatchesList()) {
+        rows += batch.getRows();
+      }
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,149 @@
+package org.muster.lab.simulation.model;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.checks.PlanVersion;
+import org.muster.core.query.CoveredSite;
+import org.muster.core.query.MissingSite;
+import org.muster.protocol.recovery.OwnBatches;
+import org.muster.testkit.world.World;
+
+/**
+ * One site's logs and processor. It ingests on a schedule, so that asking it twice can give two
+ * snapshots. It outlasts the site's processes, and its disks.
+ */
+public final class ModelSite implements OwnBatches {
+  private static final int BATCH_GAP_MILLIS = 700;
+
+  private static final int HANG_MILLIS = 86_400_000;
+
+  private final String site;
+  private final double size;
+  private final double scale;
+  private final double cores;
+  private final LongSupplier clock;
+  private final int phaseMillis;
+  private MissingSite.@Nullable Reason absence;
+  private PlanVersion planVersion = PlanVersion.CURRENT;
+  private boolean failing;
+  private long delayMillis;
+  private double busyMillis;
+  private long rowsRehashed;
+
+  /**
+   * @param size against the pact's median site
+   * @param scale of the whole pact's data; 1 is the attack load's
+   * @param clock the world's time
+   */
+  public ModelSite(String site, double size, double scale, double cores, LongSupplier clock) {
+    this.site = site;
+    this.size = size * scale;
+    this.scale = scale;
+    this.cores = cores;
+    this.clock = clock;
+    phaseMillis = Math.floorMod(site.hashCode() * 7919, BATCH_GAP_MILLIS);
+  }
+
+  /** Its engine takes work from now on, and finishes none. */
+  public void hang() {
+    delayEachJob(HANG_MILLIS);
+  }
+
+  public void delayEachJob(long millis) {
+    delayMillis = millis;
+  }
+
+  public long sequenceAt(long worldMillis) {
+    return (worldMillis + phaseMillis) / BATCH_GAP_MILLIS;
+  }
+
+  public CoveredSite snapshot(long sequence) {
+    byte[] id =
+        Hashing.murmur3_128((int) sequence).hashString(site, StandardCharsets.UTF_8).asBytes();
+    return CoveredSite.newBuilder()
+        .setSite(site)
+        .setSnapshot(ByteString.copyFrom(id))
+        .setSequence(sequence)
+        .setNewestRecordMillis(World.EPOCH_MILLIS + sequence * BATCH_GAP_MILLIS - phaseMillis)
+        .build();
+  }
+
+  @Override
+  public Mark newest() {
+    CoveredSite head = head();
+    return new Mark(head.getSequence(), head.getSnapshot());
+  }
+
+  @Override
+  public boolean contradicts(Mark earlier) {
+    return !earlier.chain().equals(snapshot(earlier.sequence()).getSnapshot());
+  }
+
+  /** Has the site stay out of queries for this reason, or with null take part again. */
+  public void setAbsence(MissingSite.@Nullable Reason absence) {
+    this.absence = absence;
+  }
+
+  /** A failing peer can neither contribute nor compute on others' rows, but still talks. */
+  public void setFailing(boolean failing) {
+    this.failing = failing;
+  }
+
+  /** Call it before the site starts. */
+  public void runPreviousPlanVersion() {
+    planVersion = PlanVersion.CURRENT.previous();
+  }
+
+  /** Whether this site computes just what the asker means by a question of this shape. */
+  public boolean agreesWith(ModelSite asker, Shape shape) {
+    return shape != Shape.CHANGED_OPERATOR || planVersion.equals(asker.planVersion);
+  }
+
+  PlanVersion planVersion() {
+    return planVersion;
+  }
+
+  double size() {
+    return size;
+  }
+
+  double scale() {
+    return scale;
+  }
+
+  /** Of one whole core, for all the work that was asked of it. */
+  public double busyMillis() {
+    return busyMillis;
+  }
+
+  /** How many rows it has taken in as a reducer of stage 1. */
+  public long rowsRehashed() {
+    return rowsRehashed;
+  }
+
+  CoveredSite head() {
+    return snapshot(sequenceAt(clock.getAsLong()));
+  }
+
+  Optional<MissingSite.Reason> absence() {
+    return failing ? Optional.of(MissingSite.Reason.FAILED) : Optional.ofNullable(absence);
+  }
+
+  boolean isFailing() {
+    return failing;
+  }
+
+  /** Counts the work, and says how long it takes here. */
+  double charge(double coreMillis) {
+    busyMillis += coreMillis;
+    return delayMillis + coreMillis / cores;
+  }
+
+  void countRehashed(long rows) {
+    rowsRehashed += rows;
+  }
+}

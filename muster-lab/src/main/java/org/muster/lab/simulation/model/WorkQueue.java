@@ -1,0 +1,78 @@
+package org.muster.lab.simulation.model;
+
+import java.util.Comparator;
+import java.util.TreeSet;
+import org.muster.core.query.Precedence;
+import org.muster.core.query.Query;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
+
+/** One peer's processor: one job at a time, in the order that the engine's seam lays down. */
+final class WorkQueue {
+  private record Job(long precedence, long key, long number, double millis, Runnable done) {}
+
+  private final Loop loop;
+  private final TreeSet<Job> waiting =
+      new TreeSet<>(
+          Comparator.comparingLong(Job::precedence)
+              .thenComparingLong(Job::key)
+              .thenComparingLong(Job::number));
+  private Cancellable running = Cancellable.NOTHING;
+  private long runningNumber = -1;
+  private long busyUntil;
+  private long jobCount;
+  private double waitingMillis;
+
+  WorkQueue(Loop loop) {
+    this.loop = loop;
+  }
+
+  Cancellable submit(Query query, double millis, Runnable done) {
+    Job job = new Job(Precedence.of(query), query.getKey(), jobCount++, millis, done);
+    waiting.add(job);
+    waitingMillis += millis;
+    startNext();
+    return () -> cancel(job);
+  }
+
+  long backlogMillis() {
+    return Math.round(waitingMillis) + Math.max(0, busyUntil - loop.now());
+  }
+
+  int size() {
+    return waiting.size() + (runningNumber < 0 ? 0 : 1);
+  }
+
+  private void cancel(Job job) {
+    if (waiting.remove(job)) {
+      waitingMillis -= job.millis();
+    } else if (runningNumber == job.number()) {
+      running.cancel();
+      finishRunning();
+    }
+  }
+
+  private void startNext() {
+    if (runningNumber >= 0 || waiting.isEmpty()) {
+      return;
+    }
+    Job job = waiting.removeFirst();
+    long millis = Math.round(job.millis());
+    waitingMillis -= job.millis();
+    runningNumber = job.number();
+    busyUntil = loop.now() + millis;
+    running =
+        loop.schedule(
+            millis,
+            () -> {
+              finishRunning();
+              job.done().run();
+            });
+  }
+
+  private void finishRunning() {
+    runningNumber = -1;
+    busyUntil = 0;
+    startNext();
+  }
+}

@@ -1,0 +1,21 @@
+package org.muster.lab.simulation.pact;
+
+import org.muster.core.query.Terms;
+import org.muster.lab.simulation.model.Shape;
+
+/** What a client asked, of whom, and when by the world's clock. */
+public record AskedQuestion(int number, Shape shape, Terms terms, Site asker, long sentAt) {
+  public String sql() {
+    return shape.sql(number);
+  }
+
+  /** Whether that site's plan version gives the question the meaning that the asker's does. */
+  public boolean canBeComputedBy(Site site) {
+    return site.model().agreesWith(asker.model(), shape);
+  }
+
+  @Override
+  public String toString() {
+    return "\"%s\", asked of %s at %d ms".formatted(sql(), asker.name(), sentAt);
+  }
+}

@@ -1,0 +1,190 @@
+package org.muster.lab.simulation.pact;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.muster.core.roster.Roster;
+import org.muster.core.roster.SiteDetails;
+import org.muster.core.roster.SiteRecords;
+import org.muster.lab.simulation.model.Ballast;
+import org.muster.lab.simulation.model.ModelSite;
+import org.muster.lab.testpact.Enrolment;
+import org.muster.protocol.answers.Copies;
+import org.muster.protocol.overlay.Cells;
+import org.muster.testkit.SeededPact;
+import org.muster.testkit.synthetic.SiteLogs;
+import org.muster.testkit.world.World;
+
+/** All the sites that have ever been admitted. */
+public final class Pact {
+  private static final int START_SPREAD_MILLIS = 2_000;
+  private static final int DRAWS = 100;
+
+  /** One site in so many has not been upgraded. */
+  private static final int OLDER_EVERY = 7;
+
+  private final World world;
+  private final PactSize profile;
+  private final SeededPact keys;
+  private final Roster firstRoster;
+  private final List<Site> sites = new ArrayList<>();
+  private final Map<String, Site> sitesByName = new HashMap<>();
+  private Consumer<String> log = _ -> {};
+
+  /** The first sites start within a few seconds of the world's beginning. */
+  public Pact(World world, PactSize profile) {
+    this.world = world;
+    this.profile = profile;
+    keys = new SeededPact("simulation", profile.enrolment().founders(), Pact::details);
+    world.network().setWeigher(new Ballast());
+    RandomGenerator random = world.newRandom();
+    for (int number = 0; number < profile.sites(); number++) {
+      Site site = add();
+      world.schedule(
+          random.nextInt(START_SPREAD_MILLIS),
+          profile.enrolment().hasJoinedEarlier(number) ? site::startAsEarlierMember : site::start);
+    }
+    firstRoster =
+        keys.roster().with(sites.stream().flatMap(site -> site.admission().stream()).toList());
+  }
+
+  /** Starts a newcomer, which alone knows of its admission. */
+  public Site admit() {
+    Site site = add();
+    site.start();
+    return site;
+  }
+
+  public World world() {
+    return world;
+  }
+
+  public List<Site> sites() {
+    return Collections.unmodifiableList(sites);
+  }
+
+  public List<Site> founders() {
+    return sites().subList(0, profile.enrolment().founders());
+  }
+
+  public boolean has(String name) {
+    return sitesByName.containsKey(name);
+  }
+
+  public Site site(String name) {
+    return Objects.requireNonNull(sitesByName.get(name), name);
+  }
+
+  /** How many of the first sites have not been expelled. Every ready peer knows of those. */
+  public int foundersLeft() {
+    return (int) sites.stream().limit(profile.sites()).filter(site -> !site.isExpelled()).count();
+  }
+
+  /** The sites with a file for this answer, whether they are up or not. */
+  public Stream<Site> holdersOf(String answerId) {
+    String locator = Copies.locator(answerId);
+    return sites.stream().filter(site -> site.answersDisk().read(locator).isPresent());
+  }
+
+  /** In the roster of the first sites. */
+  public boolean areCellMates(String one, String other) {
+    Cells cells = Cells.of(firstRoster);
+    return cells.cellOf(one) == cells.cellOf(other);
+  }
+
+  /** Whether the site's link is fast enough for it to be chosen as an aggregator. */
+  public boolean isFast(String site) {
+    return firstRoster.find(site).filter(Cells::isFast).isPresent();
+  }
+
+  public Site anySite(RandomGenerator random) {
+    return sites.get(random.nextInt(sites.size()));
+  }
+
+  /** A site that a client could use now; empty if there are hardly any. */
+  public Optional<Site> anyServing(RandomGenerator random) {
+    for (int draw = 0; draw < DRAWS; draw++) {
+      Site site = anySite(random);
+      if (site.running().isGood()) {
+        return Optional.of(site);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Summed over the processes that run now. */
+  public SortedMap<String, Long> counters() {
+    SortedMap<String, Long> sums = new TreeMap<>();
+    sites.forEach(site -> site.counters().forEach((name, n) -> sums.merge(name, n, Long::sum)));
+    return sums;
+  }
+
+  void publishWhenPossible(SiteRecords records) {
+    world.schedule(
+        START_SPREAD_MILLIS,
+        () ->
+            sites.stream()
+                .filter(site -> site.running().isGood())
+                .findFirst()
+                .ifPresentOrElse(
+                    site -> site.publish(records), () -> publishWhenPossible(records)));
+  }
+
+  void narrateTo(Consumer<String> log) {
+    this.log = log;
+  }
+
+  void tell(String event) {
+    log.accept(world.now() + " " + event);
+  }
+
+  /** The founders, and the sites that were admitted as the pact started. */
+  Roster firstRoster() {
+    return firstRoster;
+  }
+
+  SeededPact keys() {
+    return keys;
+  }
+
+  private Site add() {
+    int number = sites.size();
+    String name = SeededPact.siteName(number);
+    Enrolment enrolment = profile.enrolment();
+    List<SiteRecords> admission =
+        enrolment.isFounder(number)
+            ? List.of()
+            : List.of(keys.admit(details(number), enrolment.generationOf(number)));
+    Site site =
+        new Site(
+            this,
+            world.addHost(name, PactSize.megabits(number)),
+            new ModelSite(
+                name, SiteLogs.size(number), profile.scale(), profile.cores(), world::now),
+            admission,
+            enrolment.contactsOf(number).stream()
+                .map(other -> details(other).getAddress())
+                .toList());
+    if (number % OLDER_EVERY == OLDER_EVERY - 1) {
+      site.model().runPreviousPlanVersion();
+    }
+    sites.add(site);
+    sitesByName.put(name, site);
+    return site;
+  }
+
+  private static SiteDetails details(int number) {
+    return SeededPact.plainDetails(number).toBuilder()
+        .setLinkMegabits(PactSize.megabits(number))
+        .build();
+  }
+}

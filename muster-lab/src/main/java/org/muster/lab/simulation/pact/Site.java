@@ -1,0 +1,293 @@
+package org.muster.lab.simulation.pact;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.roster.Directory;
+import org.muster.core.roster.Roster;
+import org.muster.core.roster.SiteRecords;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.transport.Transport;
+import org.muster.lab.simulation.hostile.HostileMember;
+import org.muster.lab.simulation.hostile.Misconduct;
+import org.muster.lab.simulation.model.ModelEngine;
+import org.muster.lab.simulation.model.ModelSite;
+import org.muster.protocol.ProtocolStack;
+import org.muster.protocol.answers.AnswerLimits;
+import org.muster.protocol.membership.StoredRoster;
+import org.muster.testkit.ModelNotary;
+import org.muster.testkit.world.Host;
+import org.muster.testkit.world.SimulatedDisk;
+
+/** One member: its machine, its logs, and the process that runs there now. */
+public final class Site {
+  private static final long READY_POLL_MILLIS = 100;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private record Running(
+      Directory directory,
+      ModelEngine engine,
+      ProtocolStack stack,
+      @Nullable HostileMember hostile) {}
+
+  private final Pact pact;
+  private final Host host;
+  private final ModelSite model;
+  private final List<SiteRecords> admission;
+  private final List<String> contacts;
+  private final SiteHealth health;
+  private final SiteHealth running;
+  private @Nullable Running process;
+  private Set<Misconduct> misconduct = Set.of();
+  private Cancellable downtime;
+  private AnswerLimits answerLimits = AnswerLimits.DEFAULT;
+  private long firstReadyAt = NEVER;
+  private long diskHarmedAt = -1;
+  private boolean expelled;
+  private boolean destroyed;
+
+  Site(Pact pact, Host host, ModelSite model, List<SiteRecords> admission, List<String> contacts) {
+    this.contacts = contacts;
+    this.pact = pact;
+    this.host = host;
+    this.model = model;
+    this.admission = admission;
+    health = new SiteHealth(pact.world()::now);
+    running = new SiteHealth(pact.world()::now);
+    host.crash();
+    downtime = beginAbsence();
+  }
+
+  public String name() {
+    return host.site();
+  }
+
+  public Host host() {
+    return host;
+  }
+
+  public ModelSite model() {
+    return model;
+  }
+
+  /** Good while the site is ready and no fault of any kind is on it. */
+  public SiteHealth health() {
+    return health;
+  }
+
+  /** Good while the site is ready and its process runs, even if it is cut off. */
+  public SiteHealth running() {
+    return running;
+  }
+
+  public boolean wasMemberSince(long time) {
+    return firstReadyAt < time && !expelled;
+  }
+
+  /** Present while it is compromised. */
+  public Optional<HostileMember> hostile() {
+    return Optional.ofNullable(process().hostile());
+  }
+
+  public boolean isExpelled() {
+    return expelled;
+  }
+
+  public boolean isDestroyed() {
+    return destroyed;
+  }
+
+  public boolean diskWasHarmedSince(long time) {
+    return diskHarmedAt >= time;
+  }
+
+  public SortedMap<String, Long> counters() {
+    return host.isUp() ? stack().counters() : new TreeMap<>();
+  }
+
+  /** The kinds of soft state that it holds, and how much of each. */
+  public SortedMap<String, Long> queryState() {
+    SortedMap<String, Long> state = counters();
+    state.keySet().removeIf(name -> !name.endsWith("_held"));
+    state.put("jobs", host.isUp() ? process().engine().jobs() : 0L);
+    state.values().removeIf(count -> count == 0);
+    return state;
+  }
+
+  @Override
+  public String toString() {
+    return name();
+  }
+
+  ProtocolStack stack() {
+    return process().stack();
+  }
+
+  List<SiteRecords> admission() {
+    return admission;
+  }
+
+  boolean isAwake() {
+    return host.isUp() && !host.isPaused();
+  }
+
+  void start() {
+    start(pact.keys().roster());
+  }
+
+  /** The first start of a site whose disk has the roster already. Sharing it saves parsing it. */
+  void startAsEarlierMember() {
+    try {
+      StoredRoster.write(rosterDisk(), new Directory(name(), pact.firstRoster()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    start(pact.firstRoster());
+  }
+
+  private void start(Roster known) {
+    if (destroyed) {
+      return;
+    }
+    host.restart();
+    Directory directory = new Directory(name(), known);
+    directory.learn(admission);
+    host.transport().restrict(site -> directory.get().find(site).isPresent(), this::greetedBy);
+    ModelEngine engine = new ModelEngine(model, host.loop());
+    ModelNotary notary = ModelNotary.of(directory.get(), name());
+    try {
+      var storage =
+          new ProtocolStack.Storage(
+              rosterDisk(), answersDisk(), host.disk().folder("recovery"), model, answerLimits);
+      HostileMember hostile =
+          misconduct.isEmpty() ? null : new HostileMember(host.transport(), misconduct);
+      Transport transport = hostile == null ? host.transport() : hostile;
+      var stack = new ProtocolStack(host.loop(), transport, directory, notary, engine, storage);
+      process = new Running(directory, engine, stack, hostile);
+      if (hostile != null) {
+        hostile.takeOver(stack.overlay());
+      }
+      stack.start(contacts);
+    } catch (IOException e) {
+      throw new UncheckedIOException(name() + " cannot start", e);
+    }
+    pollReadiness();
+  }
+
+  void stop(boolean withPower) {
+    Cancellable earlier = downtime;
+    downtime = beginAbsence();
+    earlier.cancel();
+    if (withPower) {
+      host.losePower();
+    } else {
+      host.crash();
+    }
+  }
+
+  /** Cancelling the result wakes it. */
+  Cancellable pause() {
+    Cancellable absence = beginAbsence();
+    host.pause();
+    return () -> {
+      host.resume();
+      absence.cancel();
+    };
+  }
+
+  /** Restarts it as a hostile member. Cancelling the result restarts it as an honest one. */
+  Cancellable compromise(Set<Misconduct> kinds) {
+    Cancellable absence = beginAbsence();
+    restartWith(kinds);
+    return () -> {
+      restartWith(Set.of());
+      absence.cancel();
+    };
+  }
+
+  /** Takes effect at the next start. */
+  void limitAnswers(AnswerLimits limits) {
+    answerLimits = limits;
+  }
+
+  SimulatedDisk answersDisk() {
+    return host.disk().folder("answers");
+  }
+
+  void noteHarmToDisk() {
+    diskHarmedAt = pact.world().now();
+  }
+
+  void destroy() {
+    stop(true);
+    host.disk().wipe();
+    noteHarmToDisk();
+    destroyed = true;
+  }
+
+  void noteExpulsion() {
+    expelled = true;
+    noteHarmToDisk();
+    beginAbsence();
+  }
+
+  void publish(SiteRecords records) {
+    stack().membership().publish(records, _ -> {});
+  }
+
+  /**
+   * Stands for the handshake, in which a newcomer shows its admission, and a site that has departed
+   * is shown its records.
+   */
+  private boolean greetedBy(String site) {
+    Directory own = process().directory();
+    if (own.get().find(site).isEmpty()) {
+      Directory theirs = pact.site(site).process().directory();
+      own.introduced(theirs.introduction());
+      if (own.get().hasDeparted(site)) {
+        theirs.learn(own.get().recordsOf(site).stream().toList());
+      }
+    }
+    return own.get().find(site).isPresent();
+  }
+
+  private void restartWith(Set<Misconduct> kinds) {
+    stop(false);
+    misconduct = kinds;
+    start();
+  }
+
+  private SimulatedDisk rosterDisk() {
+    return host.disk().folder("roster");
+  }
+
+  private void pollReadiness() {
+    if (stack().isReady()) {
+      pact.tell(name() + " is ready");
+      firstReadyAt = Math.min(firstReadyAt, pact.world().now());
+      downtime.cancel();
+    } else {
+      host.loop().schedule(READY_POLL_MILLIS, this::pollReadiness);
+    }
+  }
+
+  private Cancellable beginAbsence() {
+    Cancellable unhealthy = health.beginTrouble();
+    Cancellable stopped = running.beginTrouble();
+    return () -> {
+      unhealthy.cancel();
+      stopped.cancel();
+    };
+  }
+
+  private Running process() {
+    return requireNonNull(process, "The site has never started");
+  }
+}

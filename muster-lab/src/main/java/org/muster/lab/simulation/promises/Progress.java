@@ -1,0 +1,112 @@
+package org.muster.lab.simulation.promises;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.muster.core.query.Terms;
+import org.muster.lab.simulation.model.Shape;
+import org.muster.lab.simulation.pact.Pact;
+import org.muster.lab.simulation.pact.Reply;
+import org.muster.lab.simulation.pact.SimulatedClients;
+import org.muster.lab.simulation.pact.Site;
+import org.muster.testkit.world.World;
+
+/**
+ * What a healed pact must do, so that one that only refuses cannot pass: become ready, answer over
+ * every member, give back every answer, and then forget its queries.
+ */
+public final class Progress {
+  private static final String NAME = "progress";
+  private static final long READY_WITHIN_MILLIS = 60_000;
+  private static final long SETTLING_MILLIS = 20_000;
+  private static final long FETCH_WITHIN_MILLIS = 30_000;
+  private static final long FORGET_WITHIN_MILLIS = 60_000;
+  private static final int STEP_MILLIS = 250;
+  private static final int FETCH_GAP_MILLIS = 20;
+
+  private final Pact pact;
+  private final World world;
+  private final SimulatedClients clients;
+  private final RandomGenerator random;
+
+  public Progress(Pact pact, SimulatedClients clients) {
+    this.pact = pact;
+    this.clients = clients;
+    world = pact.world();
+    random = world.newRandom();
+  }
+
+  public void awaitReady() {
+    long limit = world.now() + READY_WITHIN_MILLIS;
+    for (Site site : pact.sites()) {
+      while (!site.running().isGood() && !site.isExpelled() && !site.isDestroyed()) {
+        BrokenPromise.unless(world.now() < limit, NAME, "%s is not ready after a minute", site);
+        world.runFor(STEP_MILLIS);
+      }
+    }
+  }
+
+  /** Call it once every fault is repaired. */
+  public void demand() {
+    awaitReady();
+    world.runFor(SETTLING_MILLIS);
+    for (Shape shape : List.of(Shape.HISTOGRAM, Shape.FLAGSHIP, Shape.FEEDBACK)) {
+      demandAnswer(shape);
+    }
+    demandEveryAnswer();
+    demandForgetting();
+  }
+
+  private void demandAnswer(Shape shape) {
+    long members = pact.sites().stream().filter(site -> !site.isExpelled()).count();
+    long alive = pact.sites().stream().filter(site -> site.running().isGood()).count();
+    Terms everyone =
+        Terms.newBuilder()
+            .setMinCoverage((double) alive / members)
+            .setDeadlineMillis(20_000)
+            .build();
+    Site asker = pact.anyServing(random).orElseThrow();
+    Reply reply = world.await(30_000, done -> clients.ask(asker, shape, everyone, done));
+    BrokenPromise.unless(
+        reply instanceof Reply.Answered,
+        NAME,
+        "the healed pact does not answer %s over all its live members: %s",
+        asker,
+        reply);
+  }
+
+  /** Fetches each from a random site, once. */
+  public void demandEveryAnswer() {
+    List<String> ids = clients.answerIds();
+    List<String> unfetched = new ArrayList<>(ids);
+    for (String id : ids) {
+      Site from = pact.anyServing(random).orElseThrow();
+      clients.fetch(
+          from,
+          id,
+          found -> {
+            BrokenPromise.unless(
+                found, NAME, "%s cannot fetch %s although a copy should be in reach", from, id);
+            unfetched.remove(id);
+          });
+      world.runFor(FETCH_GAP_MILLIS);
+    }
+    world.runUntil(FETCH_WITHIN_MILLIS, unfetched::isEmpty);
+    BrokenPromise.unless(unfetched.isEmpty(), NAME, "fetches never ended: %s", unfetched);
+  }
+
+  private void demandForgetting() {
+    long limit = world.now() + FORGET_WITHIN_MILLIS;
+    for (Site site : pact.sites()) {
+      while (!site.queryState().isEmpty()) {
+        BrokenPromise.unless(
+            world.now() < limit,
+            NAME,
+            "a minute after the last query, %s still has %s",
+            site,
+            site.queryState());
+        world.runFor(STEP_MILLIS);
+      }
+    }
+  }
+}

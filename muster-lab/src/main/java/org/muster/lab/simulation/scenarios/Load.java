@@ -1,0 +1,61 @@
+package org.muster.lab.simulation.scenarios;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.muster.lab.simulation.model.Shape;
+import org.muster.lab.simulation.pact.Reply;
+
+/** The attack load's questions, in its proportions, each asked of a random site. */
+final class Load {
+  private static final int PERCENT_PER_CARD = 5;
+  private static final long PAUSE_AFTER_A_MISS_MILLIS = 1_000;
+
+  private final Trial trial;
+  private final List<Shape> deck = new ArrayList<>();
+  private int dealt;
+
+  Load(Trial trial) {
+    this.trial = trial;
+    for (Shape shape : Shape.values()) {
+      deck.addAll(Collections.nCopies(shape.percent() / PERCENT_PER_CARD, shape));
+    }
+  }
+
+  /** Sends on schedule, whatever the replies do, and returns after the last is sent. */
+  void openLoop(double perSecond, long millis) {
+    long start = trial.world.now();
+    for (int sent = 0; sent * 1000 / perSecond < millis; sent++) {
+      trial.world.runFor(start + Math.round(sent * 1000 / perSecond) - trial.world.now());
+      ask(_ -> {});
+    }
+    trial.world.runFor(start + millis - trial.world.now());
+  }
+
+  /** Each analyst always has one question in flight. */
+  void closedLoop(int analysts, long millis) {
+    long until = trial.world.now() + millis;
+    for (int analyst = 0; analyst < analysts; analyst++) {
+      keepAsking(until);
+    }
+    trial.world.runFor(millis);
+  }
+
+  private void keepAsking(long until) {
+    if (trial.world.now() < until) {
+      ask(
+          reply ->
+              trial.world.schedule(
+                  reply instanceof Reply.Answered ? 0 : PAUSE_AFTER_A_MISS_MILLIS,
+                  () -> keepAsking(until)));
+    }
+  }
+
+  private void ask(Consumer<Reply> done) {
+    if (dealt % deck.size() == 0) {
+      Collections.shuffle(deck, trial.random);
+    }
+    trial.clients.ask(trial.anyServing(), deck.get(dealt++ % deck.size()), Trial.TERMS, done);
+  }
+}

@@ -1,0 +1,117 @@
+package org.muster.lab.simulation.scenarios;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.muster.lab.simulation.pact.AskedQuestion;
+import org.muster.lab.simulation.pact.Auditor;
+import org.muster.lab.simulation.pact.Reply;
+import org.muster.lab.simulation.promises.BrokenPromise;
+
+/**
+ * Finds the pact's best rate of answers, then sends three times as many questions. Answers must go
+ * on at 80% of that rate, the rest must be turned away promptly, and state must stop growing.
+ */
+final class Overload {
+  private static final String NAME = "overload";
+  private static final int[] ANALYSTS = {25, 50, 100, 200, 400};
+  private static final long CALIBRATION_MILLIS = 40_000;
+  private static final long RAMP_MILLIS = 20_000;
+  private static final double LEAST_SHARE_OF_BEST = 0.8;
+  private static final long PROMPT_MILLIS = 1_000;
+
+  /** Of the questions without an answer; these waited, and were then refused. */
+  private static final double MOST_SLOW_MISSES = 0.05;
+
+  private static final double MOST_GROWTH = 1.5;
+
+  private final Trial trial;
+  private final Load load;
+
+  private Overload(Trial trial) {
+    this.trial = trial;
+    load = new Load(trial);
+  }
+
+  static ScenarioReport run(Run run) {
+    Overload overload = new Overload(run.found(run.sites(300), 1, 1 / 3.0));
+    overload.flood(overload.bestRate(), run.millis(120));
+    return overload.trial.healAndFinish();
+  }
+
+  private double bestRate() {
+    double best = 0;
+    for (int analysts : ANALYSTS) {
+      Window window = new Window(CALIBRATION_MILLIS);
+      load.closedLoop(analysts, RAMP_MILLIS + CALIBRATION_MILLIS);
+      trial.awaitReplies();
+      trial.note("%d analysts: %.1f answers a second", analysts, window.answersPerSecond());
+      best = Math.max(best, window.answersPerSecond());
+    }
+    return best;
+  }
+
+  private void flood(double best, long millis) {
+    Window window = new Window(millis);
+    Tally tally = new Tally(trial);
+    List<Long> state = new ArrayList<>();
+    for (long at = RAMP_MILLIS; at < RAMP_MILLIS + millis; at += 1_000) {
+      trial.world.schedule(at, () -> state.add(mostStateAtOnePeer()));
+    }
+    load.openLoop(3 * best, RAMP_MILLIS + millis);
+    tally.close();
+    long early = Tally.quantile(state.subList(0, state.size() / 2), 1);
+    long late = Tally.quantile(state.subList(state.size() / 2, state.size()), 1);
+    String outcome =
+        "%.1f answers a second of %.1f at best; %d prompt 429s and %d slow misses; the most state at a peer was %d entries, then %d"
+            .formatted(window.answersPerSecond(), best, window.prompt, window.slow, early, late);
+    tally.report("three times the best rate");
+    trial.note("  %s", outcome);
+    BrokenPromise.unless(
+        window.answersPerSecond() >= LEAST_SHARE_OF_BEST * best
+            && window.slow <= MOST_SLOW_MISSES * (window.prompt + window.slow)
+            && late <= MOST_GROWTH * early,
+        NAME,
+        "%s",
+        outcome);
+  }
+
+  private long mostStateAtOnePeer() {
+    return trial.pact.sites().stream()
+        .mapToLong(site -> site.queryState().values().stream().mapToLong(count -> count).sum())
+        .max()
+        .orElseThrow();
+  }
+
+  /** Counts the replies of one stretch of time, which begins once the queues have filled. */
+  private final class Window implements Auditor {
+    private final long from = trial.world.now() + RAMP_MILLIS;
+    private final long millis;
+    private int answers;
+    private int prompt;
+    private int slow;
+
+    Window(long millis) {
+      this.millis = millis;
+      trial.clients.reportTo(this);
+    }
+
+    @Override
+    public void replied(AskedQuestion question, Reply reply) {
+      long now = trial.world.now();
+      if (now < from || now >= from + millis) {
+        return;
+      }
+      if (reply instanceof Reply.Answered) {
+        answers++;
+      } else if (reply instanceof Reply.Overloaded && now - question.sentAt() <= PROMPT_MILLIS) {
+        prompt++;
+      } else {
+        slow++;
+      }
+    }
+
+    double answersPerSecond() {
+      return answers * 1000.0 / millis;
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package org.muster.lab.simulation.scenarios;
+
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+
+/** All that decides a run. What is left out, the scenario chooses. */
+public record Setup(long seed, OptionalInt sites, OptionalInt seconds, OptionalDouble cores) {
+  static Setup of(long seed) {
+    return new Setup(seed, OptionalInt.empty(), OptionalInt.empty(), OptionalDouble.empty());
+  }
+
+  Setup withSeed(long other) {
+    return new Setup(other, sites, seconds, cores);
+  }
+
+  Setup withSites(int count) {
+    return new Setup(seed, OptionalInt.of(count), seconds, cores);
+  }
+
+  Setup withSeconds(int duration) {
+    return new Setup(seed, sites, OptionalInt.of(duration), cores);
+  }
+
+  /** As {@code muster simulate} takes it. */
+  String arguments() {
+    StringBuilder arguments = new StringBuilder("--seed ").append(seed);
+    sites.ifPresent(count -> arguments.append(" --sites ").append(count));
+    seconds.ifPresent(duration -> arguments.append(" --seconds ").append(duration));
+    cores.ifPresent(share -> arguments.append(" --cores ").append(share));
+    return arguments.toString();
+  }
+}

@@ -1,0 +1,193 @@
+package org.muster.lab.testpact;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.muster.testkit.synthetic.LogDesign;
+
+/**
+ * All that decides a test pact, but for its addresses.
+ *
+ * @param seed gives every key and token
+ * @param logs null for sites that start empty
+ * @param network null for links as quick as the machine's
+ * @param javaOptions for each peer process, after the usual ones
+ * @param defaultPolicy whether each site has the policy that a real one gets, instead of no limits
+ * @param olderEvery one process in so many runs the previous plan version; 0 for none
+ */
+public record PactDesign(
+    String seed,
+    Enrolment enrolment,
+    int sitesPerProcess,
+    boolean addressPerSite,
+    @Nullable LogDesign logs,
+    @Nullable Network network,
+    List<String> javaOptions,
+    boolean defaultPolicy,
+    int olderEvery) {
+  public static final double DEFAULT_SCALE = 0.01;
+
+  /**
+   * A wide-area network, which the peers emulate.
+   *
+   * @param thinEvery one site in so many is limited to {@code thinMegabits} each way; 0 for none
+   */
+  public record Network(
+      int minRoundTripMillis, int maxRoundTripMillis, int thinEvery, int thinMegabits) {
+    /** The network of the target load. */
+    public static final Network WIDE_AREA = new Network(30, 250, 5, 20);
+  }
+
+  public PactDesign {
+    checkArgument(sitesPerProcess >= 1, "A process needs one site at least.");
+  }
+
+  /** Empty sites, one to a process, with fresh keys and few founders. */
+  public static PactDesign of(int sites) {
+    return new PactDesign(
+        UUID.randomUUID().toString(),
+        Enrolment.withFewFounders(sites),
+        1,
+        false,
+        null,
+        null,
+        List.of(),
+        false,
+        0);
+  }
+
+  /** How many sites the pact starts with. */
+  public int sites() {
+    return enrolment.sites();
+  }
+
+  public PactDesign withFounders(int count) {
+    return new PactDesign(
+        seed,
+        new Enrolment(sites(), count),
+        sitesPerProcess,
+        addressPerSite,
+        logs,
+        network,
+        javaOptions,
+        defaultPolicy,
+        olderEvery);
+  }
+
+  public PactDesign withSitesPerProcess(int count) {
+    return new PactDesign(
+        seed,
+        enrolment,
+        count,
+        addressPerSite,
+        logs,
+        network,
+        javaOptions,
+        defaultPolicy,
+        olderEvery);
+  }
+
+  public PactDesign withAddressPerSite(boolean wanted) {
+    return new PactDesign(
+        seed,
+        enrolment,
+        sitesPerProcess,
+        wanted,
+        logs,
+        network,
+        javaOptions,
+        defaultPolicy,
+        olderEvery);
+  }
+
+  public PactDesign withLogs(LogDesign scenario) {
+    return new PactDesign(
+        seed,
+        enrolment,
+        sitesPerProcess,
+        addressPerSite,
+        scenario,
+        network,
+        javaOptions,
+        defaultPolicy,
+        olderEvery);
+  }
+
+  /** Half an hour of history that ends now, and live logs from then on. */
+  public PactDesign withLogs(double scale) {
+    return withLogs(scale, null);
+  }
+
+  /** The same, with two-way traffic unless that is null. */
+  public PactDesign withLogs(double scale, LogDesign.@Nullable TwoWay twoWay) {
+    return withLogs(new LogDesign(1, scale, System.currentTimeMillis(), 30, twoWay));
+  }
+
+  public PactDesign withNetwork(Network emulated) {
+    return new PactDesign(
+        seed,
+        enrolment,
+        sitesPerProcess,
+        addressPerSite,
+        logs,
+        emulated,
+        javaOptions,
+        defaultPolicy,
+        olderEvery);
+  }
+
+  public PactDesign withJavaOptions(List<String> options) {
+    return new PactDesign(
+        seed,
+        enrolment,
+        sitesPerProcess,
+        addressPerSite,
+        logs,
+        network,
+        options,
+        defaultPolicy,
+        olderEvery);
+  }
+
+  public PactDesign withDefaultPolicy(boolean wanted) {
+    return new PactDesign(
+        seed,
+        enrolment,
+        sitesPerProcess,
+        addressPerSite,
+        logs,
+        network,
+        javaOptions,
+        wanted,
+        olderEvery);
+  }
+
+  public PactDesign withOlderEvery(int processes) {
+    return new PactDesign(
+        seed,
+        enrolment,
+        sitesPerProcess,
+        addressPerSite,
+        logs,
+        network,
+        javaOptions,
+        defaultPolicy,
+        processes);
+  }
+
+  /** Whether this one of the first sites runs the previous plan version. */
+  public boolean runsOlderVersion(int siteNumber) {
+    return olderEvery > 0 && siteNumber / sitesPerProcess % olderEvery == olderEvery - 1;
+  }
+
+  /** 0 where the site's link has no limit. */
+  int limitMegabits(int siteNumber) {
+    if (network == null || network.thinEvery() == 0) {
+      return 0;
+    }
+    boolean thin = siteNumber % network.thinEvery() == network.thinEvery() - 1;
+    return thin ? network.thinMegabits() : 0;
+  }
+}

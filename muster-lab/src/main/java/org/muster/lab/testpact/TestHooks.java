@@ -1,0 +1,69 @@
+package org.muster.lab.testpact;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.muster.lab.emulation.EmulatedNetwork;
+import org.muster.lab.emulation.Emulation;
+import org.muster.peer.process.PeerHooks;
+import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.runtime.transport.TrafficShaper;
+import org.muster.store.SiteStore;
+import org.muster.testkit.synthetic.Feeder;
+import org.muster.testkit.synthetic.LogDesign;
+
+/**
+ * What a test pact adds to its peers: synthetic logs, an emulated network, and an older plan
+ * version. Each site's settings lie in a file of their own beside its configuration, which the
+ * released program never reads.
+ */
+public final class TestHooks implements PeerHooks {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  record Settings(
+      String site, @Nullable LogDesign logs, @Nullable Emulation emulation, boolean older) {
+    void writeBeside(Path configuration) throws IOException {
+      JSON.writeValue(beside(configuration).toFile(), this);
+    }
+  }
+
+  private final Map<String, Settings> bySite = new HashMap<>();
+
+  public TestHooks(List<Path> configurations) throws IOException {
+    for (Path configuration : configurations) {
+      Settings settings = JSON.readValue(beside(configuration).toFile(), Settings.class);
+      bySite.put(settings.site(), settings);
+    }
+  }
+
+  @Override
+  public Closeable storeOpened(String site, SiteStore store) throws IOException {
+    LogDesign logs = settings(site).logs();
+    return logs == null ? () -> {} : Feeder.start(store, logs, site)::close;
+  }
+
+  @Override
+  public TrafficShaper trafficShaper(String site) {
+    Emulation emulation = settings(site).emulation();
+    return emulation == null ? TrafficShaper.NONE : new EmulatedNetwork(site, emulation);
+  }
+
+  @Override
+  public Engine engine(String site, Engine own) {
+    return settings(site).older() ? new OlderEngine(own) : own;
+  }
+
+  private Settings settings(String site) {
+    return Objects.requireNonNull(bySite.get(site));
+  }
+
+  private static Path beside(Path configuration) {
+    return configuration.resolveSibling(configuration.getFileName() + ".test.json");
+  }
+}

@@ -1,0 +1,84 @@
+package org.muster;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaCodeUnitAccess;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+/** The rules on dependencies that the Maven modules cannot express. */
+class ArchitectureTest {
+
+  private static final String[] PROTOCOL = packages("protocol");
+
+  private static final JavaClasses CODE =
+      new ClassFileImporter()
+          .withImportOption(
+              location -> !location.contains("/test-classes/") && !location.contains("-tests.jar"))
+          .importPackages("org.muster");
+
+  @Test
+  void noPackagesFormACycle() {
+    slices().matching("org.muster.(**)").should().beFreeOfCycles().check(CODE);
+  }
+
+  @Test
+  void theProtocolMeetsTheWorldOnlyThroughItsSeams() {
+    forbid(
+        PROTOCOL,
+        "io.netty..",
+        "java.net..",
+        "java.nio.file..",
+        "java.sql..",
+        "org.muster.runtime..");
+  }
+
+  @Test
+  void theProtocolCanBeReplayedFromASeed() {
+    String unrepeatable =
+        "java\\.lang\\.(System\\.(currentTimeMillis|nanoTime)|Math\\.random|Thread\\.\\S+)\\(.*"
+            + "|java\\.time\\.\\w+\\.now\\(.*"
+            + "|java\\.util\\.(UUID\\.randomUUID|Random\\.<init>)\\(\\)"
+            + "|java\\.security\\.SecureRandom\\..*"
+            + "|java\\.util\\.concurrent\\.(ThreadLocalRandom|Executors|CompletableFuture)\\..*";
+    noClasses()
+        .that()
+        .resideInAnyPackage(PROTOCOL)
+        .should()
+        .callCodeUnitWhere(
+            DescribedPredicate.<JavaCodeUnitAccess<?>>describe(
+                "it reads a clock, draws a number or starts a thread",
+                call -> call.getTarget().getFullName().matches(unrepeatable)))
+        .check(CODE);
+  }
+
+  @Test
+  void theReferenceSharesNoCodeWithWhatItChecks() {
+    forbid(packages("lab.reference"), packages("sql engine protocol.dataflow"));
+  }
+
+  @Test
+  void nothingWaitsForAChildByItsNumberWhichMayBeAStrangersByThen() {
+    noClasses().should().callMethod(Process.class, "onExit").check(CODE);
+  }
+
+  private static void forbid(String[] users, String... used) {
+    noClasses()
+        .that()
+        .resideInAnyPackage(users)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(used)
+        .check(CODE);
+  }
+
+  private static String[] packages(String names) {
+    return Arrays.stream(names.split(" "))
+        .map(name -> "org.muster." + name + "..")
+        .toArray(String[]::new);
+  }
+}

@@ -1,0 +1,59 @@
+package org.muster.ingest;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.muster.client.Question;
+import org.muster.lab.testpact.PactDesign;
+import org.muster.lab.testpact.PactSite;
+import org.muster.lab.testpact.TestPact;
+
+/** A real peer, the only one of its pact, with sections added to its configuration. */
+final class LoneSite implements AutoCloseable {
+  private final TestPact pact;
+
+  LoneSite(Path folder, String sections, String... javaOptions) throws IOException {
+    pact =
+        TestPact.found(
+            folder.resolve("pact"), PactDesign.of(1).withJavaOptions(List.of(javaOptions)));
+    Files.writeString(
+        Path.of(site().pidFile()).resolveSibling(site().site() + ".toml"), sections, APPEND);
+    start();
+  }
+
+  static int freeUdpPort() throws IOException {
+    try (DatagramSocket socket = new DatagramSocket(0)) {
+      return socket.getLocalPort();
+    }
+  }
+
+  PactSite site() {
+    return pact.site(0);
+  }
+
+  void start() throws IOException {
+    pact.start(List.of(site()));
+  }
+
+  /** The answer's values, joined by spaces and its rows by newlines. */
+  String ask(String sql) throws IOException {
+    return site().client().ask(Question.of(sql)).rows().stream()
+        .map(row -> row.stream().map(JsonNode::asText).collect(joining(" ")))
+        .collect(joining("\n"));
+  }
+
+  JsonNode firstSource() throws IOException {
+    return site().client().get("/v1/sources").required("sources").required(0);
+  }
+
+  @Override
+  public void close() throws IOException {
+    pact.close();
+  }
+}

@@ -1,0 +1,227 @@
+package org.muster.ingest;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.muster.ingest.Findings.SAMPLES;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.muster.lab.testpact.Launcher;
+import org.muster.lab.testpact.Launcher.Result;
+
+/** Logs on their whole way: from files and exporters, through a real peer, into answers. */
+class RealLogsIT {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  @TempDir Path folder;
+
+  @Test
+  void importsFilesAndSaysWhatWasMalformed() throws Exception {
+    try (LoneSite peer = new LoneSite(folder, "")) {
+      assertThat(load(peer, "zeek", "zeek-tsv/conn.log", "zeek-json/conn.log").exit()).isZero();
+      assertThat(peer.ask("SELECT sum(packets), sum(bytes) FROM flows")).isEqualTo("7908 5649746");
+
+      Result firewall = load(peer, "netfilter", "iptables/iptables-logs.log");
+      assertThat(firewall.exit()).isZero();
+      assertThat(firewall.err()).contains("iptables-logs.log:3: no IN=");
+      assertThat(firewall.out())
+          .contains("1 rows stored", "3 malformed (1 missing_field, 2 no_verdict)");
+
+      Result again = load(peer, "netfilter", "iptables/iptables-logs.log");
+      assertThat(again.exit()).isZero();
+      assertThat(again.out()).startsWith("0 rows stored; 1 already stored");
+
+      Result unknown = load(peer, "netfilter", "unsupported/mikrotik-logs.log");
+      assertThat(unknown.exit()).isEqualTo(1);
+      assertThat(unknown.err()).contains("Nothing was stored");
+
+      load(peer, "blocklist", "blocklist/vpn-ipv4.txt", "blocklist/vpn-ipv6.txt");
+      assertThat(load(peer, "blocklist", "zeek-tsv/conn.log").exit()).isEqualTo(1);
+      assertThat(peer.ask("SELECT count(*) FROM blocklist")).isEqualTo("11360");
+      assertThat(load(peer, "zeke", "zeek-tsv/conn.log").exit()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void statusNamesASourceThatStoresNothingThoughOtherLogsArrive() throws Exception {
+    Path log =
+        Files.copy(SAMPLES.resolve("unsupported/mikrotik-logs.log"), folder.resolve("router.log"));
+    try (LoneSite peer =
+        new LoneSite(folder, "[[sources]]\nformat = 'netfilter'\npath = '" + log + "'")) {
+      assertThat(load(peer, "zeek", "zeek-json/conn.log").exit()).isZero();
+      await().atMost(PATIENCE).until(() -> peer.firstSource().get("skipped").asLong() == 7);
+      assertThat(
+              Launcher.muster("status", "--url", peer.site().url(), "--token", peer.site().token())
+                  .out())
+          .contains("router.log", "none of its records gives a row");
+
+      Files.write(log, Files.readAllBytes(SAMPLES.resolve("iptables/unifi-logs.log")), APPEND);
+      await()
+          .atMost(PATIENCE)
+          .until(() -> !peer.site().client().get("/v1/health").toString().contains("router.log"));
+    }
+  }
+
+  @Test
+  void killingAPeerThatFollowsAFileLosesAndDoublesNoLine() throws Exception {
+    Path log = folder.resolve("conn.log");
+    try (LoneSite peer =
+        new LoneSite(folder, "[[sources]]\nformat = 'zeek'\npath = '" + log + "'")) {
+      await()
+          .atMost(PATIENCE)
+          .until(
+              () -> peer.site().client().get("/v1/health").toString().contains("there is no file"));
+      Files.writeString(log, ZeekLog.header(0));
+      AtomicBoolean writing = new AtomicBoolean(true);
+      CompletableFuture<Long> written = CompletableFuture.supplyAsync(() -> write(log, writing));
+      try {
+        for (int kill = 0; kill < 4; kill++) {
+          await().atMost(PATIENCE).until(() -> peer.firstSource().get("stored").asLong() > 0);
+          peer.site().process().kill();
+          peer.start();
+        }
+      } finally {
+        writing.set(false);
+      }
+      long lines = written.get();
+      String sql = "SELECT count(*), count(DISTINCT bytes), max(bytes) + 1 FROM flows";
+      await().atMost(PATIENCE).until(() -> peer.ask(sql).endsWith(" " + lines));
+      assertThat(peer.ask(sql)).isEqualTo(lines + " " + lines + " " + lines);
+    }
+  }
+
+  @Test
+  void softflowdsFlowsGiveTheTotalsThatNfdumpReads() throws Exception {
+    int port = LoneSite.freeUdpPort();
+    Path capture = PacketCapture.write(folder.resolve("traffic.pcap"));
+    Path archive = Files.createDirectory(folder.resolve("nfcapd"));
+    try (LoneSite peer =
+        new LoneSite(
+            folder, "[[sources]]\nformat = 'netflow'\nlisten = '127.0.0.1:" + port + "'")) {
+      export(capture, port, archive);
+      String expected = nfdumpTotals(archive);
+      assertThat(expected).matches("6 .*\n17 .*");
+      String sql =
+          "SELECT proto, count(*), sum(packets), sum(bytes) FROM flows GROUP BY 1 ORDER BY 1";
+      await().atMost(PATIENCE).untilAsserted(() -> assertThat(peer.ask(sql)).isEqualTo(expected));
+      assertThat(peer.firstSource().get("malformed")).isEmpty();
+    }
+  }
+
+  /** Sends the capture's flows in each version, to the peer and to nfcapd alike. */
+  private void export(Path capture, int peerPort, Path archive) throws Exception {
+    int port = LoneSite.freeUdpPort();
+    Path output = folder.resolve("nfcapd.log");
+    Process collector =
+        new ProcessBuilder(
+                "nfcapd",
+                "-b",
+                "127.0.0.1",
+                "-p",
+                "" + port,
+                "-B",
+                "2000000",
+                "-w",
+                archive.toString())
+            .redirectErrorStream(true)
+            .redirectOutput(output.toFile())
+            .start();
+    try {
+      await().atMost(PATIENCE).until(() -> Files.readString(output).contains("Startup"));
+      for (String version : List.of("5", "9", "10")) {
+        String both = "127.0.0.1:" + peerPort + ",127.0.0.1:" + port;
+        run(
+            "/usr/sbin/softflowd",
+            "-d",
+            "-c",
+            "none",
+            "-r",
+            capture.toString(),
+            "-v",
+            version,
+            "-n",
+            both);
+      }
+      await()
+          .atMost(PATIENCE)
+          .until(() -> run("ss", "-Hlun", "sport", ":" + port).matches("(?s)UNCONN +0 .*"));
+    } finally {
+      collector.destroy();
+      collector.waitFor();
+    }
+  }
+
+  private static String nfdumpTotals(Path archive) throws Exception {
+    String format = "fmt:%pr %fl %pkt %byt";
+    List<String> lines = new ArrayList<>();
+    for (String protocol : List.of("tcp", "udp")) {
+      String total =
+          run(
+              "nfdump",
+              "-R",
+              archive.toString(),
+              "-qN",
+              "-A",
+              "proto",
+              "-o",
+              format,
+              "proto " + protocol);
+      lines.add(total.strip().replaceAll(" +", " "));
+    }
+    return String.join("\n", lines);
+  }
+
+  /** Writes lines, split at any byte, and now and then rotates the file. Returns how many. */
+  private static long write(Path log, AtomicBoolean writing) {
+    long lines = 0;
+    try {
+      for (int round = 1; writing.get(); round++) {
+        String text = ZeekLog.lines(lines, 50);
+        lines += 50;
+        Files.writeString(log, text.substring(0, round % text.length()), APPEND);
+        Thread.sleep(5);
+        Files.writeString(log, text.substring(round % text.length()), APPEND);
+        if (round % 150 == 0) {
+          Files.move(log, log.resolveSibling("conn.log." + round));
+          Files.writeString(log, ZeekLog.header(round));
+        }
+      }
+    } catch (IOException | InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+    return lines;
+  }
+
+  private static Result load(LoneSite peer, String format, String... samples) throws Exception {
+    List<Object> arguments =
+        new ArrayList<>(
+            List.of(
+                "import",
+                "--url",
+                peer.site().url(),
+                "--token",
+                peer.site().token(),
+                "--format",
+                format));
+    for (String sample : samples) {
+      arguments.add(SAMPLES.resolve(sample).toAbsolutePath());
+    }
+    return Launcher.muster(arguments.toArray());
+  }
+
+  private static String run(String... command) throws Exception {
+    Result result = Launcher.run(Map.of(), List.of(command));
+    assertThat(result.exit()).as(result.err()).isZero();
+    return result.out();
+  }
+}

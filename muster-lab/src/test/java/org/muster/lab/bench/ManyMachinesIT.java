@@ -1,0 +1,79 @@
+package org.muster.lab.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.muster.lab.fleet.Hosts;
+import org.muster.testkit.synthetic.QuestionKind;
+
+/** Two loopback addresses stand for two machines that share nothing but a command line. */
+class ManyMachinesIT {
+  private final List<String> pact =
+      List.of(
+          "--hosts=" + String.join(",", Hosts.loopback(2)),
+          "--founded=" + System.currentTimeMillis() / 1000,
+          "--sites=12",
+          "--per-process=3",
+          "--warm-up=0",
+          "--seconds=5",
+          "--rate=4",
+          "--surge-seconds=1",
+          "--analysts=3");
+
+  @TempDir Path folder;
+
+  @AfterEach
+  void stop() throws IOException {
+    onBothMachines("--stop");
+  }
+
+  @Test
+  void everyShapeOfQuestionIsExactOnAPactThatWasRestartedOnItsData() throws IOException {
+    onBothMachines();
+    onBothMachines("--restart");
+
+    String output = outputOf(start("bench", List.of("--out=" + folder)));
+
+    JsonNode report = new ObjectMapper().readTree(folder.resolve("report.json").toFile());
+    assertThat(report.at("/exactness/wrong")).isEmpty();
+    assertThat(report.at("/exactness/checked")).hasSize(QuestionKind.ofAttack().size());
+    assertThat(report.at("/phases/0/cost/peers_measured").asInt()).isEqualTo(12);
+    assertThat(report.at("/phases/0/cost/megabytes_per_answer").asDouble()).isPositive();
+    assertThat(output.lines().toList().getLast()).contains("steady p50", "surge p50", "wrong 0 of");
+    assertThat(folder.resolve("waits.svg")).content().contains("<circle");
+  }
+
+  private void onBothMachines(String... more) throws IOException {
+    List<Process> shares = new ArrayList<>();
+    for (int machine = 0; machine < 2; machine++) {
+      List<String> options = new ArrayList<>(List.of(more));
+      options.addAll(List.of("--index=" + machine, "--dir=" + folder.resolve("machine" + machine)));
+      shares.add(start("share", options));
+    }
+    for (Process share : shares) {
+      outputOf(share);
+    }
+  }
+
+  private Process start(String command, List<String> options) throws IOException {
+    List<String> words = new ArrayList<>(List.of("./muster", command));
+    words.addAll(pact);
+    words.addAll(options);
+    return new ProcessBuilder(words).redirectErrorStream(true).start();
+  }
+
+  private static String outputOf(Process process) throws IOException {
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.onExit().join().exitValue()).as(output).isZero();
+    return output;
+  }
+}

@@ -1,0 +1,41 @@
+package org.muster.lab.fleet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+@EnabledOnOs(OS.LINUX)
+class ShareIT {
+  @Test
+  void aStallStrikesAProcessThatHasNotWrittenItsPidFileYet(@TempDir Path folder)
+      throws IOException {
+    Fleet fleet = new Fleet(1, Hosts.loopback(1), 1, 1, false);
+    Share share = new Share(fleet, fleet.design(null, List.of()), _ -> true, folder);
+    try {
+      share.start(0);
+      share.pause(0);
+      long pid =
+          ProcessHandle.current()
+              .children()
+              .filter(child -> child.info().commandLine().orElse("").contains(folder.toString()))
+              .findAny()
+              .orElseThrow()
+              .pid();
+      Path status = Path.of("/proc", Long.toString(pid), "status");
+      await().until(() -> Files.readString(status).contains("(stopped)"));
+
+      share.resume(0);
+      assertThat(Files.readString(status)).doesNotContain("(stopped)");
+    } finally {
+      share.kill(0);
+    }
+  }
+}

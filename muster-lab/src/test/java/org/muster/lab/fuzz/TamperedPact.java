@@ -1,0 +1,218 @@
+package org.muster.lab.fuzz;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.muster.core.identity.Notary;
+import org.muster.core.plan.Exchange;
+import org.muster.core.plan.Plan;
+import org.muster.core.plan.checks.PlanVersion;
+import org.muster.core.query.Batch;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Cargo;
+import org.muster.core.query.Contribution;
+import org.muster.core.query.Layout;
+import org.muster.core.query.Outcome;
+import org.muster.core.query.Query;
+import org.muster.core.query.Terms;
+import org.muster.core.roster.Directory;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
+import org.muster.core.transport.Frame;
+import org.muster.core.transport.Transport;
+import org.muster.protocol.ProtocolStack;
+import org.muster.protocol.answers.AnswerLimits;
+import org.muster.protocol.dataflow.asking.PlannedQuestion;
+import org.muster.protocol.dataflow.seams.Computed;
+import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.dataflow.seams.Merged;
+import org.muster.protocol.dataflow.seams.Submission;
+import org.muster.protocol.recovery.OwnBatches;
+import org.muster.testkit.SeededPact;
+import org.muster.testkit.world.Host;
+import org.muster.testkit.world.World;
+
+/**
+ * A small simulated pact that starts up and answers one question, while every frame passes through
+ * a hand that may replace it. Every signature is believed, so forgeries reach the code behind.
+ */
+public final class TamperedPact {
+  public static final SeededPact PACT = SeededPact.of(3);
+
+  private static final Notary CREDULOUS =
+      new Notary() {
+        @Override
+        public ByteString sign(String purpose, ByteString content) {
+          return ByteString.EMPTY;
+        }
+
+        @Override
+        public boolean verify(
+            ByteString key, String purpose, ByteString content, ByteString proof) {
+          return true;
+        }
+      };
+
+  private TamperedPact() {}
+
+  /** Whether the question was answered. Whatever a peer throws comes out of here. */
+  public static boolean run(UnaryOperator<Frame> hand) {
+    World world = new World(1);
+    world.network().setRoundTrips(1, 1);
+    List<ProtocolStack> peers = new ArrayList<>();
+    PACT.roster().members().forEach(member -> peers.add(peer(world.addHost(member.site()), hand)));
+    peers.forEach(peer -> peer.start(List.of()));
+    world.runUntil(3_000, () -> peers.stream().allMatch(ProtocolStack::isReady));
+    List<Outcome> outcome = new ArrayList<>();
+    peers.getFirst().ask(question(), 3_000, outcome::add);
+    return world.runUntil(4_000, () -> !outcome.isEmpty()) && outcome.getFirst().hasAnswer();
+  }
+
+  private static ProtocolStack peer(Host host, UnaryOperator<Frame> hand) {
+    try {
+      return new ProtocolStack(
+          host.loop(),
+          new Tampered(host.transport(), hand),
+          new Directory(host.site(), PACT.roster()),
+          CREDULOUS,
+          new HollowEngine(host.site(), host.loop()),
+          new ProtocolStack.Storage(
+              host.disk().folder("roster"),
+              host.disk().folder("answers"),
+              host.disk().folder("recovery"),
+              new NoBatches(),
+              AnswerLimits.DEFAULT));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A rehash, then a gather. */
+  private static PlannedQuestion question() {
+    Plan.Builder plan = Plan.newBuilder();
+    plan.addStagesBuilder();
+    plan.addStagesBuilder().addReads(0);
+    plan.addStagesBuilder().addReads(1).setSingle(true);
+    plan.addExchangesBuilder().addKeys(0);
+    plan.addExchangesBuilder().setStage(1);
+    for (Exchange.Builder exchange : plan.getExchangesBuilderList()) {
+      exchange.addTypesBuilder();
+      exchange.getSourceBuilder().getValuesBuilder().addTypesBuilder();
+    }
+    plan.getResultBuilder().setReceive(1);
+    plan.addColumnsBuilder();
+    Terms terms = Terms.newBuilder().setMinCoverage(0.5).setDeadlineMillis(3_000).build();
+    return new PlannedQuestion("SELECT 1", plan.build(), 0, terms, "analyst");
+  }
+
+  private record Tampered(Transport real, UnaryOperator<Frame> hand) implements Transport {
+    @Override
+    public void start(Receiver receiver) {
+      real.start(receiver);
+    }
+
+    @Override
+    public Cancellable send(String site, Frame frame, long order, Runnable left) {
+      return real.send(site, hand.apply(frame), order, left);
+    }
+
+    @Override
+    public long backlogMillis() {
+      return real.backlogMillis();
+    }
+
+    @Override
+    public void disconnect(String site) {
+      real.disconnect(site);
+    }
+  }
+
+  private record NoBatches() implements OwnBatches {
+    @Override
+    public Mark newest() {
+      return new Mark(0, ByteString.EMPTY);
+    }
+
+    @Override
+    public boolean contradicts(Mark earlier) {
+      return earlier.sequence() > 0;
+    }
+  }
+
+  /** Claims enough rows to be given several reducers, and holds none. */
+  private record HollowEngine(String site, Loop loop) implements Engine {
+    private static Bundle bundle() {
+      Bundle.Builder bundle = Bundle.newBuilder();
+      bundle.addBatchesBuilder().setRows(10_000_000);
+      return bundle.build();
+    }
+
+    @Override
+    public Cancellable contribute(Query query, Consumer<Contribution> done) {
+      Contribution.Builder contribution = Contribution.newBuilder();
+      contribution.getRowsBuilder().setBundle(bundle()).getSnapshotBuilder().setSite(site);
+      return loop.schedule(0, () -> done.accept(contribution.build()));
+    }
+
+    @Override
+    public Cancellable merge(
+        Query query,
+        List<Bundle> earlier,
+        List<Submission> submissions,
+        Consumer<Computed<Merged>> done) {
+      return give(new Merged(bundle(), ImmutableMap.of()), done);
+    }
+
+    @Override
+    public Cancellable split(
+        Query query, Bundle merged, Layout layout, Consumer<Computed<List<Bundle>>> done) {
+      return give(Collections.nCopies(layout.getPartitions(), bundle()), done);
+    }
+
+    @Override
+    public Cancellable reduce(
+        Query query,
+        int stage,
+        List<Bundle> slices,
+        Layout layout,
+        Consumer<Computed<List<Bundle>>> done) {
+      return split(query, bundle(), layout, done);
+    }
+
+    @Override
+    public Cancellable finish(
+        Query query, List<Bundle> slices, Consumer<Computed<ByteString>> done) {
+      return give(ByteString.copyFromUtf8("[]"), done);
+    }
+
+    @Override
+    public Cancellable shrink(List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done) {
+      return give(cargoes, done);
+    }
+
+    @Override
+    public Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
+      return give(cargoes.stream().map(Cargo::getBatch).toList(), done);
+    }
+
+    @Override
+    public PlanVersion planVersion() {
+      return PlanVersion.CURRENT;
+    }
+
+    @Override
+    public long backlogMillis() {
+      return 0;
+    }
+
+    private <T> Cancellable give(T value, Consumer<Computed<T>> done) {
+      return loop.schedule(0, () -> done.accept(new Computed.Value<>(value)));
+    }
+  }
+}

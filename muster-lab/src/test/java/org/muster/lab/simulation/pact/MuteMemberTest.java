@@ -1,0 +1,162 @@
+package org.muster.lab.simulation.pact;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.query.Terms;
+import org.muster.core.roster.Directory;
+import org.muster.lab.simulation.model.Shape;
+import org.muster.protocol.overlay.Cells;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.testkit.ModelNotary;
+import org.muster.testkit.world.Host;
+import org.muster.testkit.world.World;
+
+/**
+ * A mute member keeps its links up and answers probes, so it is never suspected. It serves no call.
+ */
+class MuteMemberTest {
+  private static final long READY_WITHIN_MILLIS = 120_000;
+  private static final Terms TERMS =
+      Terms.newBuilder().setMinCoverage(0.5).setDeadlineMillis(20_000).build();
+
+  /** Every pair is tried, so the mute one is convener, delegate, witness and keeper in turn. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 7, 12})
+  void keepsNoOtherSiteFromBecomingReady(int sites) {
+    for (int mute = 0; mute < sites; mute++) {
+      for (int step = 1; step < sites; step++) {
+        Pact pact = readyPact(sites);
+        makeMute(pact, pact.sites().get(mute));
+        Site restarted = pact.sites().get((mute + step) % sites);
+        restarted.stop(false);
+        restarted.start();
+
+        assertThat(pact.world().runUntil(READY_WITHIN_MILLIS, restarted.stack()::isReady))
+            .as("%s is ready while site %d is mute", restarted, mute)
+            .isTrue();
+      }
+    }
+  }
+
+  /** Each site in turn, so that it is root for some questions and custodian for others. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takesNoOtherSiteOutOfAnAnswer(boolean onlyItsEngineHangs) {
+    for (int mute = 0; mute < 12; mute++) {
+      Pact pact = readyPact(12);
+      Site culprit = pact.sites().get(mute);
+      if (onlyItsEngineHangs) {
+        culprit.model().hang();
+      } else {
+        makeMute(pact, culprit);
+      }
+      SimulatedClients clients = new SimulatedClients(pact.world());
+      List<Reply> replies = new ArrayList<>();
+      for (Site asker : pact.sites()) {
+        if (!asker.equals(culprit)) {
+          clients.ask(asker, Shape.FLAGSHIP, TERMS, replies::add);
+          pact.world().runUntil(30_000, () -> clients.waiting() == 0);
+        }
+      }
+      assertThat(replies)
+          .as("while %s is mute", culprit)
+          .hasSize(11)
+          .allMatch(
+              reply ->
+                  reply instanceof Reply.Answered(SeenAnswer answer)
+                      && answer.covered().size() == 11);
+    }
+  }
+
+  /** It owns a track, so it is also called on as root and as custodian. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdsUpNoAnswerForLongOnceItIsKnown(boolean onlyItsEngineHangs) {
+    Pact pact = readyPact(20);
+    Site culprit = ownerOfATrack(pact);
+    if (onlyItsEngineHangs) {
+      culprit.model().hang();
+    } else {
+      makeMute(pact, culprit);
+    }
+    askAround(pact, culprit, TERMS, 4);
+
+    assertThat(askAround(pact, culprit, TERMS, 2))
+        .allMatch(wait -> wait.covered() == 19 && wait.millis() < 6_000);
+  }
+
+  @Test
+  void aSiteThatWasMuteAndIsNowOnlySlowIsCoveredAgain() {
+    Pact pact = readyPact(20);
+    Site culprit = ownerOfATrack(pact);
+    culprit.model().hang();
+    askAround(pact, culprit, TERMS, 4);
+    culprit.model().delayEachJob(1_500);
+    pact.world().runFor(20_000);
+    askAround(pact, culprit, TERMS, 2);
+
+    assertThat(askAround(pact, culprit, TERMS, 2)).allMatch(wait -> wait.covered() == 20);
+  }
+
+  @Test
+  void aSiteThatIsTooSlowForShortDeadlinesIsAwaitedByLongOnes() {
+    Pact pact = readyPact(20);
+    Site slow = ownerOfATrack(pact);
+    slow.model().delayEachJob(3_000);
+    askAround(pact, slow, TERMS.toBuilder().setDeadlineMillis(4_000).build(), 4);
+
+    assertThat(askAround(pact, slow, TERMS, 1)).allMatch(wait -> wait.covered() == 20);
+  }
+
+  private record Wait(long millis, int covered) {}
+
+  /** Each of the others asks in turn, so many times over. */
+  private static List<Wait> askAround(Pact pact, Site except, Terms terms, int turns) {
+    SimulatedClients clients = new SimulatedClients(pact.world());
+    List<Wait> waits = new ArrayList<>();
+    for (int turn = 0; turn < turns; turn++) {
+      for (Site asker : pact.sites()) {
+        if (!asker.equals(except)) {
+          long sentAt = pact.world().now();
+          Reply reply =
+              pact.world().await(30_000, done -> clients.ask(asker, Shape.HISTOGRAM, terms, done));
+          int covered =
+              reply instanceof Reply.Answered(SeenAnswer answer) ? answer.covered().size() : 0;
+          waits.add(new Wait(pact.world().now() - sentAt, covered));
+        }
+      }
+    }
+    return waits;
+  }
+
+  private static Site ownerOfATrack(Pact pact) {
+    return pact.site(Cells.of(pact.firstRoster()).ranked(0, 0).getFirst().site());
+  }
+
+  private static Pact readyPact(int sites) {
+    Pact pact = new Pact(new World(sites), new PactSize(sites, 0.01, 1));
+    pact.world().runFor(30_000);
+    assertThat(pact.sites()).allMatch(site -> site.stack().isReady());
+    return pact;
+  }
+
+  private static void makeMute(Pact pact, Site site) {
+    site.stop(false);
+    Host host = site.host();
+    host.restart();
+    Directory directory = new Directory(site.name(), pact.firstRoster());
+    new Overlay(
+            site.name(),
+            host.loop(),
+            host.transport(),
+            directory,
+            ModelNotary.of(directory.get(), site.name()))
+        .start();
+    pact.world().runFor(10_000);
+  }
+}

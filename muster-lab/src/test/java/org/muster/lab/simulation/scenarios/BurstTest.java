@@ -1,0 +1,62 @@
+package org.muster.lab.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.muster.core.query.Terms;
+import org.muster.lab.simulation.model.Shape;
+import org.muster.lab.simulation.pact.Faults.Outage;
+import org.muster.lab.simulation.pact.Reply;
+
+/** All the analysts ask a heavy question at the same moment. */
+class BurstTest {
+  private static final int SITES = 100;
+  private static final int CELLS = 8;
+  private static final int ANALYSTS = 200;
+
+  private final Trial trial = new Run(Setup.of(1), _ -> {}, false).found(SITES, 1);
+  private final List<Reply> replies = new ArrayList<>();
+
+  /** As when its first peer has died, and the client asks another. */
+  @Test
+  void aQuestionWithLittleTimeLeftGoesAhead() {
+    burst();
+    trial.world.runFor(5_000);
+    Terms hurried = Trial.TERMS.toBuilder().setDeadlineMillis(4_000).setMinCoverage(1).build();
+
+    Reply reply =
+        trial.world.await(
+            10_000, done -> trial.clients.ask(trial.anyServing(), Shape.FLAGSHIP, hurried, done));
+
+    assertThat(reply).isInstanceOf(Reply.Answered.class);
+    assertThat(replies).hasSizeLessThan(ANALYSTS * 3 / 4);
+  }
+
+  @Test
+  void custodiansThatOnlySeemSilentHaveTheirStandInsReleased() {
+    burst();
+    trial.world.runFor(200);
+    for (int site = 0; site < SITES; site += 5) {
+      trial.faults.repairAfter(
+          1_200, trial.faults.strike(trial.pact.sites().get(site), Outage.PAUSE));
+    }
+    trial.world.runFor(3_300);
+
+    var counters = trial.pact.counters();
+    long standInsLeft =
+        counters.getOrDefault("custodies_held", 0L)
+            - CELLS * counters.getOrDefault("roots_held", 0L);
+    assertThat(counters.get("custodian_failovers")).isGreaterThan(200);
+    assertThat(standInsLeft).isLessThan(100);
+    trial.awaitReplies();
+    assertThat(replies).allMatch(Reply.Answered.class::isInstance);
+  }
+
+  private void burst() {
+    for (int analyst = 0; analyst < ANALYSTS; analyst++) {
+      trial.clients.ask(trial.anyServing(), Shape.FLAGSHIP, Trial.TERMS, replies::add);
+    }
+  }
+}

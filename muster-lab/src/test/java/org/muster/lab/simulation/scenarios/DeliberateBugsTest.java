@@ -1,0 +1,293 @@
+package org.muster.lab.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.muster.lab.simulation.scenarios.Mutant.Edit;
+
+/**
+ * Shows that the checkers can fail: each bug is planted in a copy of the code, and must be caught.
+ */
+class DeliberateBugsTest {
+  private static final int MOST_SEEDS = 1_000;
+  private static final int MOST_HOSTILE_SEEDS = 100;
+  private static final String INSPECTOR = "verification/AnswerInspector.java";
+
+  /**
+   * @param caughtBy a pattern for the name of the checker that fails first
+   */
+  record Bug(String name, Scenario scenario, String caughtBy, List<Edit> edits) {
+    static Bug of(String name, String caughtBy, String file, String before, String after) {
+      return new Bug(name, Scenario.MIXED, caughtBy, List.of(new Edit(file, before, after)));
+    }
+
+    Bug and(String file, String before, String after) {
+      Stream<Edit> all = Stream.concat(edits.stream(), Stream.of(new Edit(file, before, after)));
+      return new Bug(name, scenario, caughtBy, all.toList());
+    }
+
+    Bug under(Scenario other) {
+      return new Bug(name, other, caughtBy, edits);
+    }
+
+    @Override
+    public String toString() {
+      return name;
+    }
+  }
+
+  static List<Bug> bugs() {
+    return List.of(
+        Bug.of(
+                "a seal is offered twice, and there is no disjointness check",
+                "counted once",
+                "dataflow/root/Seats.java",
+                "step < seats.size()",
+                "step <= seats.size()")
+            .and("dataflow/rules/Choice.java", "covered.containsKey(site.getSite())))", "false))")
+            .and("verification/ManifestRules.java", "rules.checkSeals(cellBits);", ""),
+        Bug.of(
+            "a custodian merges contributions twice",
+            "counted once",
+            "dataflow/custodian/CellCollection.java",
+            "submissions.clear();",
+            ""),
+        Bug.of(
+            "a stale seal's rows are served for a later one",
+            "counted once",
+            "dataflow/custodian/Custody.java",
+            "mergedByVersion.get(slicing.version())",
+            "mergedByVersion.getFirst()"),
+        Bug.of(
+            "each reducer's slice comes from another execution",
+            "exact over the manifest",
+            "dataflow/custodian/Custody.java",
+            "slices.put(slicing, split);",
+            ""),
+        Bug.of(
+            "rounds share their stages' outputs",
+            "counted once|exact over the manifest|site-\\d+ threw",
+            "dataflow/custodian/Reducer.java",
+            "new Output(round, stage, partition)",
+            "new Output(0, stage, partition)"),
+        Bug.of(
+            "a deputy's two partitions are taken for one",
+            "counted once|exact over the manifest|site-\\d+ threw",
+            "dataflow/custodian/Reducer.java",
+            "new Output(round, stage, partition)",
+            "new Output(round, stage, 0)"),
+        Bug.of(
+                "a promised seal is left out of the manifest",
+                "counted once",
+                "dataflow/root/Rounds.java",
+                "if (!lineup.isSealed())",
+                "if (false)")
+            .and(
+                "dataflow/root/Rounds.java",
+                "choice.seals().size() < lineup.parts.size()",
+                "false"),
+        Bug.of(
+            "a cell that is cut off is left out of the members",
+            "complete manifest|refused below coverage",
+            "dataflow/rules/Choice.java",
+            "if (!covered.containsKey(member.site()))",
+            "if (false)"),
+        Bug.of(
+                "required sites are ignored",
+                "refused below coverage",
+                "dataflow/rules/Choice.java",
+                "new ArrayList<>(terms.getRequireSitesList())",
+                "new ArrayList<>()")
+            .and(INSPECTOR, "!unmet.isEmpty()", "false"),
+        Bug.of(
+                "the ID is given after the first copy",
+                "same answer forever",
+                "answers/Placing.java",
+                "receipts.size() >= keepers.safeCopies()",
+                "receipts.size() >= 1")
+            .and("answers/Storing.java", ">= keepers.safeCopies()", ">= 1"),
+        Bug.of(
+            "a keeper acknowledges before its copy is synced",
+            "same answer forever",
+            "answers/Shelves.java",
+            "waiters.add(done);",
+            "waiters.add(_ -> {}); done.accept(true);"),
+        Bug.of(
+            "a keeper with a full disk acknowledges",
+            "same answer forever",
+            "answers/Shelves.java",
+            "waiter.accept(trouble.isEmpty())",
+            "waiter.accept(true)"),
+        Bug.of(
+            "a lost request is never put again",
+            "answers when it can|progress",
+            "overlay/OutgoingCalls.java",
+            "call != null && call.probed",
+            "false"),
+        Bug.of(
+            "a custody is never forgotten",
+            "progress",
+            "dataflow/custodian/Custody.java",
+            "onEnd.run();",
+            ""),
+        Bug.of(
+                "lost copies are not repaired",
+                "progress",
+                "answers/Pulls.java",
+                "wanted.addAll(shuffled);",
+                "")
+            .under(Scenario.DURABILITY),
+        Bug.of(
+                "hot keys are not spread",
+                "join key skew",
+                "dataflow/root/Layouts.java",
+                "layouts.addHotKeys(exchange, layout);",
+                "")
+            .under(Scenario.JOIN_KEY_SKEW));
+  }
+
+  /** Each takes out one defence, which only a hostile member can show to be missing. */
+  static Stream<Bug> missingDefences() {
+    return Stream.of(
+            Bug.of(
+                "a relayed frame's origin is believed",
+                "hostile member",
+                "overlay/Router.java",
+                "!proofs.accepts(relay, relayed)",
+                "false"),
+            Bug.of(
+                "a witness's note is believed",
+                "hostile member",
+                "recovery/Recovery.java",
+                "NoteSignatures.isOwn(overlay, note)",
+                "true"),
+            Bug.of(
+                "the asking peer does not compare the answer with its question",
+                "complete manifest|exact over the manifest",
+                INSPECTOR,
+                "!answers(answer, query)",
+                "false"),
+            Bug.of(
+                "the asking peer does not check the terms",
+                "complete manifest|refused below coverage",
+                INSPECTOR,
+                "!unmet.isEmpty()",
+                "false"),
+            Bug.of(
+                "a manifest need not name the roster",
+                "complete manifest",
+                "verification/ManifestRules.java",
+                "rules.checkNames(members);",
+                ""),
+            Bug.of(
+                "a seal in an answer may cover any cell",
+                "complete manifest",
+                "verification/ManifestRules.java",
+                "!Cells.areMates(site, seal.getSite(), cellBits)",
+                "false"),
+            Bug.of(
+                "a root takes a seal for sites of any cell",
+                "hostile member|complete manifest|site-\\d+ threw",
+                "dataflow/context/Attestations.java",
+                "return keepsToItsCell(custodian, query, seal)",
+                "return true"),
+            Bug.of(
+                "a contribution's signature is not checked",
+                "complete manifest",
+                "dataflow/context/Attestations.java",
+                "!claim.isSigned(notary, overlay.keyOf(site), rows.getSignature())",
+                "false"),
+            Bug.of(
+                "a site whose rows were rejected stays in the seal",
+                "complete manifest",
+                "dataflow/custodian/CellCollection.java",
+                "merged.rejected().isEmpty()",
+                "true"),
+            Bug.of(
+                "a site gives its rows to anyone who shows a signed query",
+                "hostile member",
+                "dataflow/context/Appointments.java",
+                "|| isFirstOwner(site, query)",
+                "|| !site.equals(query.getAskingSite())"),
+            Bug.of(
+                "an asker may appoint itself",
+                "hostile member",
+                "dataflow/context/Appointments.java",
+                "members() < SMALLEST_ENFORCING_PACT",
+                "true"),
+            Bug.of(
+                "an aggregator gives any slice to any caller",
+                "hostile member",
+                "dataflow/custodian/Custody.java",
+                "access.whenAllowed(request, responder, () -> serve(request, responder));",
+                "serve(request, responder);"),
+            Bug.of(
+                "one site's word fails a query",
+                "exact over the manifest",
+                "dataflow/context/FailureReports.java",
+                "reporters.size() >= ENOUGH",
+                "true"),
+            Bug.of(
+                "one root's word ends a query",
+                "exact over the manifest|hostile member",
+                "dataflow/asking/Asking.java",
+                "if (believed)",
+                "if (true)"),
+            Bug.of(
+                "the asker chooses its place in the queues",
+                "hostile member",
+                "dataflow/root/Roots.java",
+                "Precedence.assign(query, place)",
+                "query"))
+        .map(bug -> bug.under(Scenario.HOSTILE_MEMBER));
+  }
+
+  @ParameterizedTest
+  @MethodSource("missingDefences")
+  void isExploited(Bug bug, @TempDir Path folder) throws Exception {
+    isCaught(bug, folder);
+  }
+
+  @ParameterizedTest
+  @MethodSource("bugs")
+  @SuppressWarnings("unchecked")
+  void isCaught(Bug bug, @TempDir Path folder) throws Exception {
+    try (Mutant mutant = Mutant.compile(bug.edits(), folder)) {
+      var search =
+          (UnaryOperator<String>)
+              mutant.loadClass(FirstFailure.class.getName()).getConstructor().newInstance();
+      String failure = search.apply(bug.scenario().name());
+      System.out.println(bug + "\n  " + failure);
+      assertThat(failure).containsPattern("^(" + bug.caughtBy() + ")").contains("Replay: ");
+    }
+  }
+
+  /** Runs inside the mutant, so it speaks only in the JDK's types. */
+  public static final class FirstFailure implements UnaryOperator<String> {
+    @Override
+    public String apply(String name) {
+      Scenario scenario = Scenario.valueOf(name);
+      try {
+        switch (scenario) {
+          case DURABILITY -> scenario.run(Setup.of(1).withSites(20), _ -> {});
+          case JOIN_KEY_SKEW -> scenario.run(Setup.of(1).withSites(200), _ -> {});
+          default -> {
+            int seeds = scenario == Scenario.HOSTILE_MEMBER ? MOST_HOSTILE_SEEDS : MOST_SEEDS;
+            for (int seed = 1; seed <= seeds; seed++) {
+              scenario.run(Setup.of(seed), _ -> {});
+            }
+          }
+        }
+        return "nothing failed";
+      } catch (Scenario.Failure failure) {
+        return String.valueOf(failure.getMessage());
+      }
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package org.muster.lab.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each scenario at a size that suits the test suite. A broken promise throws. */
+class ScenariosTest {
+  @Test
+  void everyPromiseHoldsUnderMixedFaults() throws InterruptedException {
+    int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
+    Sweep sweep = Sweep.run(Scenario.MIXED, Setup.of(1), 200, threads, _ -> {});
+    assertThat(sweep.failures()).extracting(Throwable::getMessage).isEmpty();
+    assertThat(sweep.reports().stream().mapToInt(ScenarioReport::answers).sum())
+        .isGreaterThan(5_000);
+  }
+
+  @Test
+  void aHostileMemberCostsNoAnswerAndGainsNothing() throws InterruptedException {
+    int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
+    Sweep sweep = Sweep.run(Scenario.HOSTILE_MEMBER, Setup.of(1), 40, threads, _ -> {});
+    assertThat(sweep.failures()).extracting(Throwable::getMessage).isEmpty();
+  }
+
+  @Test
+  void aSeedRunTwiceGivesTheSameTraceAndAnotherSeedDoesNot() {
+    List<Long> traces = new ArrayList<>();
+    for (int seed = 1; seed <= 5; seed++) {
+      ScenarioReport first = Scenario.MIXED.run(Setup.of(seed), _ -> {});
+      assertThat(Scenario.MIXED.narrate(Setup.of(seed), _ -> {})).isEqualTo(first);
+      traces.add(first.trace());
+    }
+    assertThat(traces).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "FAN_IN_COLLAPSE, 40, 1",
+    "JOIN_KEY_SKEW, 200, 1",
+    "DISSEMINATION_HOLES, 150, 60",
+    "DURABILITY, 40, 900",
+    "OVERLOAD, 12, 60",
+    "ATTACK, 40, 10",
+    "GROWTH, 40, 5",
+    "GROUP_LOSSES, 60, 10"
+  })
+  void holds(Scenario scenario, int sites, int seconds) {
+    ScenarioReport report =
+        scenario.run(Setup.of(1).withSites(sites).withSeconds(seconds), _ -> {});
+    assertThat(report.answers()).isGreaterThan(10);
+  }
+}

@@ -1,0 +1,79 @@
+package org.muster.lab.testpact;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/**
+ * A pact of real processes for the tests of one class, in a static {@code @RegisterExtension}
+ * field. A test may kill and pause sites: they are back before the next.
+ */
+public final class RunningPact implements BeforeAllCallback, AfterEachCallback, AfterAllCallback {
+  private final PactDesign design;
+  private @Nullable TestPact pact;
+
+  public RunningPact(PactDesign design) {
+    this.design = design;
+  }
+
+  public TestPact get() {
+    return requireNonNull(pact, "The field must be static");
+  }
+
+  public List<PactSite> sites() {
+    return get().sites();
+  }
+
+  public PactSite site(int number) {
+    return get().site(number);
+  }
+
+  /** One counter, summed over the sites that are given. */
+  public static long total(List<PactSite> sites, String counter) throws IOException {
+    long total = 0;
+    for (PactSite site : sites) {
+      total += site.client().counters().required(counter).asLong();
+    }
+    return total;
+  }
+
+  @Override
+  public void beforeAll(ExtensionContext context) throws IOException {
+    StartupCache.prepare();
+    pact = TestPact.up(Files.createTempDirectory("muster-test-"), design);
+  }
+
+  @Override
+  public void afterEach(ExtensionContext context) throws IOException {
+    for (SiteProcess process : processes()) {
+      process.resume();
+      if (context.getExecutionException().isPresent()) {
+        System.err.println("== " + process.logFile() + "\n" + Files.readString(process.logFile()));
+      }
+    }
+    get().start(sites().stream().filter(site -> site.process().handle().isEmpty()).toList());
+  }
+
+  @Override
+  public void afterAll(ExtensionContext context) throws IOException {
+    if (pact != null) {
+      pact.close();
+      Path folder = pact.folder();
+      MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  private List<SiteProcess> processes() {
+    return sites().stream().map(PactSite::process).distinct().toList();
+  }
+}

@@ -1,0 +1,210 @@
+package org.muster.peer.enrolment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.muster.client.Answer.Covered;
+import org.muster.client.MusterClient;
+import org.muster.client.MusterClient.Member;
+import org.muster.client.PeerException;
+import org.muster.client.Question;
+import org.muster.core.identity.SigningKey;
+import org.muster.core.roster.Charter;
+import org.muster.core.roster.CharterRules;
+import org.muster.core.roster.Records;
+import org.muster.core.roster.SiteDetails;
+import org.muster.core.roster.SiteRecords;
+import org.muster.core.roster.Steward;
+import org.muster.lab.testpact.Launcher;
+
+/** The awkward ways into a pact, on real processes. The guide's test has the usual one. */
+class JoiningIT {
+  private static final Duration PATIENCE = Duration.ofSeconds(90);
+
+  private final SigningKey steward = SigningKey.generate();
+  private final String host =
+      "127.%d.%d.1"
+          .formatted(
+              ThreadLocalRandom.current().nextInt(200, 255),
+              ThreadLocalRandom.current().nextInt(256));
+  private final List<Process> processes = new ArrayList<>();
+  @TempDir private Path root;
+
+  @AfterEach
+  void stop() throws InterruptedException {
+    for (Process process : processes) {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void oneContactIsEnoughAndAClosedPortIsReported() throws Exception {
+    Charter charter = charterOf(create(0, address(7900), List.of()));
+    // The charter's only address is dead: the founder has moved to where it really listens.
+    enrol(0, charter).move(address(7400), 0);
+    create(1, address(7401), List.of(address(7400)));
+    create(2, address(7902), List.of(address(7401)));
+    admit(1, charter);
+    admit(2, charter);
+
+    MusterClient founder = start(0);
+    start(1);
+    MusterClient unreachable = start(2);
+
+    assertThat(unreachable.status().members()).isEqualTo(3);
+    await().atMost(PATIENCE).until(() -> problems(unreachable).contains("port_unreachable"));
+    assertThat(problems(founder)).doesNotContain("port_unreachable");
+
+    SiteRecords forged =
+        Records.alone(
+            Records.sign(new Records(charter).expulsion("site1", ""), SigningKey.generate()));
+    assertThatThrownBy(
+            () ->
+                founder.call(
+                    "POST", "/v1/roster", BodyPublishers.ofByteArray(forged.toByteArray())))
+        .hasMessageContaining("0 of the 1 stewards' signatures");
+    assertThat(founder.status().members()).isEqualTo(3);
+  }
+
+  @Test
+  void onlyAFounderMayDoWithoutContacts() throws Exception {
+    Charter charter = charterOf(create(0, address(7400), List.of()));
+    create(1, address(7401), List.of());
+
+    admit(0, charter);
+    assertThatThrownBy(() -> admit(1, charter)).hasMessageContaining("links.contacts");
+  }
+
+  @Test
+  void anExpelledSoleFounderWithAnEmptyDiskDoesNotCaptureANewcomer() throws Exception {
+    Charter charter = charterOf(create(0, address(7400), List.of()));
+    enrol(0, charter);
+    MusterClient founder = start(0);
+    List<MusterClient> members = new ArrayList<>();
+    for (int number = 1; number <= 5; number++) {
+      create(number, address(7400 + number), List.of(address(7400)));
+      admit(number, charter);
+      members.add(start(number));
+    }
+    MusterClient member = members.getFirst();
+
+    SiteRecords expulsion =
+        Records.alone(Records.sign(new Records(charter).expulsion("site0", ""), steward));
+    member.call("POST", "/v1/roster", BodyPublishers.ofByteArray(expulsion.toByteArray()));
+    await().atMost(PATIENCE).until(() -> problems(founder).contains("departed"));
+    assertThat(founder.status().ready()).isFalse();
+
+    // With an empty disk and no contacts, it takes itself for the whole pact.
+    processes.getFirst().destroyForcibly().waitFor();
+    MoreFiles.deleteRecursively(folder(0).resolve("state"));
+    start(0);
+    create(6, address(7406), List.of(address(7401), address(7402)));
+    admit(6, charter);
+    MusterClient newcomer = start(6);
+    String csv = "ts,src_ip,dst_ip,proto,packets,bytes\n" + Instant.now() + ",::1,::2,6,1,100";
+    newcomer.ingest("flows", BodyPublishers.ofString(csv), "first");
+
+    assertThat(newcomer.members()).extracting(Member::site).hasSize(6).doesNotContain("site0");
+    // A minute covers every periodic exchange between peers.
+    for (int seconds = 0; seconds < 60; seconds += 10) {
+      Thread.sleep(Duration.ofSeconds(10));
+      assertThat(coveredSites(founder)).doesNotContain("site6");
+    }
+    assertThat(coveredSites(member)).contains("site6");
+  }
+
+  private static List<String> coveredSites(MusterClient asked) throws IOException {
+    Question question =
+        Question.of("SELECT count(*) FROM flows")
+            .withMinCoverage(0.1)
+            .withDeadline(Duration.ofSeconds(5));
+    try {
+      return asked.ask(question).manifest().covered().stream().map(Covered::site).toList();
+    } catch (PeerException notAnswered) {
+      return List.of();
+    }
+  }
+
+  private Charter charterOf(SiteDetails founder) {
+    return Charter.newBuilder()
+        .setVersion(CharterRules.VERSION)
+        .setSignaturesNeeded(1)
+        .addStewards(Steward.newBuilder().setName("ada").setPublicKey(steward.publicKey()))
+        .addFounders(founder)
+        .build();
+  }
+
+  /** Site n listens on port 7400 + n, whatever address it declares. */
+  private SiteDetails create(int number, String declared, List<String> contacts)
+      throws IOException {
+    SiteDetails details =
+        SiteDetails.newBuilder()
+            .setSite("site" + number)
+            .setKind("isp")
+            .setRegion("eu")
+            .setAddress(declared)
+            .setLinkMegabits(100)
+            .build();
+    return new NewSite(
+            details,
+            Path.of("state"),
+            HostAndPort.fromParts(host, 7400 + number),
+            HostAndPort.fromParts(host, 8400 + number),
+            HostAndPort.fromParts(host, 5400 + number),
+            contacts,
+            List.of())
+        .writeInto(folder(number));
+  }
+
+  private SiteFolder enrol(int number, Charter charter) throws IOException {
+    Papers.write(folder(number).resolve("charter"), charter);
+    return new SiteFolder(folder(number).resolve("muster.toml"));
+  }
+
+  private void admit(int number, Charter charter) throws IOException {
+    SiteFolder site = enrol(number, charter);
+    site.join(Records.alone(Records.sign(site.request(false), steward)));
+  }
+
+  private MusterClient start(int number) throws IOException {
+    processes.add(
+        new ProcessBuilder(Launcher.PATH, "peer", folder(number).resolve("muster.toml").toString())
+            .redirectErrorStream(true)
+            .redirectOutput(folder(number).resolve("log").toFile())
+            .start());
+    MusterClient client =
+        new MusterClient(
+            URI.create("http://" + address(8400 + number)),
+            Files.readString(folder(number).resolve("token")).strip());
+    await().atMost(PATIENCE).ignoreExceptions().until(() -> client.status().ready());
+    return client;
+  }
+
+  private static List<String> problems(MusterClient client) throws IOException {
+    return client.get("/v1/health").findValuesAsText("code");
+  }
+
+  private Path folder(int number) {
+    return root.resolve("site" + number);
+  }
+
+  private String address(int port) {
+    return host + ":" + port;
+  }
+}

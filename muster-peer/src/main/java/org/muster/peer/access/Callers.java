@@ -1,0 +1,63 @@
+package org.muster.peer.access;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.muster.peer.api.Caller;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells whose a token is. It looks at the token file each time, so a revocation holds from the next
+ * request on, with no restart.
+ */
+public final class Callers implements Caller.Directory {
+  private static final Caller OPERATOR =
+      new Caller(TokenFile.OPERATOR, EnumSet.allOf(Caller.Right.class));
+
+  private final String operatorSha256;
+  private final TokenFile file;
+  private final Map<String, Caller> byHash = new HashMap<>();
+  private List<?> versionRead = List.of();
+
+  public Callers(String operatorSha256, TokenFile file) {
+    this.operatorSha256 = operatorSha256;
+    this.file = file;
+  }
+
+  /** Hashes are compared, so the time that it takes tells nothing about a token. */
+  @Override
+  public Optional<Caller> find(String token) {
+    String hash = Tokens.sha256(token);
+    return hash.equals(operatorSha256) ? Optional.of(OPERATOR) : findInFile(hash);
+  }
+
+  private synchronized Optional<Caller> findInFile(String hash) {
+    List<?> version = version();
+    if (!version.equals(versionRead)) {
+      versionRead = version;
+      byHash.clear();
+      try {
+        file.read().forEach(entry -> byHash.put(entry.sha256(), entry.caller()));
+      } catch (IOException e) {
+        LoggerFactory.getLogger(Callers.class)
+            .warn("Only the operator's token works, because of this: {}", e.getMessage());
+      }
+    }
+    return Optional.ofNullable(byHash.get(hash));
+  }
+
+  private List<?> version() {
+    try {
+      var seen = Files.readAttributes(file.path(), BasicFileAttributes.class);
+      return Arrays.asList(seen.fileKey(), seen.lastModifiedTime(), seen.size());
+    } catch (IOException missing) {
+      return List.of();
+    }
+  }
+}

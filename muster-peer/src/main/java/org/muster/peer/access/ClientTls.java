@@ -1,0 +1,56 @@
+package org.muster.peer.access;
+
+import com.google.common.net.HostAndPort;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.Optional;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import org.muster.peer.configuration.SiteConfiguration;
+
+/** TLS for the servers that a site's own clients talk to. */
+public final class ClientTls {
+  private ClientTls() {}
+
+  /**
+   * Empty if the site has no certificate.
+   *
+   * @throws IOException if a server at this address would then take tokens in the clear
+   */
+  public static Optional<SslContext> forServer(HostAndPort listen, SiteConfiguration.Api api)
+      throws IOException {
+    Path certificate = api.tlsCertificate();
+    Path key = api.tlsKey();
+    if (certificate != null && key != null) {
+      try {
+        return Optional.of(
+            SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+                .sslProvider(SslProvider.JDK)
+                .build());
+      } catch (IllegalArgumentException | SSLException e) {
+        throw new IOException(
+            "%s and %s must be a certificate chain and its PKCS #8 key, in PEM (%s)."
+                .formatted(certificate, key, e.getMessage()),
+            e);
+      }
+    }
+    if (!Boolean.TRUE.equals(api.allowPlainText())
+        && !InetAddress.getByName(listen.getHost()).isLoopbackAddress()) {
+      throw new IOException(
+          "Tokens would reach %s unencrypted: listen on 127.0.0.1, or set api.tls_certificate and api.tls_key."
+              .formatted(listen));
+    }
+    return Optional.empty();
+  }
+
+  /** The same, for a server that is not built on Netty. */
+  public static Optional<SSLContext> forPlainSockets(HostAndPort listen, SiteConfiguration.Api api)
+      throws IOException {
+    return forServer(listen, api).map(context -> ((JdkSslContext) context).context());
+  }
+}

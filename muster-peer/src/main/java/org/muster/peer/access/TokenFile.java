@@ -1,0 +1,128 @@
+package org.muster.peer.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.muster.peer.api.Caller;
+import org.muster.peer.api.Caller.Right;
+import org.muster.peer.configuration.SiteConfiguration;
+import org.muster.runtime.files.FileDisk;
+
+/**
+ * A site's tokens other than the operator's, one a line, as hashes. The file lies beside the site's
+ * key, so that the loss of the state folder neither locks analysts out nor revives a revoked token.
+ */
+public record TokenFile(Path path) {
+  static final String OPERATOR = "operator";
+
+  private static final Pattern NAME = Pattern.compile("[\\p{Alnum}][\\p{Alnum}._@-]{0,63}");
+
+  private static final String HEADING =
+      "# Written by `muster token`: name, rights, made, SHA-256.\n";
+
+  /** One token, without its secret. */
+  public record Entry(Caller caller, Instant made, String sha256) {
+    public String rights() {
+      return caller.rights().stream()
+          .sorted()
+          .map(right -> Ascii.toLowerCase(right.name()))
+          .collect(joining(","));
+    }
+
+    private String line() {
+      return String.join(" ", caller.name(), rights(), made.toString(), sha256) + "\n";
+    }
+  }
+
+  public static TokenFile of(SiteConfiguration site) {
+    return new TokenFile(site.identity().key().resolveSibling(site.site() + ".tokens"));
+  }
+
+  public List<Entry> read() throws IOException {
+    List<Entry> entries = new ArrayList<>();
+    List<String> lines = Files.notExists(path) ? List.of() : Files.readAllLines(path, UTF_8);
+    for (int index = 0; index < lines.size(); index++) {
+      String line = lines.get(index).strip();
+      try {
+        if (!line.isEmpty() && !line.startsWith("#")) {
+          entries.add(parse(line));
+        }
+      } catch (IllegalArgumentException | DateTimeParseException e) {
+        throw new IOException(path + ": line " + (index + 1) + " is damaged; remove it.", e);
+      }
+    }
+    return entries;
+  }
+
+  /** Gives the new token, which is stored nowhere. */
+  public String add(String name, Set<Right> rights) throws IOException {
+    if (!NAME.matcher(name).matches() || name.equals(OPERATOR) || rights.isEmpty()) {
+      throw new IOException(
+          "A token needs a right, and a name other than 'operator' of letters, digits and ._@-");
+    }
+    String token = Tokens.draw();
+    Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+    Entry entry = new Entry(new Caller(name, rights), now, Tokens.sha256(token));
+    if (!change(entries -> entries.stream().noneMatch(named(name)) && entries.add(entry))) {
+      throw new IOException(name + " already has a token. Revoke it first.");
+    }
+    return token;
+  }
+
+  public void revoke(String name) throws IOException {
+    if (!change(entries -> entries.removeIf(named(name)))) {
+      throw new IOException("No token is named " + name + ". See `muster token list`.");
+    }
+  }
+
+  /** Under a lock, or an addition at the same moment could undo a revocation. */
+  private boolean change(Predicate<List<Entry>> edit) throws IOException {
+    Path lockFile = path.resolveSibling(path.getFileName() + ".lock");
+    try (FileChannel channel = FileChannel.open(lockFile, CREATE, WRITE);
+        var _ = channel.lock()) {
+      List<Entry> entries = read();
+      if (!edit.test(entries)) {
+        return false;
+      }
+      String text = entries.stream().map(Entry::line).collect(joining("", HEADING, ""));
+      new FileDisk(requireNonNull(path.toAbsolutePath().getParent()))
+          .write(path.getFileName().toString(), ByteString.copyFromUtf8(text));
+      return true;
+    }
+  }
+
+  private static Predicate<Entry> named(String name) {
+    return entry -> entry.caller().name().equals(name);
+  }
+
+  private static Entry parse(String line) {
+    List<String> words = Splitter.on(' ').omitEmptyStrings().splitToList(line);
+    if (words.size() != 4) {
+      throw new IllegalArgumentException("A line has four words");
+    }
+    Set<Right> rights = EnumSet.noneOf(Right.class);
+    for (String right : Splitter.on(',').split(words.get(1))) {
+      rights.add(Right.valueOf(Ascii.toUpperCase(right)));
+    }
+    return new Entry(new Caller(words.get(0), rights), Instant.parse(words.get(2)), words.get(3));
+  }
+}

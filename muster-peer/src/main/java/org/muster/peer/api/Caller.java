@@ -1,0 +1,19 @@
+package org.muster.peer.api;
+
+import java.util.Optional;
+import java.util.Set;
+
+/** Whoever holds a token of this site. */
+public record Caller(String name, Set<Right> rights) {
+  /** What a token may be used for. */
+  public enum Right {
+    ASK,
+    INGEST,
+    ADMINISTER
+  }
+
+  /** Knows the site's tokens. Thread-safe, and never blocks for long. */
+  public interface Directory {
+    Optional<Caller> find(String token);
+  }
+}

@@ -1,0 +1,43 @@
+package org.muster.peer.api;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.muster.core.query.Progress;
+import org.muster.peer.http.Exchange;
+
+/** Streams one query's progress. A site that has been reached is named once, not in each event. */
+final class ProgressEvents implements Consumer<Progress> {
+  private final Exchange exchange;
+  private final Set<String> named = new HashSet<>();
+
+  ProgressEvents(Exchange exchange) {
+    this.exchange = exchange;
+  }
+
+  @Override
+  public void accept(Progress progress) {
+    exchange.thread().execute(() -> send(progress));
+  }
+
+  private void send(Progress progress) {
+    if (!exchange.isKeepingUp()) {
+      return;
+    }
+    ObjectNode event =
+        Replies.JSON
+            .createObjectNode()
+            .put("members", progress.getMembers())
+            .put("reached", progress.getReachedCount());
+    ArrayNode newlyReached = event.putArray("newly_reached");
+    for (String site : progress.getReachedList()) {
+      if (named.add(site)) {
+        newlyReached.add(site);
+      }
+    }
+    progress.getMissingList().forEach(missing -> named.remove(missing.getSite()));
+    exchange.event("progress", event.set("missing", Replies.missing(progress.getMissingList())));
+  }
+}

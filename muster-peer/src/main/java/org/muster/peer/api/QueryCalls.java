@@ -1,0 +1,123 @@
+package org.muster.peer.api;
+
+import static org.muster.peer.api.Replies.JSON;
+import static org.muster.peer.api.Replies.whenDone;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.muster.core.query.Outcome.Refusal;
+import org.muster.peer.api.Caller.Right;
+import org.muster.peer.api.Questions.Question;
+import org.muster.peer.api.Routes.Call;
+import org.muster.peer.http.Exchange;
+import org.muster.peer.http.HttpException;
+import org.muster.sql.InvalidQueryException;
+
+/** Asking, watching, cancelling, and fetching an answer again. */
+public final class QueryCalls {
+  /** Room for a list of 10,000 IPv6 indicators with a label each, as in the parser. */
+  private static final long MAX_QUESTION_BYTES = 1 << 20;
+
+  private final Questions questions;
+
+  /** By handle, which is random, so that only the client that was given it can cancel. */
+  private final Map<String, CompletableFuture<Verdict>> watched = new ConcurrentHashMap<>();
+
+  private QueryCalls(Questions questions) {
+    this.questions = questions;
+  }
+
+  public static void addTo(Routes routes, Questions questions) {
+    QueryCalls calls = new QueryCalls(questions);
+    routes.add("POST /v1/queries", Right.ASK, MAX_QUESTION_BYTES, calls::ask);
+    routes.add("DELETE /v1/queries/{handle}", Right.ASK, calls::cancel);
+    routes.add("GET /v1/answers/{id}", Right.ASK, calls::fetch);
+  }
+
+  private void ask(Call call) throws HttpException, IOException {
+    Exchange exchange = call.exchange();
+    Question question = QuestionReader.read(call.caller().name(), exchange.body());
+    if (exchange.header("Accept").orElse("").contains("text/event-stream")) {
+      conclude(exchange, watch(exchange, question), json -> exchange.endEvents("answer", json));
+    } else {
+      conclude(exchange, questions.ask(question), exchange::replyJson);
+    }
+  }
+
+  private CompletableFuture<Verdict> watch(Exchange exchange, Question question) {
+    String handle = UUID.randomUUID().toString();
+    CompletableFuture<Verdict> verdict = questions.ask(question, new ProgressEvents(exchange));
+    watched.put(handle, verdict);
+    var _ = verdict.whenComplete((_, _) -> watched.remove(handle));
+    exchange.beginEvents();
+    exchange.event("started", JSON.createObjectNode().put("handle", handle));
+    return verdict;
+  }
+
+  private static void conclude(
+      Exchange exchange, CompletableFuture<Verdict> verdict, Consumer<ByteString> sendAnswer) {
+    exchange.whenAbandoned(() -> verdict.cancel(false));
+    whenDone(
+        exchange,
+        verdict,
+        ending -> {
+          switch (ending) {
+            case Verdict.Answered(ByteString json) -> sendAnswer.accept(json);
+            case Verdict.Refused(Refusal refusal) -> exchange.reply(refused(refusal));
+            case Verdict.Invalid(InvalidQueryException problem) -> exchange.reply(invalid(problem));
+            case Verdict.Failed(String message) ->
+                exchange.reply(new HttpException(422, "query_failed", message));
+            case Verdict.Overloaded(String message) ->
+                exchange.reply(new HttpException(429, "overloaded", message));
+          }
+        });
+  }
+
+  private static HttpException refused(Refusal refusal) {
+    HttpException reply = new HttpException(503, "refused", refusal.getMessage());
+    reply
+        .error()
+        .put("members", refusal.getReached() + refusal.getMissingCount())
+        .put("reached", refusal.getReached())
+        .set("missing", Replies.missing(refusal.getMissingList()));
+    return reply;
+  }
+
+  private static HttpException invalid(InvalidQueryException problem) {
+    HttpException reply =
+        new HttpException(400, "invalid_query", String.valueOf(problem.getMessage()));
+    if (problem.line() > 0) {
+      reply.error().put("line", problem.line()).put("column", problem.column());
+    }
+    return reply;
+  }
+
+  private void cancel(Call call) {
+    CompletableFuture<Verdict> verdict = watched.get(call.parameter());
+    call.exchange()
+        .reply(JSON.createObjectNode().put("cancelled", verdict != null && verdict.cancel(false)));
+  }
+
+  private void fetch(Call call) throws HttpException {
+    if (!questions.isAnswerId(call.parameter())) {
+      throw new HttpException(
+          404, "not_found", "'" + call.parameter() + "' is not an answer's ID.");
+    }
+    Exchange exchange = call.exchange();
+    String absent =
+        "No copy of this answer can be reached just now. Check the ID, and try again or at another"
+            + " peer.";
+    whenDone(
+        exchange,
+        questions.fetch(call.parameter()),
+        answer ->
+            answer.ifPresentOrElse(
+                exchange::replyJson,
+                () -> exchange.reply(new HttpException(503, "unavailable", absent))));
+  }
+}

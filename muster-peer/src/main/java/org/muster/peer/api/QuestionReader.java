@@ -1,0 +1,105 @@
+package org.muster.peer.api;
+
+import static org.muster.peer.api.Questions.DEFAULT_DEADLINE_MILLIS;
+import static org.muster.peer.api.Questions.DEFAULT_MIN_COVERAGE;
+import static org.muster.peer.api.Questions.MAX_DEADLINE_MILLIS;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import org.muster.core.query.Terms;
+import org.muster.core.schema.Timestamps;
+import org.muster.peer.api.Questions.Question;
+import org.muster.peer.http.HttpException;
+
+/** Reads the body of {@code POST /v1/queries}. */
+final class QuestionReader {
+
+  private static final List<String> FIELDS =
+      List.of("sql", "min_coverage", "deadline_ms", "as_of", "require_sites", "max_lag_ms");
+
+  private final JsonNode body;
+
+  private QuestionReader(JsonNode body) {
+    this.body = body;
+  }
+
+  static Question read(String analyst, InputStream input) throws HttpException, IOException {
+    try {
+      return new QuestionReader(Replies.JSON.readTree(input)).question(analyst);
+    } catch (JacksonException malformed) {
+      throw invalid("The body is not JSON: " + malformed.getOriginalMessage());
+    }
+  }
+
+  private Question question(String analyst) throws HttpException {
+    if (!body.path("sql").isTextual()) {
+      throw invalid("The body must be a JSON object with the question's text in \"sql\".");
+    }
+    // A misspelt min_coverage must not quietly become the default.
+    for (String field : (Iterable<String>) body::fieldNames) {
+      if (!FIELDS.contains(field)) {
+        throw invalid(
+            "There is no field \"" + field + "\". Use " + String.join(", ", FIELDS) + ".");
+      }
+    }
+    Terms.Builder terms =
+        Terms.newBuilder()
+            .setMinCoverage(minCoverage())
+            .setDeadlineMillis(
+                body.hasNonNull("deadline_ms")
+                    ? millis("deadline_ms", 1, MAX_DEADLINE_MILLIS)
+                    : DEFAULT_DEADLINE_MILLIS)
+            .addAllRequireSites(requiredSites());
+    if (body.hasNonNull("max_lag_ms")) {
+      terms.setMaxLagMillis(millis("max_lag_ms", 0, 1L << 53));
+    }
+    return new Question(analyst, body.path("sql").asText(), asOfMillis(), terms.build());
+  }
+
+  private double minCoverage() throws HttpException {
+    if (!body.hasNonNull("min_coverage")) {
+      return DEFAULT_MIN_COVERAGE;
+    }
+    JsonNode share = body.path("min_coverage");
+    if (!share.isNumber() || share.asDouble() < 0 || share.asDouble() > 1) {
+      throw invalid("min_coverage must be a number from 0 to 1, such as 0.9.");
+    }
+    return share.asDouble();
+  }
+
+  private long millis(String field, long least, long most) throws HttpException {
+    JsonNode value = body.path(field);
+    if (!value.isNumber() || value.asDouble() < least || value.asDouble() > most) {
+      throw invalid(
+          "%s must be a number of milliseconds from %d to %d.".formatted(field, least, most));
+    }
+    return value.asLong();
+  }
+
+  private List<String> requiredSites() throws HttpException {
+    JsonNode sites = body.path("require_sites");
+    if (body.hasNonNull("require_sites")
+        && !(sites.isArray() && sites.valueStream().allMatch(JsonNode::isTextual))) {
+      throw invalid("require_sites must be an array of sites' names.");
+    }
+    return sites.valueStream().map(JsonNode::asText).toList();
+  }
+
+  private long asOfMillis() throws HttpException {
+    if (!body.hasNonNull("as_of")) {
+      return System.currentTimeMillis();
+    }
+    try {
+      return Timestamps.parse(body.path("as_of").asText());
+    } catch (IllegalArgumentException malformed) {
+      throw invalid("as_of must be a time in ISO 8601, such as 2027-01-04T13:00:00.000Z.");
+    }
+  }
+
+  private static HttpException invalid(String message) {
+    return new HttpException(400, "invalid_query", message);
+  }
+}

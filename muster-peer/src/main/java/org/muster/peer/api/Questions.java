@@ -1,0 +1,30 @@
+package org.muster.peer.api;
+
+import com.google.protobuf.ByteString;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.muster.core.query.Progress;
+import org.muster.core.query.Terms;
+
+/** Asks the pact, on behalf of this site's analysts. Thread-safe; no method blocks. */
+public interface Questions {
+  double DEFAULT_MIN_COVERAGE = 0.9;
+  long DEFAULT_DEADLINE_MILLIS = 20_000;
+  long MAX_DEADLINE_MILLIS = 600_000;
+
+  /** The deadline in {@code terms} counts from the call to {@link #ask}, planning included. */
+  record Question(String analyst, String sql, long asOfMillis, Terms terms) {}
+
+  /** Completes by the deadline. Cancelling the future cancels the query across the pact. */
+  CompletableFuture<Verdict> ask(Question question);
+
+  /** The same, and tells of progress now and then, on a thread that must not be held up. */
+  CompletableFuture<Verdict> ask(Question question, Consumer<Progress> watcher);
+
+  /** Whether the text has the form of an answer's ID. */
+  boolean isAnswerId(String text);
+
+  /** The answer's JSON; empty if no copy can be reached just now. */
+  CompletableFuture<Optional<ByteString>> fetch(String id);
+}

@@ -1,0 +1,59 @@
+package org.muster.peer.api;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import org.muster.core.query.MissingSite;
+import org.muster.core.query.MissingSites;
+import org.muster.peer.http.Exchange;
+import org.muster.peer.http.HttpException;
+import org.muster.store.BadRowException;
+
+/** What the calls share in making their replies. */
+public final class Replies {
+  public static final ObjectMapper JSON =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  private Replies() {}
+
+  /** Lets {@code reply} answer with the work's result, and answers with an error otherwise. */
+  public static <T> void whenDone(Exchange exchange, CompletableFuture<T> work, Consumer<T> reply) {
+    var _ =
+        work.thenAccept(reply)
+            .whenComplete(
+                (_, trouble) -> {
+                  if (trouble != null) {
+                    report(exchange, trouble);
+                  }
+                });
+  }
+
+  private static void report(Exchange exchange, Throwable trouble) {
+    switch (trouble) {
+      case CompletionException wrapper when wrapper.getCause() != null ->
+          report(exchange, wrapper.getCause());
+      case HttpException error -> exchange.reply(error);
+      case BadRowException bad ->
+          exchange.reply(
+              new HttpException(400, "bad_row", "Nothing was stored: " + bad.getMessage()));
+      case RejectedExecutionException _ ->
+          exchange.reply(new HttpException(429, "overloaded", "The peer is busy. Try again soon."));
+      case CancellationException _ ->
+          exchange.reply(new HttpException(409, "cancelled", "The query was cancelled."));
+      case IOException disk ->
+          exchange.reply(new HttpException(507, "storage", String.valueOf(disk.getMessage())));
+      default -> exchange.fail(trouble);
+    }
+  }
+
+  static ArrayNode missing(List<MissingSite> sites) {
+    return JSON.valueToTree(sites.stream().map(MissingSites::fields).toList());
+  }
+}

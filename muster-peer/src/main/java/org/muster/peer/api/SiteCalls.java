@@ -1,0 +1,75 @@
+package org.muster.peer.api;
+
+import static org.muster.peer.api.Replies.JSON;
+import static org.muster.peer.api.Replies.whenDone;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.muster.core.roster.Member;
+import org.muster.peer.api.Caller.Right;
+import org.muster.peer.api.Routes.Call;
+
+/** The calls about the peer itself, and about its pact. */
+public final class SiteCalls {
+  private SiteCalls() {}
+
+  public static void addTo(Routes routes, SiteView site) {
+    routes.add("GET /v1/status", call -> reply(call, site.status(), SiteCalls::status));
+    routes.add("GET /v1/members", call -> reply(call, site.status(), SiteCalls::members));
+    routes.add("GET /v1/keys", call -> reply(call, site.status(), SiteCalls::keys));
+    routes.add("GET /v1/counters", call -> reply(call, site.counters(), JSON::valueToTree));
+    routes.add(
+        "POST /v1/recovery/accept",
+        Right.ADMINISTER,
+        call -> reply(call, site.acceptLoss().thenCompose(_ -> site.status()), SiteCalls::status));
+  }
+
+  /** Replies are built on the server's thread: a pact's worth of names would hold up the loop. */
+  private static <T> void reply(Call call, CompletableFuture<T> work, Function<T, JsonNode> json) {
+    whenDone(
+        call.exchange(),
+        work.thenApplyAsync(json, call.exchange().thread()),
+        call.exchange()::reply);
+  }
+
+  private static JsonNode status(SiteView.Status status) {
+    return JSON.createObjectNode()
+        .put("site", status.site())
+        .put("ready", status.ready())
+        .put("recovering", status.recovering())
+        .put("members", status.roster().members().size());
+  }
+
+  private static JsonNode keys(SiteView.Status status) {
+    ObjectNode reply = JSON.createObjectNode();
+    ObjectNode keys = reply.putObject("keys");
+    for (Member member : status.roster().members()) {
+      keys.put(member.site(), member.publicKey().toByteArray());
+    }
+    ArrayNode founders = reply.putArray("founders");
+    status.roster().members().stream()
+        .map(Member::site)
+        .filter(site -> status.roster().generationOf(site) == 0)
+        .forEach(founders::add);
+    return reply;
+  }
+
+  private static JsonNode members(SiteView.Status status) {
+    ObjectNode reply = JSON.createObjectNode();
+    ArrayNode members = reply.putArray("members");
+    status.roster().members().stream()
+        .sorted(Comparator.comparing(Member::site))
+        .forEach(
+            member ->
+                members
+                    .addObject()
+                    .put("site", member.site())
+                    .put("kind", member.kind())
+                    .put("region", member.region()));
+    return reply;
+  }
+}

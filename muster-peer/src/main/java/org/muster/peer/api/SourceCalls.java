@@ -1,0 +1,38 @@
+package org.muster.peer.api;
+
+import static org.muster.peer.api.Replies.JSON;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import org.muster.ingest.RecordTally;
+import org.muster.ingest.sources.SourceStatus;
+import org.muster.peer.api.Caller.Right;
+
+/** What has become of each log source's records. */
+public final class SourceCalls {
+  private SourceCalls() {}
+
+  /** Problems quote raw log lines, so an analyst's token is not enough. */
+  public static void addTo(Routes routes, List<SourceStatus> sources) {
+    routes.add("GET /v1/sources", Right.INGEST, call -> call.exchange().reply(describe(sources)));
+  }
+
+  private static ObjectNode describe(List<SourceStatus> sources) {
+    ObjectNode reply = JSON.createObjectNode();
+    ArrayNode list = reply.putArray("sources");
+    for (SourceStatus source : sources) {
+      RecordTally tally = source.tally();
+      ObjectNode entry =
+          list.addObject()
+              .put("name", source.name())
+              .put("trouble", source.trouble().orElse(null))
+              .put("stored", tally.stored())
+              .put("skipped", tally.skipped());
+      ObjectNode malformed = entry.putObject("malformed");
+      tally.malformed().forEach((reason, count) -> malformed.put(reason.toString(), count));
+      tally.latestProblems().forEach(entry.putArray("latest_problems")::add);
+    }
+    return reply;
+  }
+}

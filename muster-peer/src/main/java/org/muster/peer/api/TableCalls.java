@@ -1,0 +1,98 @@
+package org.muster.peer.api;
+
+import static org.muster.peer.api.Replies.JSON;
+import static org.muster.peer.api.Replies.whenDone;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.muster.core.plan.Column;
+import org.muster.core.plan.Table;
+import org.muster.core.schema.Schema;
+import org.muster.peer.api.Caller.Right;
+import org.muster.peer.api.Routes.Call;
+import org.muster.peer.http.Exchange;
+import org.muster.peer.http.HttpException;
+import org.muster.store.BadRowException;
+import org.muster.store.Receipt;
+
+/** The tables: what columns they have, and taking in batches. */
+public final class TableCalls {
+  private static final long MAX_BATCH_BYTES = 64 << 20;
+  private static final int MAX_KEY_LENGTH = 256;
+
+  /**
+   * What became of a batch.
+   *
+   * @param replayed its key had been seen, so nothing was stored and this is the first receipt
+   */
+  public record Outcome(Receipt receipt, boolean replayed) {}
+
+  /** Stores batches. Never blocks. */
+  public interface Intake {
+    /** Completes when the batch may be acknowledged, or with a {@link BadRowException}. */
+    CompletableFuture<Outcome> append(Table table, InputStream csv, Optional<String> key);
+  }
+
+  private TableCalls() {}
+
+  public static void addTo(Routes routes, Intake intake) {
+    routes.add("GET /v1/tables", call -> call.exchange().reply(describeTables()));
+    add(routes, "POST", Table.FLOWS, intake);
+    add(routes, "POST", Table.FIREWALL, intake);
+    add(routes, "PUT", Table.BLOCKLIST, intake);
+  }
+
+  private static void add(Routes routes, String method, Table table, Intake intake) {
+    routes.add(
+        method + " /v1/tables/" + Schema.name(table),
+        Right.INGEST,
+        MAX_BATCH_BYTES,
+        call -> append(call, table, intake));
+  }
+
+  private static void append(Call call, Table table, Intake intake)
+      throws HttpException, IOException {
+    Exchange exchange = call.exchange();
+    Optional<String> key = exchange.header("Idempotency-Key").filter(text -> !text.isEmpty());
+    if (key.orElse("").length() > MAX_KEY_LENGTH) {
+      throw HttpException.badRequest(
+          "An Idempotency-Key may have " + MAX_KEY_LENGTH + " characters at most.");
+    }
+    whenDone(
+        exchange,
+        intake.append(table, exchange.body(), key),
+        outcome -> acknowledge(exchange, outcome));
+  }
+
+  /** A replay has the same body as the first reply, so only a header tells them apart. */
+  private static void acknowledge(Exchange exchange, Outcome outcome) {
+    Receipt receipt = outcome.receipt();
+    exchange.reply(
+        JSON.createObjectNode()
+            .put("rows", receipt.rows())
+            .put("snapshot", receipt.snapshotText())
+            .put("sequence", receipt.sequence()),
+        Map.of("Idempotent-Replayed", Boolean.toString(outcome.replayed())));
+  }
+
+  private static ObjectNode describeTables() {
+    ObjectNode reply = JSON.createObjectNode();
+    ArrayNode tables = reply.putArray("tables");
+    for (Table table : Schema.TABLES) {
+      ArrayNode columns = tables.addObject().put("name", Schema.name(table)).putArray("columns");
+      for (Column column : Schema.columns(table)) {
+        columns
+            .addObject()
+            .put("name", column.getName())
+            .put("type", column.getTypeName())
+            .put("nullable", column.getType().getNullable());
+      }
+    }
+    return reply;
+  }
+}

@@ -1,0 +1,23 @@
+package org.muster.peer.api;
+
+import com.google.protobuf.ByteString;
+import org.muster.core.query.Outcome;
+import org.muster.sql.InvalidQueryException;
+
+/** How a question ended. */
+public sealed interface Verdict {
+  /** Safely stored. */
+  record Answered(ByteString json) implements Verdict {}
+
+  /** Too few sites took part, or the answer could not be stored in time. */
+  record Refused(Outcome.Refusal refusal) implements Verdict {}
+
+  /** The SQL is wrong, or is not supported. */
+  record Invalid(InvalidQueryException problem) implements Verdict {}
+
+  /** The SQL is sound, but the data broke it: a division by zero, or too many rows. */
+  record Failed(String message) implements Verdict {}
+
+  /** Not tried, or given up, because the pact has too much to do. */
+  record Overloaded(String message) implements Verdict {}
+}

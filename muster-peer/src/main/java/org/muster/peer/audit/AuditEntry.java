@@ -1,0 +1,78 @@
+package org.muster.peer.audit;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One question, and what this site did about it.
+ *
+ * @param at this site's clock, in ISO 8601
+ * @param reason why no rows left. It is never sent to the asker
+ * @param charged what was taken from the asking site's budgets, by their names in the policy
+ * @param recipients the peers to which the rows were sent
+ * @param receipts for {@link Outcome#SEALED}: each site's signature, as an encoded {@code Receipt}
+ */
+public record AuditEntry(
+    String at,
+    Asked asked,
+    Outcome outcome,
+    @Nullable String reason,
+    @Nullable Map<String, Long> charged,
+    @Nullable Release release,
+    @Nullable List<String> recipients,
+    @Nullable List<byte[]> receipts) {
+
+  /** How the site's part ended. */
+  public enum Outcome {
+    RELEASED,
+    /** Rows that had been released were sent to a further peer. */
+    COPIED,
+    /** By the site's policy. */
+    DECLINED,
+    /** As a replay, or as one of a flood. At most one a minute is logged for each asking site. */
+    TURNED_AWAY,
+    /** The site was stale, overloaded or broken. */
+    ABSENT,
+    /** The question itself was at fault. */
+    FAILED,
+    /** Given up before anything left. */
+    CANCELLED,
+    /** As a custodian, this site merged other sites' rows. */
+    SEALED;
+
+    /** Whether this is how a question ended that the site had let in. */
+    public boolean wasAdmitted() {
+      return this != COPIED && this != TURNED_AWAY && this != SEALED;
+    }
+  }
+
+  /**
+   * What the asking site signed. The analyst and the SQL are empty unless the entry's outcome
+   * {@link Outcome#wasAdmitted}.
+   *
+   * @param analyst as that site names them
+   * @param query the question's key, in hexadecimal, as in the answer
+   * @param sql what that site says that the plan does. {@link Release} says what it really took
+   */
+  public record Asked(
+      String site,
+      String analyst,
+      String query,
+      long issuedAtMillis,
+      long asOfMillis,
+      String sql) {}
+
+  /**
+   * What left, and of which snapshot.
+   *
+   * @param columns the stored columns that the rows' values were made from
+   */
+  public record Release(
+      String snapshot, long sequence, long rows, long bytes, @Nullable List<String> columns) {}
+
+  public Instant time() {
+    return Instant.parse(at);
+  }
+}

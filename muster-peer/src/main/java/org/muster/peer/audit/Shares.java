@@ -1,0 +1,133 @@
+package org.muster.peer.audit;
+
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import java.io.IOException;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * How much of the audit log each asking site takes, and whose entries go when it is full.
+ *
+ * <p>A site with no more than an equal share loses nothing, whatever others ask. Of the sites with
+ * more, the largest loses its oldest entries first, but none from the last three days. If that does
+ * not make room, those sites' questions are turned away.
+ */
+final class Shares {
+  private static final Duration PROTECTED = Duration.ofDays(3);
+
+  /** The rest is for the sites that are still admitted when the log is full. */
+  private static final double FULL = 0.9;
+
+  /** A file takes whole blocks of the disk. */
+  private static final int BLOCK_BYTES = 4096;
+
+  private record Closed(Path file, Instant hour, long bytes) {}
+
+  private static final class Share {
+    /** Oldest first. */
+    final Deque<Closed> files = new ArrayDeque<>();
+
+    long closedBytes;
+    long openBytes;
+
+    long bytes() {
+      return closedBytes + openBytes;
+    }
+  }
+
+  private final Map<String, Share> shares = new HashMap<>();
+  private long totalBytes;
+
+  long totalBytes() {
+    return totalBytes;
+  }
+
+  void addOpen(String asker, long bytes) {
+    shares.computeIfAbsent(asker, _ -> new Share()).openBytes += bytes;
+    totalBytes += bytes;
+  }
+
+  void addClosed(String asker, Path file, Instant hour, long length) {
+    long bytes = Math.ceilDiv(length, BLOCK_BYTES) * BLOCK_BYTES;
+    Share share = shares.computeIfAbsent(asker, _ -> new Share());
+    share.files.addLast(new Closed(file, hour, bytes));
+    share.closedBytes += bytes;
+    totalBytes += bytes;
+  }
+
+  /** For when the open file has been closed, and its parts have been added. */
+  void forgetOpen() {
+    for (Share share : shares.values()) {
+      totalBytes -= share.openBytes;
+      share.openBytes = 0;
+    }
+  }
+
+  /** Deletes what may be deleted, until the log is no longer full. */
+  void trim(long keptBytes, Instant now) throws IOException {
+    Instant horizon = now.minus(PROTECTED).minus(Duration.ofHours(1));
+    deleteDownTo(
+        (long) (FULL * keptBytes),
+        share -> isLarge(share, keptBytes) && share.files.getFirst().hour().isBefore(horizon));
+  }
+
+  /** Deletes the largest sites' oldest entries, however recent, until the log fits. */
+  void forceWithin(long keptBytes) throws IOException {
+    if (totalBytes > keptBytes) {
+      deleteDownTo((long) (FULL * keptBytes), _ -> true);
+    }
+  }
+
+  /** The sites with more than an equal share, if the log is full. */
+  Set<String> crowdedOut(long keptBytes) {
+    if (totalBytes <= FULL * keptBytes) {
+      return Set.of();
+    }
+    return shares.entrySet().stream()
+        .filter(share -> isLarge(share.getValue(), keptBytes))
+        .map(Map.Entry::getKey)
+        .collect(toUnmodifiableSet());
+  }
+
+  private boolean isLarge(Share share, long keptBytes) {
+    return share.bytes() > FULL * keptBytes / shares.size();
+  }
+
+  private void deleteDownTo(long bytes, Predicate<Share> mayLose) throws IOException {
+    while (totalBytes > bytes) {
+      Optional<Share> largest =
+          shares.values().stream()
+              .filter(share -> !share.files.isEmpty() && mayLose.test(share))
+              .max(Comparator.comparingLong(Share::bytes));
+      if (largest.isEmpty()) {
+        return;
+      }
+      deleteOldest(largest.get());
+    }
+  }
+
+  private void deleteOldest(Share share) throws IOException {
+    Closed oldest = share.files.getFirst();
+    Files.deleteIfExists(oldest.file());
+    share.files.removeFirst();
+    share.closedBytes -= oldest.bytes();
+    totalBytes -= oldest.bytes();
+    try {
+      Files.deleteIfExists(oldest.file().getParent());
+    } catch (DirectoryNotEmptyException othersRemain) {
+      // The hour's folder goes with its last file.
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package org.muster.peer.configuration;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.net.HostAndPort;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.schema.IpNetwork;
+
+/** All that an operator decides about one site. A setting that may be left out is nullable. */
+public record SiteConfiguration(
+    @Comment("This site's name in the pact.") String site,
+    @Comment("All that the peer stores. Keep this file and the key outside it.") Path stateDir,
+    @Comment("Where the process writes its ID.") @Nullable Path pidFile,
+    @Comment(
+            "This site's networks, as in [\"192.0.2.0/24\"]. They are masked, and give rows a direction.")
+        @Nullable List<IpNetwork> networks,
+    @Comment("Who this site is.") Identity identity,
+    @Comment("Traffic with the other sites.") Links links,
+    @Comment("HTTP, for this site's own analysts and log sources.") Api api,
+    @Comment("PostgreSQL's protocol, with a token as the password.") @Nullable Sql sql,
+    @Comment("What may leave this site. docs/security.md gives the defaults.")
+        @Nullable Rules policy,
+    @Comment("How long flow and firewall records are kept.") @Nullable LogRetention retention,
+    @Comment("Where logs come from. Repeat the section for each source; see docs/ingest.md.")
+        @Nullable List<LogSource> sources) {
+
+  /** The setting {@code networks}; empty if it is left out. */
+  public List<IpNetwork> ownNetworks() {
+    return networks == null ? List.of() : networks;
+  }
+
+  /** The files that prove membership. */
+  public record Identity(
+      @Comment("The site's private key. It never leaves this machine.") Path key,
+      @Comment("The pact's charter, the same at every site.") Path charter,
+      @Comment("The site's signed records, which `muster site` keeps. A founder needs none.")
+          @Nullable Path admission) {}
+
+  /** The peer's end of its links. */
+  public record Links(
+      @Comment("Other sites dial the address in the roster, which must lead here.")
+          HostAndPort listen,
+      @Comment("The most to send each second, over all links.") @Nullable Integer uplinkMegabits,
+      @Comment(
+              "Members from which to learn the roster, when joining or after a lost disk. Name three.")
+          @Nullable List<String> contacts) {
+    public Links {
+      checkArgument(uplinkMegabits == null || uplinkMegabits > 0, "The uplink must be above 0");
+    }
+  }
+
+  /** The HTTP server. */
+  public record Api(
+      @Comment("A loopback address, unless there is TLS.") HostAndPort listen,
+      @Comment("The SHA-256, in hexadecimal, of the operator's token, which has every right.")
+          String tokenSha256,
+      @Comment("The certificate chain for HTTPS and for PostgreSQL clients, in PEM.")
+          @Nullable Path tlsCertificate,
+      @Comment("Its private key, as PKCS #8 in PEM.") @Nullable Path tlsKey,
+      @Comment("Set to true to let tokens cross a network that you trust without TLS.")
+          @Nullable Boolean allowPlainText) {
+    public Api {
+      checkArgument(
+          (tlsCertificate == null) == (tlsKey == null), "Give both tls_certificate and tls_key");
+    }
+  }
+
+  /** The server for PostgreSQL clients. It shares the API's tokens and TLS. */
+  public record Sql(@Comment("A loopback address, unless there is TLS.") HostAndPort listen) {}
+
+  /** See {@code policy.Policy}. */
+  public record Rules(
+      @Comment("Set to true to start from no limits at all, instead of the defaults.")
+          @Nullable Boolean unlimited,
+      @Comment("As in { \"firewall.rule\" = \"never\", \"flows.dst_ip\" = \"/24 /48\" }.")
+          @Nullable Map<String, String> columns,
+      @Comment("Whether hosts in `networks` are shown as pseudonyms. Default: unless unlimited.")
+          @Nullable Boolean mask,
+      @Comment(
+              "Any of disclosed_rows, disclosed_bytes, statistics_bytes, transit_bytes and work_millis.")
+          @Nullable Map<String, Long> perQuery,
+      @Comment("Those, or audit_bytes, for each asking site in an hour: { disclosed_rows = 500 }.")
+          @Nullable Map<String, Long> perHour,
+      @Comment("The most memory for work on this site's logs. Default: 512.")
+          @Nullable Integer memoryMegabytes,
+      @Comment("How much of the audit log is kept. Default: 2048.")
+          @Nullable Integer auditMegabytes) {
+    public static final Rules STANDARD = new Rules(null, null, null, null, null, null, null);
+    public static final Rules UNLIMITED = new Rules(true, null, null, null, null, null, null);
+
+    public Rules {
+      checkArgument(
+          memoryMegabytes == null || memoryMegabytes >= 64, "Allow at least 64 MB of memory");
+      checkArgument(auditMegabytes == null || auditMegabytes > 0, "Keep some of the audit log");
+    }
+  }
+
+  public static InetSocketAddress socket(HostAndPort address) {
+    return new InetSocketAddress(address.getHost(), address.getPort());
+  }
+}

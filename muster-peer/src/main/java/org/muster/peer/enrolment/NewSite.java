@@ -1,0 +1,77 @@
+package org.muster.peer.enrolment;
+
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.muster.core.identity.SigningKey;
+import org.muster.core.roster.CharterRules;
+import org.muster.core.roster.SiteDetails;
+import org.muster.core.schema.IpNetwork;
+import org.muster.peer.access.Tokens;
+import org.muster.peer.configuration.ConfigurationFile;
+import org.muster.peer.configuration.LogRetention;
+import org.muster.peer.configuration.SiteConfiguration;
+import org.muster.peer.configuration.SiteConfiguration.Api;
+import org.muster.peer.configuration.SiteConfiguration.Identity;
+import org.muster.peer.configuration.SiteConfiguration.Links;
+import org.muster.peer.configuration.SiteConfiguration.Sql;
+
+/**
+ * The first files of a site: its key, its operator's token, its configuration, and its public
+ * details.
+ *
+ * @param details without a key
+ * @param networks the site's own; they are written to its configuration alone
+ */
+public record NewSite(
+    SiteDetails details,
+    Path stateFolder,
+    HostAndPort listen,
+    HostAndPort api,
+    HostAndPort sql,
+    List<String> contacts,
+    List<IpNetwork> networks) {
+
+  /** Gives the details, with the new key. */
+  public SiteDetails writeInto(Path folder) throws IOException {
+    SigningKey key = SigningKey.generate();
+    SiteDetails complete = details.toBuilder().setPublicKey(key.publicKey()).build();
+    CharterRules.check(complete);
+    Path configurationFile = Files.createDirectories(folder).resolve("muster.toml");
+    if (Files.exists(configurationFile)) {
+      throw new FileAlreadyExistsException(configurationFile.toString());
+    }
+    key.write(folder.resolve("site.key"));
+    ConfigurationFile.write(configurationFile, configuration(writeToken(folder.resolve("token"))));
+    Papers.write(SiteFolder.detailsBeside(configurationFile, details.getSite()), complete);
+    return complete;
+  }
+
+  private SiteConfiguration configuration(String token) {
+    return new SiteConfiguration(
+        details.getSite(),
+        stateFolder,
+        null,
+        networks,
+        new Identity(Path.of("site.key"), Path.of("charter"), Path.of("admission")),
+        new Links(listen, null, contacts),
+        new Api(api, Tokens.sha256(token), null, null, null),
+        new Sql(sql),
+        // Empty rather than absent, so that the file shows what can be set.
+        SiteConfiguration.Rules.STANDARD,
+        new LogRetention(null, null, null),
+        null);
+  }
+
+  private static String writeToken(Path file) throws IOException {
+    String token = Tokens.draw();
+    Files.createFile(
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.writeString(file, token + "\n");
+    return token;
+  }
+}

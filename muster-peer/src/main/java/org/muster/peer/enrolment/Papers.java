@@ -1,0 +1,71 @@
+package org.muster.peer.enrolment;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Predicate;
+import org.muster.core.identity.Signatures;
+import org.muster.core.roster.Charter;
+import org.muster.core.roster.Roster;
+import org.muster.core.roster.SiteDetails;
+import org.muster.core.roster.SiteRecords;
+import org.muster.core.roster.Steward;
+
+/** Reads and writes the public files. Given the wrong kind, it says so. */
+public final class Papers {
+  private Papers() {}
+
+  /** The roster that the charter founds. */
+  public static Roster charter(Path file) throws IOException {
+    return Roster.founding(read(file, Charter.parser(), "a charter", one -> one.getVersion() > 0));
+  }
+
+  public static Steward steward(Path file) throws IOException {
+    return read(
+        file,
+        Steward.parser(),
+        "what `muster steward init` wrote",
+        one -> Signatures.isPublicKey(one.getPublicKey()));
+  }
+
+  public static SiteDetails site(Path file) throws IOException {
+    return read(
+        file,
+        SiteDetails.parser(),
+        "what `muster site init` wrote",
+        one -> Signatures.isPublicKey(one.getPublicKey()));
+  }
+
+  public static SiteRecords records(Path file) throws IOException {
+    return read(file, SiteRecords.parser(), "a record", one -> one.getRecordsCount() > 0);
+  }
+
+  /** A crash leaves the old file or the new. */
+  public static void write(Path file, MessageLite content) throws IOException {
+    Path next = file.resolveSibling(file.getFileName() + ".partial");
+    Files.write(next, content.toByteArray(), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+    Files.move(next, file, ATOMIC_MOVE);
+  }
+
+  private static <T> T read(Path file, Parser<T> parser, String what, Predicate<T> plausible)
+      throws IOException {
+    try {
+      T content = parser.parseFrom(Files.readAllBytes(file));
+      if (plausible.test(content)) {
+        return content;
+      }
+      throw new IOException(file + " is not " + what + ".");
+    } catch (InvalidProtocolBufferException malformed) {
+      throw new IOException(file + " is not " + what + ", or is damaged.", malformed);
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package org.muster.peer.enrolment;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.muster.core.identity.SigningKey;
+import org.muster.core.roster.Member;
+import org.muster.core.roster.Records;
+import org.muster.core.roster.Roster;
+import org.muster.core.roster.SignedRecord;
+import org.muster.core.roster.SiteDetails;
+import org.muster.core.roster.SiteRecords;
+import org.muster.core.roster.Statement;
+import org.muster.peer.configuration.ConfigurationFile;
+import org.muster.peer.configuration.SiteConfiguration;
+
+/**
+ * One site's key and its own records, which lie beside its configuration and outlive its state.
+ *
+ * <p>Generations and sequences are drawn from the clock, and are at least one above the last. So a
+ * site that has lost these files, or has only an old copy, still makes records that win.
+ */
+public final class SiteFolder {
+  private final String site;
+  private final Path keyFile;
+  private final Path nextKeyFile;
+  private final Path recordsFile;
+  private final Path detailsFile;
+  private final List<String> contacts;
+
+  /** The founders and this site. */
+  private final Roster roster;
+
+  private final Records records;
+
+  public SiteFolder(Path configurationFile) throws IOException {
+    SiteConfiguration configuration = ConfigurationFile.read(configurationFile);
+    SiteConfiguration.Identity identity = configuration.identity();
+    if (identity.admission() == null) {
+      throw new IOException(
+          "Set identity.admission in " + configurationFile + " to a file's name.");
+    }
+    if (!Files.exists(identity.charter())) {
+      throw new IOException("Copy the pact's charter to " + identity.charter() + " first.");
+    }
+    site = configuration.site();
+    keyFile = identity.key();
+    nextKeyFile = keyFile.resolveSibling(keyFile.getFileName() + ".next");
+    recordsFile = identity.admission();
+    detailsFile = detailsBeside(configurationFile, site);
+    contacts = requireNonNullElse(configuration.links().contacts(), List.of());
+    Roster founding = Papers.charter(identity.charter());
+    roster =
+        Files.exists(recordsFile) ? founding.with(List.of(Papers.records(recordsFile))) : founding;
+    records = new Records(roster.charter());
+  }
+
+  static Path detailsBeside(Path configurationFile, String site) {
+    return configurationFile.resolveSibling(site + ".site");
+  }
+
+  public String site() {
+    return site;
+  }
+
+  /** A new key waits beside the old one until {@link #join} brings its admission. */
+  public SignedRecord request(boolean newKey) throws IOException {
+    if (newKey && !Files.exists(nextKeyFile)) {
+      SigningKey.generate().write(nextKeyFile);
+    }
+    SigningKey key = SigningKey.read(newKey ? nextKeyFile : keyFile);
+    SiteDetails.Builder details =
+        Papers.site(detailsFile).toBuilder().setPublicKey(key.publicKey());
+    roster
+        .find(site)
+        .ifPresent(now -> details.setAddress(now.address()).setLinkMegabits(now.linkMegabits()));
+    return records.request(details.build(), after(roster.generationOf(site)), key);
+  }
+
+  public Member join(SiteRecords admission) throws IOException {
+    if (!admission.getSite().equals(site)) {
+      throw new IOException("That record is about " + admission.getSite() + ", not " + site + ".");
+    }
+    if (contacts.isEmpty() && !isFounder()) {
+      throw new IOException(
+          "Ask the stewards for the addresses of three present members, and name them in"
+              + " links.contacts first. The founders in the charter may have been expelled since.");
+    }
+    Roster admitted = roster.with(List.of(admission));
+    Member member = memberOf(admitted);
+    if (Files.exists(nextKeyFile) && holdsKeyOf(nextKeyFile, member)) {
+      Files.move(nextKeyFile, keyFile, ATOMIC_MOVE);
+    }
+    if (!holdsKeyOf(keyFile, member)) {
+      throw new IOException("That admission is for another key than " + keyFile + ".");
+    }
+    Papers.write(recordsFile, admitted.recordsOf(site).orElseThrow());
+    return member;
+  }
+
+  /** With 0 megabits, the link's capacity stays as it is. */
+  public void move(String address, int megabits) throws IOException {
+    Member member = memberOf(roster);
+    Statement.Move move =
+        Statement.Move.newBuilder()
+            .setGeneration(roster.generationOf(site))
+            .setSequence(after(roster.moveSequenceOf(site)))
+            .setAddress(address)
+            .setLinkMegabits(megabits == 0 ? member.linkMegabits() : megabits)
+            .build();
+    Papers.write(recordsFile, withAdmission(records.move(site, move, SigningKey.read(keyFile))));
+  }
+
+  /** It takes effect when a peer publishes it. */
+  public SiteRecords resignation() throws IOException {
+    memberOf(roster);
+    return withAdmission(
+        records.resignation(site, roster.generationOf(site), SigningKey.read(keyFile)));
+  }
+
+  private boolean isFounder() {
+    return roster.charter().getFoundersList().stream().anyMatch(one -> one.getSite().equals(site));
+  }
+
+  private SiteRecords withAdmission(SignedRecord record) {
+    SiteRecords.Builder both = Records.alone(record).toBuilder();
+    roster.recordsOf(site).stream()
+        .flatMap(own -> own.getRecordsList().stream())
+        .filter(own -> Records.statementOf(own).hasAdmission())
+        .forEach(both::addRecords);
+    return roster.with(List.of(both.build())).recordsOf(site).orElseThrow();
+  }
+
+  private Member memberOf(Roster known) throws IOException {
+    return known.find(site).orElseThrow(() -> new IOException(site + " is not a member."));
+  }
+
+  private static boolean holdsKeyOf(Path file, Member member) throws IOException {
+    return SigningKey.read(file).publicKey().equals(member.publicKey());
+  }
+
+  private static long after(long last) {
+    return Math.max(last + 1, Instant.now().getEpochSecond());
+  }
+}

@@ -1,0 +1,83 @@
+package org.muster.peer.enrolment;
+
+import static java.util.stream.Collectors.joining;
+import static org.muster.core.identity.Signatures.fingerprint;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.muster.client.display.TextTable;
+import org.muster.core.roster.Charter;
+import org.muster.core.roster.Records;
+import org.muster.core.roster.SignedRecord;
+import org.muster.core.roster.SiteDetails;
+import org.muster.core.roster.Statement;
+import org.muster.core.roster.Steward;
+
+/** Says what a charter or a record means, so that nobody signs blind. */
+public final class Wording {
+  private Wording() {}
+
+  public static String of(Charter charter) {
+    List<String> lines = new ArrayList<>();
+    lines.add("Pact " + charter.getName() + ", charter " + fingerprint(charter.toByteString()));
+    lines.add("Stewards, of whom " + charter.getSignaturesNeeded() + " must sign:");
+    for (Steward steward : charter.getStewardsList()) {
+      lines.add("  " + steward.getName() + ", key " + fingerprint(steward.getPublicKey()));
+    }
+    lines.add("Founders:");
+    charter.getFoundersList().forEach(founder -> lines.add("  " + of(founder)));
+    return harmless(lines);
+  }
+
+  public static String of(SiteDetails site) {
+    return "%s (%s, %s) at %s, key %s"
+        .formatted(
+            site.getSite(),
+            site.getKind(),
+            site.getRegion(),
+            site.getAddress(),
+            fingerprint(site.getPublicKey()));
+  }
+
+  public static String of(SignedRecord record, Charter charter) throws IOException {
+    Statement statement = Records.statementOf(record);
+    if (!statement.getPact().equals(Records.pactOf(charter))) {
+      throw new IOException("This record was made for another charter than yours.");
+    }
+    String site = statement.getSite();
+    return harmless(
+        switch (statement.getKindCase()) {
+          case ADMISSION ->
+              List.of(
+                  "Admit " + of(statement.getAdmission().getDetails()),
+                  "If " + site + " is a member already, this replaces its key.",
+                  signatures(record, charter));
+          case EXPULSION ->
+              List.of(
+                  "Expel " + site + " for good: " + statement.getExpulsion().getReason(),
+                  signatures(record, charter));
+          case MOVE -> List.of(site + " moves to " + statement.getMove().getAddress());
+          case RESIGNATION -> List.of(site + " resigns");
+          case KIND_NOT_SET -> List.of("A record of a kind that this Muster does not know");
+        });
+  }
+
+  private static String signatures(SignedRecord record, Charter charter) {
+    List<String> names =
+        charter.getStewardsList().stream()
+            .filter(steward -> Records.isSignedBy(record, steward.getPublicKey()))
+            .map(Steward::getName)
+            .toList();
+    int lacking = charter.getSignaturesNeeded() - names.size();
+    return "Signed by %s; %s."
+        .formatted(
+            names.isEmpty() ? "no steward" : String.join(", ", names),
+            lacking > 0 ? lacking + " more must sign" : "that is enough");
+  }
+
+  /** The files come from strangers, and must not be able to redraw the terminal. */
+  private static String harmless(List<String> lines) {
+    return lines.stream().map(TextTable::harmless).collect(joining("\n"));
+  }
+}

@@ -1,0 +1,151 @@
+package org.muster.peer.health;
+
+import java.io.File;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.muster.core.roster.Member;
+import org.muster.ingest.sources.SourceStatus;
+import org.muster.protocol.ProtocolStack;
+import org.muster.protocol.membership.Membership;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.recovery.Standing;
+import org.muster.runtime.transport.LinkReport;
+import org.muster.runtime.transport.NettyTransport;
+import org.muster.store.SiteStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes a running peer's vitals. It logs a problem once when it appears, and once when it goes. */
+public final class Checkup {
+  private static final Logger LOG = LoggerFactory.getLogger(Checkup.class);
+  private static final long GAP_MILLIS = 60_000;
+
+  private final ProtocolStack stack;
+  private final Overlay overlay;
+  private final NettyTransport transport;
+  private final SiteStore store;
+  private final List<SourceStatus> sources;
+  private final File stateFolder;
+  private final PortCheck portCheck;
+  private Set<Problem.Kind> logged = EnumSet.noneOf(Problem.Kind.class);
+
+  /** Call it before the stack starts. */
+  public Checkup(
+      ProtocolStack stack,
+      NettyTransport transport,
+      SiteStore store,
+      List<SourceStatus> sources,
+      Path stateFolder) {
+    this.sources = sources;
+    this.stack = stack;
+    this.overlay = stack.overlay();
+    this.transport = transport;
+    this.store = store;
+    this.stateFolder = stateFolder.toFile();
+    this.portCheck = new PortCheck(overlay, transport);
+  }
+
+  /** Call it on the peer's loop. */
+  public void start() {
+    portCheck.start();
+    stack
+        .membership()
+        .whenReady(
+            () ->
+                LOG.info(
+                    "{} has joined; members: {}",
+                    overlay.self(),
+                    overlay.roster().members().size()));
+    overlay.loop().schedule(GAP_MILLIS, this::logChanges);
+  }
+
+  /** From any thread. */
+  CompletableFuture<Vitals> vitals() {
+    CompletableFuture<Vitals> vitals = new CompletableFuture<>();
+    overlay
+        .loop()
+        .execute(
+            () ->
+                overlay
+                    .loop()
+                    .offload(
+                        this::storage,
+                        storage ->
+                            vitals.complete(
+                                new Vitals(
+                                    overlay.self(),
+                                    standing(),
+                                    network(),
+                                    storage,
+                                    stack.answerUsage(storage.freeBytes())))));
+    return vitals;
+  }
+
+  /** A time that has surely come. Empty while no other member's clock can be heard. */
+  public CompletableFuture<OptionalLong> confirmedTime() {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          long own = overlay.loop().wallClock();
+          boolean alone = stack.isReady() && overlay.roster().members().size() == 1;
+          return alone ? OptionalLong.of(own) : network().confirmedTime(own);
+        },
+        overlay.loop()::execute);
+  }
+
+  private Vitals.Standing standing() {
+    Membership membership = stack.membership();
+    return new Vitals.Standing(
+        stack.readiness(),
+        membership.hasOutdatedContacts(),
+        stack.recovery().standing() == Standing.RECOVERING,
+        overlay.roster().members().size(),
+        overlay.roster().find(overlay.self()).map(Member::address),
+        Optional.of(membership.lastTally())
+            .filter(tally -> !membership.isReady() && tally.getSilent() > 0));
+  }
+
+  private Vitals.Network network() {
+    List<Long> clocks =
+        transport.links().stream()
+            .filter(link -> !overlay.liveness().suspects(link.site()))
+            .map(LinkReport::clockAheadMillis)
+            .toList();
+    return new Vitals.Network(clocks, portCheck.isUnreachable());
+  }
+
+  private Vitals.Storage storage() {
+    return new Vitals.Storage(
+        store
+            .head()
+            .newestRecord()
+            .map(time -> Duration.ofMillis(overlay.loop().wallClock() - time)),
+        stateFolder.getUsableSpace(),
+        stateFolder.getTotalSpace(),
+        sources.stream()
+            .flatMap(source -> source.trouble().map(why -> source.name() + ": " + why).stream())
+            .toList());
+  }
+
+  private void logChanges() {
+    overlay.loop().schedule(GAP_MILLIS, this::logChanges);
+    var _ = vitals().thenApply(Vitals::problems).thenAccept(this::logChanges);
+  }
+
+  private void logChanges(List<Problem> problems) {
+    Set<Problem.Kind> present = EnumSet.noneOf(Problem.Kind.class);
+    for (Problem problem : problems) {
+      present.add(problem.kind());
+      if (!logged.remove(problem.kind())) {
+        LOG.warn("{}: {}", overlay.self(), problem.message());
+      }
+    }
+    logged.forEach(kind -> LOG.info("{}: {} is over", overlay.self(), kind.code()));
+    logged = present;
+  }
+}

@@ -1,0 +1,29 @@
+package org.muster.peer.health;
+
+import java.util.Locale;
+
+/** Something that the operator should mend. The message says how. */
+record Problem(Kind kind, String message) {
+  /** Each is also a label of the metric {@code muster_problem}. */
+  public enum Kind {
+    DEPARTED,
+    NO_MAJORITY,
+    ISOLATED,
+    STARTING,
+    CONTACTS_OUTDATED,
+    PORT_UNREACHABLE,
+    RECOVERING,
+    CLOCK_OFF,
+    NO_LOGS,
+    LOGS_FROM_THE_FUTURE,
+    SOURCE_FAILING,
+    DISK_NEARLY_FULL,
+    ANSWERS_NEARLY_FULL,
+    ANSWER_QUOTA_NEARLY_USED,
+    ANSWERS_TOO_NEW;
+
+    String code() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+}

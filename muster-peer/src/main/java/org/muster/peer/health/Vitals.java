@@ -1,0 +1,230 @@
+package org.muster.peer.health;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.muster.peer.health.Problem.Kind;
+import org.muster.protocol.Readiness;
+import org.muster.protocol.answers.AnswerUsage;
+import org.muster.protocol.membership.Tally;
+
+/** What one peer can see of itself at one moment. */
+record Vitals(
+    String site, Standing standing, Network network, Storage storage, AnswerUsage answers) {
+  private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(5);
+  private static final Duration LONGEST_QUIET = Duration.ofMinutes(10);
+  private static final long LEAST_FREE_BYTES = 1L << 30;
+  private static final double LEAST_FREE_SHARE = 0.05;
+  private static final double NEAR_LIMIT_SHARE = 0.8;
+
+  /** A peer that declines answers of this size declines many. */
+  private static final long ORDINARY_ANSWER_BYTES = 1 << 20;
+
+  /**
+   * The site as a member.
+   *
+   * @param address where the roster says that this site listens; empty once it has departed
+   * @param rollCall the last one held for this peer's start, while it has not reached a majority
+   */
+  public record Standing(
+      Readiness readiness,
+      boolean contactsOutdated,
+      boolean recovering,
+      int members,
+      Optional<String> address,
+      Optional<Tally> rollCall) {
+    boolean ready() {
+      return readiness == Readiness.READY;
+    }
+  }
+
+  /**
+   * What the links tell about this site.
+   *
+   * @param clocksAheadMillis for each linked site, its clock less this one's
+   * @param portUnreachable other members were asked to dial this one, and none did
+   */
+  public record Network(List<Long> clocksAheadMillis, boolean portUnreachable) {
+    /** A time that has come by this clock, and by those of three quarters of the linked sites. */
+    OptionalLong confirmedTime(long ownMillis) {
+      List<Long> sorted = clocksAheadMillis.stream().sorted().toList();
+      return sorted.isEmpty()
+          ? OptionalLong.empty()
+          : OptionalLong.of(ownMillis + Math.min(0, sorted.get(sorted.size() / 4)));
+    }
+  }
+
+  /**
+   * The logs, and the disk that holds them.
+   *
+   * @param newestRecordAge empty if the site holds no log record
+   * @param failingSources the name and the trouble of each log source that is held up, or that
+   *     stores little or nothing
+   */
+  public record Storage(
+      Optional<Duration> newestRecordAge,
+      long freeBytes,
+      long totalBytes,
+      List<String> failingSources) {}
+
+  /** By the median, so that a few wrong clocks elsewhere accuse nobody here. */
+  Duration clockAhead() {
+    List<Long> sorted = network.clocksAheadMillis().stream().sorted().toList();
+    return Duration.ofMillis(sorted.isEmpty() ? 0 : -sorted.get(sorted.size() / 2));
+  }
+
+  /** The gravest first. */
+  List<Problem> problems() {
+    List<Problem> problems = new ArrayList<>();
+    if (standing.address().isEmpty()) {
+      problems.add(
+          new Problem(Kind.DEPARTED, "This site has resigned or been expelled. Stop its peer."));
+      return problems;
+    }
+    addNetworkProblems(problems, standing.address().get());
+    if (standing.recovering()) {
+      problems.add(
+          new Problem(
+              Kind.RECOVERING,
+              "This site's disk has lost logs, so answers leave the site out. Restore the state"
+                  + " folder, or accept the loss with `muster site accept-loss`."));
+    }
+    addStorageProblems(problems);
+    addAnswerProblems(problems);
+    return problems;
+  }
+
+  private void addNetworkProblems(List<Problem> problems, String address) {
+    if (network.clocksAheadMillis().isEmpty() && standing.members() > 1) {
+      problems.add(
+          new Problem(
+              Kind.ISOLATED,
+              "No other member can be reached. Check the firewall and links.contacts. If those are"
+                  + " right, ask a steward whether this site was expelled or its key replaced."));
+    } else if (standing.rollCall().isPresent()) {
+      Tally tally = standing.rollCall().get();
+      problems.add(
+          new Problem(
+              Kind.NO_MAJORITY,
+              "Only %d of %d members that were tried answer, and this site waits for more than half. `muster members` shows who is silent."
+                  .formatted(tally.getAnswered(), tally.getAnswered() + tally.getSilent())));
+    } else {
+      whyNotReady().ifPresent(why -> problems.add(new Problem(Kind.STARTING, why)));
+    }
+    if (standing.contactsOutdated() && standing.members() > 1) {
+      problems.add(
+          new Problem(
+              Kind.CONTACTS_OUTDATED,
+              "Too many of the founders and of this site's contacts have left the pact. After a lost"
+                  + " disk it could be misled by them. Name three present members in links.contacts."));
+    }
+    if (network.portUnreachable()) {
+      problems.add(
+          new Problem(
+              Kind.PORT_UNREACHABLE,
+              "Other members cannot connect to %s. Open that port to them, or give the right address with `muster site move`."
+                  .formatted(address)));
+    }
+    Duration ahead = clockAhead();
+    if (ahead.abs().compareTo(CLOCK_TOLERANCE) > 0) {
+      problems.add(
+          new Problem(
+              Kind.CLOCK_OFF,
+              "This machine's clock is %s %s the other members'. Set it by NTP."
+                  .formatted(roughly(ahead.abs()), ahead.isNegative() ? "behind" : "ahead of")));
+    }
+  }
+
+  private Optional<String> whyNotReady() {
+    return Optional.ofNullable(
+        switch (standing.readiness()) {
+          case AWAITING_CONTACTS ->
+              "This site has no roster of its own yet, and waits for its contacts. If they are gone"
+                  + " for good, name other members in links.contacts.";
+          case AWAITING_MAJORITY -> "This site waits for more than half of the members to answer.";
+          case AWAITING_NEIGHBOURS -> "This site is still linking to its neighbours.";
+          case AWAITING_WITNESSES ->
+              "This site waits for other members to say whether its disk has lost logs.";
+          case AWAITING_ANSWERS -> "This site is fetching its share of the stored answers.";
+          case READY -> null;
+        });
+  }
+
+  private void addStorageProblems(List<Problem> problems) {
+    Optional<Duration> age = storage.newestRecordAge();
+    if (age.isEmpty()) {
+      problems.add(
+          new Problem(Kind.NO_LOGS, "This site holds no logs, so it looks clean. Feed it some."));
+    } else if (age.get().compareTo(LONGEST_QUIET) > 0) {
+      problems.add(
+          new Problem(
+              Kind.NO_LOGS,
+              "The newest log record is %s old, so this site looks clean. Check its log sources."
+                  .formatted(roughly(age.get()))));
+    } else if (age.get().negated().compareTo(LONGEST_QUIET) > 0) {
+      problems.add(
+          new Problem(
+              Kind.LOGS_FROM_THE_FUTURE,
+              "A log record is dated %s ahead. Check the clocks and time zones of the log sources."
+                  .formatted(roughly(age.get().abs()))));
+    }
+    if (!storage.failingSources().isEmpty()) {
+      problems.add(
+          new Problem(
+              Kind.SOURCE_FAILING,
+              "Logs are not coming in from " + String.join("; ", storage.failingSources()) + "."));
+    }
+    if (storage.freeBytes() < Math.max(LEAST_FREE_BYTES, LEAST_FREE_SHARE * storage.totalBytes())) {
+      problems.add(
+          new Problem(
+              Kind.DISK_NEARLY_FULL,
+              String.format(
+                  Locale.ROOT,
+                  "The state folder's disk has only %.1f GB free. Make room, or shorten retention.",
+                  storage.freeBytes() / 1e9)));
+    }
+  }
+
+  private void addAnswerProblems(List<Problem> problems) {
+    if (answers.bytes() >= NEAR_LIMIT_SHARE * (answers.bytes() + answers.roomBytes())
+        || answers.largestCopyBytes() < ORDINARY_ANSWER_BYTES) {
+      problems.add(
+          new Problem(
+              Kind.ANSWERS_NEARLY_FULL,
+              ("Stored answers take %d MB, and may take only %d MB more, since the rest of the disk"
+                      + " is kept for logs. Answers over %d kB go to other sites. Make room, or"
+                      + " enlarge the disk.")
+                  .formatted(
+                      answers.bytes() >> 20,
+                      answers.roomBytes() >> 20,
+                      answers.largestCopyBytes() >> 10)));
+    }
+    if (answers.quotaUsedBytes() >= NEAR_LIMIT_SHARE * answers.quotaBytes()) {
+      problems.add(
+          new Problem(
+              Kind.ANSWER_QUOTA_NEARLY_USED,
+              ("This site's questions have used %d of their daily %d MB of stored answers, beyond"
+                      + " which they are refused. Ask less often, or for fewer rows.")
+                  .formatted(answers.quotaUsedBytes() >> 20, answers.quotaBytes() >> 20)));
+    }
+    if (answers.hasFilesTooNew()) {
+      problems.add(
+          new Problem(
+              Kind.ANSWERS_TOO_NEW,
+              "Some stored answers were written by a later version of Muster. They are left alone,"
+                  + " but this peer cannot serve them. Upgrade it."));
+    }
+  }
+
+  private static String roughly(Duration time) {
+    if (time.toDays() >= 2) {
+      return time.toDays() + " days";
+    } else if (time.toHours() >= 2) {
+      return time.toHours() + " hours";
+    }
+    return time.toMinutes() >= 2 ? time.toMinutes() + " minutes" : time.toSeconds() + " seconds";
+  }
+}

@@ -1,0 +1,221 @@
+package org.muster.peer.http;
+
+import com.google.common.base.Stopwatch;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.muster.peer.http.RequestRouter.Action;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's requests, one at a time. Whenever it is the client's turn, a clock runs, which
+ * trickling bytes does not reset.
+ *
+ * <p>An old connection ends with its next reply. Some clients use their pooled connections in turn,
+ * so those that one slow moment made them open would never be idle.
+ */
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+  private static final long SLOWEST_BYTES_PER_SECOND = 64 << 10;
+
+  /**
+   * A request whose body has not ended. A rejected one's is read and dropped before the reply,
+   * since many clients do not listen until they have sent it all.
+   */
+  private record Arriving(
+      Exchange exchange, Body body, Action action, @Nullable HttpException rejection) {
+    Arriving rejected(HttpException error) {
+      return new Arriving(exchange, body, action, error);
+    }
+  }
+
+  private final RequestRouter router;
+  private final Path spoolFolder;
+  private final Duration patience;
+  private final Stopwatch age = Stopwatch.createStarted();
+
+  private @Nullable Arriving arriving;
+  private @Nullable Exchange unanswered;
+  private @Nullable Future<?> timeout;
+
+  HttpConnection(RequestRouter router, Path spoolFolder, Duration patience) {
+    this.router = router;
+    this.spoolFolder = spoolFolder;
+    this.patience = patience;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    closeAfter(context, patience);
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+    if (part instanceof HttpRequest head) {
+      begin(context, head);
+    }
+    if (part instanceof HttpContent content && arriving != null) {
+      receive(arriving, content);
+    }
+  }
+
+  private void begin(ChannelHandlerContext context, HttpRequest head) {
+    if (unanswered != null) {
+      // Pipelining, which no common client uses, would need a queue of requests.
+      var _ = context.close();
+      return;
+    }
+    Body body = new Body(spoolFolder);
+    boolean isLast = age.elapsed().compareTo(patience.multipliedBy(2)) > 0;
+    Exchange exchange =
+        new Exchange(context.channel(), head, body, isLast, () -> replied(context, body));
+    unanswered = exchange;
+    try {
+      if (head.decoderResult().isFailure()) {
+        throw HttpException.badRequest("This is not an HTTP request, or its headers are too long.");
+      }
+      Action action = router.route(head);
+      checkLength(HttpUtil.getContentLength(head, 0L), action);
+      arriving = new Arriving(exchange, body, action, null);
+      closeWhenTooSlow(context, body, Stopwatch.createStarted());
+      if (HttpUtil.is100ContinueExpected(head)) {
+        var _ =
+            context.writeAndFlush(
+                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      }
+    } catch (HttpException error) {
+      if (head.decoderResult().isFailure() || HttpUtil.is100ContinueExpected(head)) {
+        // No body will come, and there is no telling where the next request would begin.
+        exchange.reply(error);
+        closeAfter(context, Duration.ofMillis(100));
+      } else {
+        arriving = new Arriving(exchange, body, new Action(0, _ -> {}), error);
+      }
+    }
+  }
+
+  private void receive(Arriving request, HttpContent content) {
+    Arriving taken = request.rejection() == null ? take(request, content) : request;
+    arriving = taken;
+    if (content instanceof LastHttpContent) {
+      arriving = null;
+      stopClock();
+      handle(taken);
+    }
+  }
+
+  private static Arriving take(Arriving request, HttpContent content) {
+    try {
+      if (content.decoderResult().isFailure()) {
+        throw HttpException.badRequest("The body is cut short or wrongly chunked.");
+      }
+      checkLength(request.body().length() + content.content().readableBytes(), request.action());
+      request.body().append(content.content());
+      return request;
+    } catch (HttpException error) {
+      return request.rejected(error);
+    } catch (IOException trouble) {
+      return request.rejected(new HttpException(507, "storage", trouble.toString()));
+    }
+  }
+
+  private static void handle(Arriving request) {
+    try {
+      if (request.rejection() != null) {
+        throw request.rejection();
+      }
+      request.action().handler().handle(request.exchange());
+    } catch (HttpException error) {
+      request.exchange().reply(error);
+    } catch (IOException | RuntimeException bug) {
+      request.exchange().fail(bug);
+    }
+  }
+
+  private static void checkLength(long length, Action action) throws HttpException {
+    if (length > action.maxBodyBytes()) {
+      throw new HttpException(
+          413,
+          "too_large",
+          "The body may have %,d bytes at most.".formatted(action.maxBodyBytes()));
+    }
+  }
+
+  private void replied(ChannelHandlerContext context, Body body) {
+    arriving = null;
+    unanswered = null;
+    release(body);
+    if (context.channel().isActive()) {
+      closeAfter(context, patience.multipliedBy(4));
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    stopClock();
+    if (arriving != null) {
+      release(arriving.body());
+    } else if (unanswered != null) {
+      unanswered.abandon();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("Closing the connection from {}", context.channel().remoteAddress(), cause);
+    var _ = context.close();
+  }
+
+  /** Only the bytes that have come earn more time, not those that the client says it will send. */
+  private void closeWhenTooSlow(ChannelHandlerContext context, Body body, Stopwatch arrival) {
+    Duration left =
+        patience.plusSeconds(body.length() / SLOWEST_BYTES_PER_SECOND).minus(arrival.elapsed());
+    if (left.isPositive()) {
+      setClock(context, left, () -> closeWhenTooSlow(context, body, arrival));
+    } else {
+      var _ = context.close();
+    }
+  }
+
+  private void closeAfter(ChannelHandlerContext context, Duration delay) {
+    setClock(
+        context,
+        delay,
+        () -> {
+          var _ = context.close();
+        });
+  }
+
+  private void setClock(ChannelHandlerContext context, Duration delay, Runnable action) {
+    stopClock();
+    timeout = context.executor().schedule(action, delay.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private void stopClock() {
+    if (timeout != null) {
+      timeout.cancel(false);
+    }
+  }
+
+  private static void release(Body body) {
+    try {
+      body.close();
+    } catch (IOException trouble) {
+      LOG.warn("Could not close an upload's file: {}", trouble.toString());
+    }
+  }
+}

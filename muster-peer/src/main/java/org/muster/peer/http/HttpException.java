@@ -1,0 +1,34 @@
+package org.muster.peer.http;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+
+/** A reply of the form {@code {"error": {"code", "message"}}}. Thrown, or sent as it is. */
+public final class HttpException extends Exception {
+  private final int status;
+  private final ObjectNode body = JsonNodeFactory.instance.objectNode();
+  private final ObjectNode error = body.putObject("error");
+
+  public HttpException(int status, String code, String message) {
+    super(message, null, false, false);
+    this.status = status;
+    error.put("code", code).put("message", message);
+  }
+
+  public static HttpException badRequest(String message) {
+    return new HttpException(400, "bad_request", message);
+  }
+
+  int status() {
+    return status;
+  }
+
+  /** The inner object, to which further fields may be added. */
+  public ObjectNode error() {
+    return error;
+  }
+
+  ObjectNode body() {
+    return body;
+  }
+}

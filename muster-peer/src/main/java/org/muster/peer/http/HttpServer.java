@@ -1,0 +1,94 @@
+package org.muster.peer.http;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+
+/** Listens on one address, until it is closed. */
+public final class HttpServer implements AutoCloseable {
+  private static final int MAX_CONNECTIONS = 1024;
+
+  /**
+   * What the server is started with.
+   *
+   * @param spoolFolder where large bodies wait
+   * @param patience how long a client may take over a request's headers. A connection is reused for
+   *     twice as long, and may be idle for four times as long
+   */
+  public record Settings(
+      InetSocketAddress address, Optional<SslContext> tls, Path spoolFolder, Duration patience) {}
+
+  private final Channel listener;
+  private final ChannelGroup connections;
+
+  /**
+   * @param threads of the NIO kind
+   */
+  public HttpServer(EventLoopGroup threads, Settings settings, RequestRouter router)
+      throws IOException {
+    connections = new DefaultChannelGroup(threads.next(), true);
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(threads)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    accept(channel, settings, router);
+                  }
+                })
+            .bind(settings.address())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "Cannot serve HTTP on %s:%d (%s): stop what is using that port, or configure another."
+              .formatted(
+                  settings.address().getHostString(),
+                  settings.address().getPort(),
+                  bound.cause().getMessage()),
+          bound.cause());
+    }
+    listener = bound.channel();
+  }
+
+  private void accept(Channel channel, Settings settings, RequestRouter router) {
+    if (connections.size() >= MAX_CONNECTIONS) {
+      var _ = channel.close();
+      return;
+    }
+    connections.add(channel);
+    settings.tls().ifPresent(tls -> channel.pipeline().addLast(tls.newHandler(channel.alloc())));
+    channel
+        .pipeline()
+        .addLast(
+            new HttpServerCodec(),
+            new HttpServerKeepAliveHandler(),
+            new HttpConnection(router, settings.spoolFolder(), settings.patience()));
+  }
+
+  InetSocketAddress address() {
+    return (InetSocketAddress) listener.localAddress();
+  }
+
+  @Override
+  public void close() {
+    listener.close().awaitUninterruptibly();
+    connections.close().awaitUninterruptibly();
+  }
+}

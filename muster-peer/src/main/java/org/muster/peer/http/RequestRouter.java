@@ -1,0 +1,17 @@
+package org.muster.peer.http;
+
+import io.netty.handler.codec.http.HttpRequest;
+import java.io.IOException;
+
+/** Decides what becomes of a request, from its headers alone. Runs on the server's thread. */
+public interface RequestRouter {
+  Action route(HttpRequest head) throws HttpException;
+
+  /** What to do once the body, if it is no longer than allowed, has arrived. */
+  record Action(long maxBodyBytes, Handler handler) {}
+
+  /** Must not block. Replies through the exchange, at once or later. */
+  interface Handler {
+    void handle(Exchange exchange) throws HttpException, IOException;
+  }
+}

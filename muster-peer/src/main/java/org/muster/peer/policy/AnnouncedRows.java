@@ -1,0 +1,118 @@
+package org.muster.peer.policy;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.muster.core.plan.Measure;
+import org.muster.core.plan.Plan;
+import org.muster.core.plan.Relation;
+import org.muster.core.plan.RelationTrees;
+
+/**
+ * The number of rows that an asker announces for an answer that has no small LIMIT.
+ *
+ * <p>Sites are charged for as many rows as the answer could have, which without a LIMIT is 100,000.
+ * So the asking peer announces a small number, and the sites charge only for that. If the answer
+ * turns out to be longer, the root withholds it and gives its length, and the asking peer asks
+ * again with a number that is large enough.
+ */
+public final class AnnouncedRows {
+  private static final int FIRST_GUESS = 100;
+
+  /** A LIMIT up to this is taken to be what the analyst expects. */
+  private static final int LIKELY_LIMIT = 1_000;
+
+  private static final String TOO_LONG = "the answer has %d rows, which is more than was announced";
+  private static final Pattern LENGTH =
+      Pattern.compile(TOO_LONG.formatted(0).replace("0", "(\\d{1,6})"));
+  private static final JsonFactory JSON = new JsonFactory();
+
+  private AnnouncedRows() {}
+
+  /** What to announce at first, or 0 if announcing would save the sites little. */
+  public static int guess(Plan plan) {
+    List<Relation> later = new ArrayList<>();
+    for (int stage = 1; stage < plan.getStagesCount(); stage++) {
+      plan.getStages(stage).getSharedList().forEach(shared -> collect(shared, later));
+    }
+    plan.getExchangesList().stream()
+        .filter(exchange -> exchange.getStage() > 0)
+        .forEach(exchange -> collect(exchange.getSource(), later));
+    collect(plan.getResult(), later);
+    if (onlyCombines(later) || mostRows(plan) <= LIKELY_LIMIT) {
+      return 0;
+    }
+    return FIRST_GUESS
+        + later.stream().mapToInt(relation -> relation.getValues().getRowsCount()).max().orElse(0);
+  }
+
+  /**
+   * What to announce instead, if this failure says that too few were. It leaves room for growth.
+   */
+  public static OptionalInt correction(String failure) {
+    Matcher length = LENGTH.matcher(failure);
+    // The name of the peer that reported it follows.
+    if (!length.lookingAt()) {
+      return OptionalInt.empty();
+    }
+    int rows = Integer.parseInt(length.group(1));
+    return OptionalInt.of(rows + rows / 8 + FIRST_GUESS / 4);
+  }
+
+  /** The failure, if these rows in JSON are more than were announced. Reads all of them. */
+  static Optional<String> excess(ByteString rows, int announced) {
+    int count = 0;
+    try (JsonParser json = JSON.createParser(rows.newInput())) {
+      json.nextToken();
+      while (json.nextToken() == JsonToken.START_ARRAY) {
+        json.skipChildren();
+        count++;
+      }
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+    return count > announced ? Optional.of(TOO_LONG.formatted(count)) : Optional.empty();
+  }
+
+  /** If so, each row that a site sends shows in the answer, and the site is charged for those. */
+  private static boolean onlyCombines(List<Relation> relations) {
+    return relations.stream().filter(Relation::hasAggregate).count() <= 1
+        && relations.stream()
+            .noneMatch(
+                relation ->
+                    relation.hasJoin()
+                        || relation.hasFilter()
+                        || relation.hasWindow()
+                        || relation.getAggregate().getMeasuresList().stream()
+                            .anyMatch(AnnouncedRows::needsSingleRows));
+  }
+
+  /** Such a measure cannot be the last step of one that the sites have begun. */
+  private static boolean needsSingleRows(Measure measure) {
+    return measure.getDistinct()
+        || measure.getFunction() == Measure.Function.COUNT
+        || measure.getFunction() == Measure.Function.COVARIANCE;
+  }
+
+  private static double mostRows(Plan plan) {
+    try {
+      return new PlanBounds(plan).result().rows();
+    } catch (Declined malformed) {
+      return 0;
+    }
+  }
+
+  private static void collect(Relation relation, List<Relation> all) {
+    all.add(relation);
+    RelationTrees.inputs(relation).forEach(input -> collect(input, all));
+  }
+}

@@ -1,0 +1,280 @@
+package org.muster.peer.policy;
+
+import com.google.common.base.Ascii;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Decline.Rule;
+import org.muster.core.query.Query;
+import org.muster.core.query.Receipt;
+import org.muster.core.runtime.Disk;
+import org.muster.core.runtime.Loop;
+import org.muster.peer.audit.AuditEntry;
+import org.muster.peer.audit.AuditEntry.Asked;
+import org.muster.peer.audit.AuditEntry.Outcome;
+import org.muster.peer.audit.AuditEntry.Release;
+import org.muster.peer.audit.AuditFiles;
+import org.muster.peer.audit.AuditLog;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the audit log and the hourly budgets in step. The budgets are rebuilt from the log at
+ * start, so a restart neither refills them nor makes an old question look new.
+ */
+public final class Bookkeeper implements AutoCloseable {
+  private static final String FLOORS_FILE = "floors";
+  private static final long SAVE_EVERY_MILLIS = TimeUnit.MINUTES.toMillis(10);
+
+  /** Questions that are turned away cost their asker nothing, so only a sample is logged. */
+  private static final long TURNED_AWAY_GAP_MILLIS = TimeUnit.MINUTES.toMillis(1);
+
+  private static final int MAX_SQL_CHARACTERS = 2_000;
+  private static final int MAX_TEXT_CHARACTERS = 200;
+
+  /** What an entry is charged for all but its texts. */
+  private static final int ENTRY_BYTES = 500;
+
+  /** What an entry is charged for each receipt. */
+  private static final int RECEIPT_BYTES = 220;
+
+  private record Handover(Query query, List<String> recipients) {}
+
+  private final Loop loop;
+  private final Disk disk;
+  private final Policy policy;
+  private final AuditLog log;
+  private final RecentQuestions recent;
+  private final Budgets budgets;
+  private final Map<String, Long> lastTurnedAway = new HashMap<>();
+  private @Nullable Handover handover;
+
+  /** Blocks. Call it before the peer starts. */
+  public Bookkeeper(Loop loop, Disk disk, AuditFiles files, long keptBytes, Policy policy)
+      throws IOException {
+    this.loop = loop;
+    this.disk = disk;
+    this.policy = policy;
+    this.log = new AuditLog(loop, files, keptBytes);
+    this.budgets = new Budgets(loop, policy);
+    Optional<ByteString> saved = disk.read(FLOORS_FILE);
+    Floors floors = saved.isPresent() ? Floors.parseFrom(saved.get()) : Floors.getDefaultInstance();
+    recent = new RecentQuestions(loop, floors);
+    files.read(Instant.ofEpochMilli(floors.getUntilMillis()), this::recall);
+    loop.schedule(SAVE_EVERY_MILLIS, this::tidy);
+  }
+
+  /** Notes whose rows passed through this site as a custodian, with their signatures. */
+  public void sealed(Query query, List<Receipt> receipts) {
+    long bytes = ENTRY_BYTES + (long) RECEIPT_BYTES * receipts.size();
+    if (log.hasRoom() && hasAuditBudget(query.getAskingSite(), bytes)) {
+      List<byte[]> encoded = receipts.stream().map(Receipt::toByteArray).toList();
+      Map<Resource, Long> cost = Map.of(Resource.AUDIT_BYTES, bytes);
+      charge(query, cost);
+      log.add(
+          new AuditEntry(
+              now(), briefly(query), Outcome.SEALED, null, keys(cost), null, null, encoded));
+    }
+  }
+
+  @Override
+  public void close() {
+    log.close();
+  }
+
+  public Policy policy() {
+    return policy;
+  }
+
+  Budgets budgets() {
+    return budgets;
+  }
+
+  boolean canRecord() {
+    return log.hasRoom();
+  }
+
+  /**
+   * Lets a question in, and charges its asker for the entry that it will get.
+   *
+   * @return what was charged
+   */
+  Map<Resource, Long> admit(Query query) throws Declined {
+    String asker = query.getAskingSite();
+    Asked asked = asked(query);
+    Map<Resource, Long> entry =
+        Map.of(
+            Resource.AUDIT_BYTES,
+            ENTRY_BYTES + AuditFiles.bytesOf(asked.analyst()) + AuditFiles.bytesOf(asked.sql()));
+    try {
+      Declined.unless(
+          !exceedsShare(asker),
+          Rule.AUDIT_BYTES,
+          "the audit log is full, and its site has more than an equal share of it");
+      budgets.require(asker, entry);
+      recent.admit(
+          asker, query.getKey(), query.getIssuedAtMillis(), query.getTerms().getDeadlineMillis());
+    } catch (Declined no) {
+      turnAway(query, no);
+      throw no;
+    }
+    charge(query, entry);
+    return entry;
+  }
+
+  void charge(Query query, Map<Resource, Long> amounts) {
+    amounts.forEach(
+        (resource, amount) -> budgets.charge(query.getAskingSite(), resource, amount, 0));
+  }
+
+  /** Logs how an admitted question ended, and all that it has been charged. */
+  void record(
+      Query query,
+      Outcome outcome,
+      @Nullable String reason,
+      Map<Resource, Long> charged,
+      @Nullable Release release,
+      @Nullable List<String> recipients) {
+    String why = reason == null ? null : shorten(reason, MAX_TEXT_CHARACTERS);
+    log.add(
+        new AuditEntry(
+            now(), asked(query), outcome, why, keys(charged), release, recipients, null));
+  }
+
+  /**
+   * Hands over rows whose first copy has been charged, and gives that copy's recipient if it was
+   * named meanwhile. That saves the recipient an entry of its own.
+   */
+  List<String> handOver(Query query, Runnable delivery) {
+    Handover current = new Handover(query, new ArrayList<>());
+    handover = current;
+    try {
+      delivery.run();
+    } finally {
+      handover = null;
+    }
+    return current.recipients();
+  }
+
+  /** Charges and logs a copy of released rows. It is false if the asker's budgets forbid it. */
+  boolean recordCopy(Query query, long bytes, String recipient) {
+    if (handover != null && handover.query().equals(query) && handover.recipients().isEmpty()) {
+      return handover.recipients().add(recipient);
+    }
+    String asker = query.getAskingSite();
+    if (!log.hasRoom()
+        || !hasAuditBudget(asker, ENTRY_BYTES)
+        || bytes > budgets.allowed(asker, Resource.TRANSIT_BYTES)) {
+      return false;
+    }
+    Map<Resource, Long> cost = new LinkedHashMap<>();
+    cost.put(Resource.TRANSIT_BYTES, bytes);
+    cost.put(Resource.AUDIT_BYTES, (long) ENTRY_BYTES);
+    charge(query, cost);
+    log.add(
+        new AuditEntry(
+            now(),
+            briefly(query),
+            Outcome.COPIED,
+            null,
+            keys(cost),
+            null,
+            List.of(recipient),
+            null));
+    return true;
+  }
+
+  private boolean hasAuditBudget(String asker, long bytes) {
+    return !exceedsShare(asker) && bytes <= budgets.allowed(asker, Resource.AUDIT_BYTES);
+  }
+
+  private boolean exceedsShare(String asker) {
+    return policy.limits(Resource.AUDIT_BYTES) && log.isFullFor(asker);
+  }
+
+  private void turnAway(Query query, Declined no) {
+    Long last = lastTurnedAway.get(query.getAskingSite());
+    if (last == null || loop.now() - last >= TURNED_AWAY_GAP_MILLIS) {
+      lastTurnedAway.put(query.getAskingSite(), loop.now());
+      log.add(
+          new AuditEntry(
+              now(), briefly(query), Outcome.TURNED_AWAY, no.getMessage(), null, null, null, null));
+    }
+  }
+
+  private void recall(AuditEntry entry) {
+    Asked asked = entry.asked();
+    long age = Math.max(0, loop.wallClock() - entry.time().toEpochMilli());
+    if (entry.outcome().wasAdmitted()) {
+      long key = HexFormat.fromHexDigitsToLong(asked.query());
+      recent.remember(asked.site(), key, asked.issuedAtMillis(), age);
+    }
+    Map<String, Long> charged = entry.charged();
+    if (charged != null) {
+      for (Resource resource : Resource.values()) {
+        budgets.charge(asked.site(), resource, charged.getOrDefault(resource.key(), 0L), age);
+      }
+    }
+  }
+
+  private void tidy() {
+    budgets.forgetIdle();
+    lastTurnedAway.values().removeIf(last -> loop.now() - last >= TURNED_AWAY_GAP_MILLIS);
+    ByteString floors = recent.floors().toByteString();
+    loop.offload(
+        () -> {
+          try {
+            disk.write(FLOORS_FILE, floors);
+          } catch (IOException e) {
+            // Nothing is lost: the next start just reads more of the log.
+            LoggerFactory.getLogger(Bookkeeper.class).warn("Cannot save a file: {}", e.toString());
+          }
+          return SAVE_EVERY_MILLIS;
+        },
+        delay -> loop.schedule(delay, this::tidy));
+  }
+
+  private String now() {
+    return Instant.ofEpochMilli(loop.wallClock()).toString();
+  }
+
+  private static Map<String, Long> keys(Map<Resource, Long> amounts) {
+    Map<String, Long> byKey = new LinkedHashMap<>();
+    amounts.forEach((resource, amount) -> byKey.put(resource.key(), amount));
+    return byKey;
+  }
+
+  private static Asked asked(Query query) {
+    return asked(
+        query,
+        shorten(query.getAnalyst(), MAX_TEXT_CHARACTERS),
+        shorten(query.getSql(), MAX_SQL_CHARACTERS));
+  }
+
+  private static Asked asked(Query query, String analyst, String sql) {
+    return new Asked(
+        query.getAskingSite(),
+        analyst,
+        HexFormat.of().toHexDigits(query.getKey()),
+        query.getIssuedAtMillis(),
+        query.getAsOfMillis(),
+        sql);
+  }
+
+  /** Without the texts, which the asker chooses. */
+  private static Asked briefly(Query query) {
+    return asked(query, "", "");
+  }
+
+  private static String shorten(String text, int characters) {
+    return Ascii.truncate(text, characters, "...");
+  }
+}

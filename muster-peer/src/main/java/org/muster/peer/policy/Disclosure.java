@@ -1,0 +1,105 @@
+package org.muster.peer.policy;
+
+import java.util.EnumMap;
+import java.util.Map;
+import org.muster.core.query.Batch;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Query;
+
+/**
+ * A bound on what one question can tell its asker about this site's logs.
+ *
+ * <p>All of it passes through the site's contribution, and all of it passes through the result. So
+ * the site is charged for whichever of the two can carry less. Statistics, and totals for {@link
+ * WidespreadKeys widespread addresses}, are charged to a larger budget than everything else.
+ */
+final class Disclosure {
+  /** A disclosed row is as much as two addresses, or an address and an exact time. */
+  private static final double ROW_BITS = 2 * Weight.IDENTIFIER;
+
+  /**
+   * A question tells a little even if it gets no rows: whether it failed or was declined, how long
+   * it took, and what a decline says is left. EXPLAIN ANALYZE tells as much again for each stage.
+   */
+  private static final Size OUTCOME = new Size(128, 128);
+
+  private static final double MOST_RESULT_ROWS = 100_000;
+
+  /** All the bits of some rows, and how many of them can say who or when. */
+  private record Size(double bits, double identifying) {
+    Size plus(Size other) {
+      return new Size(bits + other.bits, identifying + other.identifying);
+    }
+
+    Size times(double count) {
+      return count == 0 ? new Size(0, 0) : new Size(bits * count, identifying * count);
+    }
+
+    /** The default budgets allow twice as many bits in all as identifying ones. */
+    double burden() {
+      return Math.max(bits, 2 * identifying);
+    }
+  }
+
+  private final PlanBounds bounds;
+  private final Size result;
+  private final Size outcome;
+  private final boolean showsNoRecords;
+
+  Disclosure(Query query) throws Declined {
+    bounds = new PlanBounds(query.getPlan());
+    double rows = Math.min(bounds.result().rows(), MOST_RESULT_ROWS);
+    int announced = query.getTerms().getAnnouncedRows();
+    result = rowOf(bounds.result()).times(announced > 0 ? Math.min(rows, announced) : rows);
+    showsNoRecords = bounds.isStatistics() || WidespreadKeys.areAllThatShow(query.getPlan());
+    boolean analysed = query.getPlan().getExplanationsCount() > 0;
+    outcome = OUTCOME.times(analysed ? 1 + query.getPlan().getStagesCount() : 1);
+  }
+
+  /** What a question costs that has run, whether or not any rows leave. */
+  Map<Resource, Long> ofRunning() {
+    // A question about widespread addresses can still be made to fail on a rare one.
+    return charge(outcome, bounds.isStatistics());
+  }
+
+  /** What the question costs beyond that, if this contribution leaves. */
+  Map<Resource, Long> ofReleasing(Bundle contribution) throws Declined {
+    Size sent = new Size(0, 0);
+    for (Batch batch : contribution.getBatchesList()) {
+      Size rows = rowOf(bounds.sentOn(batch.getExchange())).times((double) batch.getRows());
+      if (Double.isInfinite(rows.bits())) {
+        Weight encoded = Weight.packed(8.0 * batch.getData().size(), Weight.Detail.IDENTITY);
+        rows = new Size(encoded.bits(), encoded.identifying());
+      }
+      // The number of rows tells something too, even if they have no columns.
+      sent = sent.plus(rows).plus(new Size(Weight.COUNT_BITS, Weight.COUNT_BITS));
+    }
+    // Both figures come from one place. Otherwise a plan could send addresses spread thinly over
+    // many counts, gather them into few values, and pay for neither.
+    return charge(sent.burden() < result.burden() ? sent : result, showsNoRecords);
+  }
+
+  private Size rowOf(RowBound relation) {
+    Size row = new Size(0, 0);
+    for (Weight value : relation.columns()) {
+      row =
+          row.plus(
+              new Size(
+                  value.bits(),
+                  bounds.recodesAddresses() ? value.identifyingIfRecoded() : value.identifying()));
+    }
+    return row;
+  }
+
+  private static Map<Resource, Long> charge(Size size, boolean asStatistics) {
+    Map<Resource, Long> amounts = new EnumMap<>(Resource.class);
+    long bytes = (long) Math.ceil(size.bits() / Byte.SIZE);
+    if (asStatistics) {
+      amounts.put(Resource.STATISTICS_BYTES, bytes);
+    } else {
+      amounts.put(Resource.DISCLOSED_BYTES, bytes);
+      amounts.put(Resource.DISCLOSED_ROWS, (long) Math.ceil(size.identifying() / ROW_BITS));
+    }
+    return amounts;
+  }
+}

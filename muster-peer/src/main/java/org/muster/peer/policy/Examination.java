@@ -1,0 +1,178 @@
+package org.muster.peer.policy;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.EnumMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Batch;
+import org.muster.core.query.Contribution;
+import org.muster.core.query.MissingSite.Reason;
+import org.muster.core.query.Query;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
+import org.muster.peer.audit.AuditEntry.Outcome;
+import org.muster.peer.audit.AuditEntry.Release;
+
+/** Takes one question past the policy: its plan first, then its running time, then its rows. */
+final class Examination implements Cancellable {
+  private static final long NOT_STARTED = Long.MIN_VALUE;
+
+  private final Loop loop;
+  private final Policy policy;
+  private final Bookkeeper books;
+  private final Budgets budgets;
+  private final Query query;
+  private final Consumer<Contribution> done;
+  private final Map<Resource, Long> charged = new EnumMap<>(Resource.class);
+  private @Nullable List<String> recipients;
+  private List<String> columns = List.of();
+  private @Nullable Disclosure disclosure;
+  private Cancellable work = Cancellable.NOTHING;
+  private Cancellable watch = Cancellable.NOTHING;
+  private volatile long startedAt = NOT_STARTED;
+  private boolean over;
+
+  Examination(Loop loop, Bookkeeper books, Query query, Consumer<Contribution> done) {
+    this.loop = loop;
+    this.policy = books.policy();
+    this.books = books;
+    this.budgets = books.budgets();
+    this.query = query;
+    this.done = done;
+  }
+
+  void begin(GuardedEngine.Scanner scanner) {
+    if (!books.canRecord()) {
+      turnAway(Contribution.newBuilder().setAbsent(Reason.FAILED).build());
+      return;
+    }
+    try {
+      charged.putAll(books.admit(query));
+    } catch (Declined no) {
+      turnAway(explained(no));
+      return;
+    }
+    try {
+      columns = PlanTracer.releasedColumns(query.getPlan(), policy);
+      disclosure = new Disclosure(query);
+      budgets.require(asker(), Map.of(Resource.WORK_MILLIS, 1L));
+      take(disclosure.ofRunning());
+      long limit = budgets.allowed(asker(), Resource.WORK_MILLIS);
+      work = scanner.contribute(query, () -> startedAt = loop.now(), this::computed);
+      if (limit < RecentQuestions.HOUR_MILLIS) {
+        watchRunningTime(limit);
+      }
+    } catch (Declined no) {
+      watch = loop.schedule(0, () -> decline(no));
+    }
+  }
+
+  @Override
+  public void cancel() {
+    work.cancel();
+    if (!over) {
+      end(Outcome.CANCELLED, null, null);
+    }
+  }
+
+  private void turnAway(Contribution absence) {
+    over = true;
+    work = loop.schedule(0, () -> done.accept(absence));
+  }
+
+  private void watchRunningTime(long limit) {
+    long left = limit - workMillis();
+    if (left > 0) {
+      watch = loop.schedule(left, () -> watchRunningTime(limit));
+    } else {
+      work.cancel();
+      Declined tooLong = budgets.shortOf(asker(), Resource.WORK_MILLIS, limit + 1);
+      watch = loop.schedule(0, () -> decline(tooLong));
+    }
+  }
+
+  private void computed(Contribution contribution) {
+    watch.cancel();
+    switch (contribution.getKindCase()) {
+      case ROWS -> release(contribution);
+      case FAILURE -> {
+        end(Outcome.FAILED, contribution.getFailure(), null);
+        done.accept(
+            Contribution.newBuilder().setFailure(policy.shown(contribution.getFailure())).build());
+      }
+      case ABSENT, KIND_NOT_SET -> {
+        end(Outcome.ABSENT, contribution.getAbsent().name(), null);
+        done.accept(contribution);
+      }
+    }
+  }
+
+  private void release(Contribution contribution) {
+    if (over) {
+      return;
+    }
+    Contribution.Rows rows = contribution.getRows();
+    long bytes = rows.getBundle().getSerializedSize();
+    try {
+      Map<Resource, Long> cost = requireNonNull(disclosure).ofReleasing(rows.getBundle());
+      cost.put(Resource.TRANSIT_BYTES, bytes);
+      take(cost);
+    } catch (Declined no) {
+      decline(no);
+      return;
+    }
+    String snapshot = HexFormat.of().formatHex(rows.getSnapshot().getSnapshot().toByteArray());
+    long count = rows.getBundle().getBatchesList().stream().mapToLong(Batch::getRows).sum();
+    over = true;
+    recipients = books.handOver(query, () -> done.accept(contribution));
+    end(
+        Outcome.RELEASED,
+        null,
+        new Release(snapshot, rows.getSnapshot().getSequence(), count, bytes, columns));
+  }
+
+  /** Charges the asker for all of these amounts, or declines and charges for none. */
+  private void take(Map<Resource, Long> amounts) throws Declined {
+    budgets.require(asker(), amounts);
+    charge(amounts);
+  }
+
+  private void charge(Map<Resource, Long> amounts) {
+    books.charge(query, amounts);
+    amounts.forEach((resource, amount) -> charged.merge(resource, amount, Long::sum));
+  }
+
+  private void decline(Declined no) {
+    if (!over) {
+      end(Outcome.DECLINED, no.getMessage(), null);
+      done.accept(explained(no));
+    }
+  }
+
+  private void end(Outcome outcome, @Nullable String reason, @Nullable Release release) {
+    over = true;
+    watch.cancel();
+    charge(Map.of(Resource.WORK_MILLIS, workMillis()));
+    books.record(query, outcome, reason, charged, release, recipients);
+  }
+
+  private String asker() {
+    return query.getAskingSite();
+  }
+
+  private long workMillis() {
+    long start = startedAt;
+    return start == NOT_STARTED ? 0 : loop.now() - start;
+  }
+
+  private static Contribution explained(Declined no) {
+    return Contribution.newBuilder()
+        .setAbsent(Reason.DECLINED)
+        .setDecline(no.explanation())
+        .build();
+  }
+}

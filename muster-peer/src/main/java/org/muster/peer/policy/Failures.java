@@ -1,0 +1,35 @@
+package org.muster.peer.policy;
+
+import com.google.common.collect.ImmutableList;
+
+/**
+ * Error messages, which are a way for values to reach the asker: a failed cast quotes its input.
+ */
+final class Failures {
+  /** Phrases that are worth passing on, and quote nothing. */
+  private static final ImmutableList<String> HARMLESS =
+      ImmutableList.of(
+          "division by zero",
+          "out of range",
+          "invalid input syntax",
+          "invalid mask length",
+          "the plan is not valid",
+          "the query is too complex",
+          "more than one row returned by a subquery used as an expression",
+          "the answer has more than 100,000 rows; add a LIMIT or a filter",
+          "the answer is larger than 48 MB",
+          "the query would send more than 48 MB between two sites; filter or group more",
+          "the query makes too much text; shorten it or add a filter",
+          "the result is not a real number");
+
+  private Failures() {}
+
+  /** One of a few fixed sentences, in place of a message that may hold values from the logs. */
+  static String censored(String message) {
+    return HARMLESS.stream()
+        .filter(message::contains)
+        .findFirst()
+        .orElse(
+            "the question failed on the sites' data; the message is withheld, as it may quote them");
+  }
+}

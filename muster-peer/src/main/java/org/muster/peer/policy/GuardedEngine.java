@@ -1,0 +1,122 @@
+package org.muster.peer.policy;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Consumer;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Contribution;
+import org.muster.core.query.Layout;
+import org.muster.core.query.Query;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
+import org.muster.core.runtime.Scope;
+import org.muster.protocol.dataflow.contributor.ContributionFilter;
+import org.muster.protocol.dataflow.seams.Computed;
+import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.dataflow.seams.Merged;
+import org.muster.protocol.dataflow.seams.Submission;
+
+/**
+ * An engine whose contributions obey the site's policy.
+ *
+ * <p>Its other steps work on rows that other sites have released for a plan, on the understanding
+ * that the asker gets only that plan's result. So it keeps their values out of error messages, and
+ * withholds a result that is longer than was announced.
+ */
+public final class GuardedEngine extends ContributionFilter {
+  /** Runs a plan on the site's logs. */
+  public interface Scanner {
+    /**
+     * Computes this site's part of a query.
+     *
+     * @param started called on any thread, when the work has left the queue
+     */
+    Cancellable contribute(Query query, Runnable started, Consumer<Contribution> done);
+  }
+
+  private final Loop loop;
+  private final Scanner scanner;
+  private final Bookkeeper books;
+
+  public GuardedEngine(Loop loop, Engine engine, Scanner scanner, Bookkeeper books) {
+    super(engine);
+    this.loop = loop;
+    this.scanner = scanner;
+    this.books = books;
+  }
+
+  @Override
+  public Cancellable contribute(Query query, Consumer<Contribution> done) {
+    Examination examination = new Examination(loop, books, query, done);
+    examination.begin(scanner);
+    return examination;
+  }
+
+  @Override
+  public boolean release(Query query, Contribution.Rows rows, String recipient) {
+    return books.recordCopy(query, rows.getBundle().getSerializedSize(), recipient);
+  }
+
+  @Override
+  public Cancellable merge(
+      Query query,
+      List<Bundle> earlier,
+      List<Submission> submissions,
+      Consumer<Computed<Merged>> done) {
+    return engine.merge(query, earlier, submissions, censoring(done));
+  }
+
+  @Override
+  public Cancellable split(
+      Query query, Bundle merged, Layout layout, Consumer<Computed<List<Bundle>>> done) {
+    return engine.split(query, merged, layout, censoring(done));
+  }
+
+  @Override
+  public Cancellable reduce(
+      Query query,
+      int stage,
+      List<Bundle> slices,
+      Layout layout,
+      Consumer<Computed<List<Bundle>>> done) {
+    return engine.reduce(query, stage, slices, layout, censoring(done));
+  }
+
+  @Override
+  public Cancellable finish(Query query, List<Bundle> slices, Consumer<Computed<ByteString>> done) {
+    int announced = query.getTerms().getAnnouncedRows();
+    Scope scope = new Scope();
+    Consumer<Computed<ByteString>> counting =
+        computed -> {
+          if (announced > 0 && computed instanceof Computed.Value(ByteString rows)) {
+            loop.offload(
+                () -> AnnouncedRows.excess(rows, announced),
+                excess -> {
+                  if (!scope.isCancelled()) {
+                    done.accept(
+                        excess.isEmpty() ? computed : new Computed.QueryFault<>(excess.get()));
+                  }
+                });
+          } else {
+            done.accept(computed);
+          }
+        };
+    scope.add(engine.finish(query, slices, censoring(counting)));
+    return scope;
+  }
+
+  private <T> Consumer<Computed<T>> censoring(Consumer<Computed<T>> done) {
+    Policy policy = books.policy();
+    return computed ->
+        done.accept(
+            switch (computed) {
+              case Computed.Value<T> _ -> computed;
+              case Computed.QueryFault<T>(String message) ->
+                  new Computed.QueryFault<>(policy.shown(message));
+              case Computed.PeerFault<T> _ ->
+                  policy.quotesData()
+                      ? computed
+                      : new Computed.PeerFault<>("It could not do the work.");
+            });
+  }
+}

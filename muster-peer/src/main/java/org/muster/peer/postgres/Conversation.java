@@ -1,0 +1,230 @@
+package org.muster.peer.postgres;
+
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.muster.peer.postgres.PreparedStatements.Prepared;
+import org.muster.peer.postgres.statement.Interpreter;
+import org.muster.peer.postgres.statement.ParameterLiterals;
+import org.muster.peer.postgres.statement.Result;
+import org.muster.peer.postgres.statement.SqlText;
+import org.muster.peer.postgres.wire.Formats;
+import org.muster.peer.postgres.wire.Incoming;
+import org.muster.peer.postgres.wire.Outgoing;
+import org.muster.peer.postgres.wire.Outgoing.Signal;
+import org.muster.peer.postgres.wire.ResultColumn;
+import org.muster.peer.postgres.wire.SqlError;
+import org.muster.peer.postgres.wire.SqlError.State;
+import org.muster.peer.postgres.wire.ValueType;
+
+/** The simple and the extended query protocol, with a client that has logged in. */
+final class Conversation {
+  private static final int MOST_PORTALS = 16;
+  private static final int MOST_CHARACTERS = 1 << 20;
+
+  private final Interpreter interpreter;
+  private final Outgoing output;
+  private final PreparedStatements statements = new PreparedStatements();
+  private final Map<String, Portal> portals = new HashMap<>();
+
+  /** After an error in the extended protocol, all is passed over until the next Sync. */
+  private boolean skipping;
+
+  Conversation(Interpreter interpreter, Outgoing output) {
+    this.interpreter = interpreter;
+    this.output = output;
+  }
+
+  void handle(Incoming message) throws IOException {
+    char type = message.type();
+    if (skipping && type != 'S') {
+      return;
+    }
+    try {
+      switch (type) {
+        case 'Q' -> query(message.text());
+        case 'P' -> parse(message);
+        case 'B' -> bind(message);
+        case 'D' -> describe(message.character(), message.text());
+        case 'E' -> portal(message.text()).execute(message.int32());
+        case 'C' -> close(message.character(), message.text());
+        case 'H' -> output.flush();
+        case 'S' -> {}
+        default -> throw new ProtocolException("no message of type " + type + " is expected");
+      }
+    } catch (SqlError error) {
+      output.error(error);
+      output.flush();
+      skipping = true;
+    }
+    if (type == 'Q' || type == 'S') {
+      skipping = false;
+      boolean inTransaction = interpreter.endOfRequest();
+      if (!inTransaction) {
+        portals.clear();
+      }
+      output.ready(inTransaction);
+    }
+  }
+
+  private void query(String sql) throws IOException, SqlError {
+    List<SqlText> parts = statementsOf(sql);
+    if (parts.isEmpty()) {
+      output.signal(Signal.EMPTY_QUERY);
+    }
+    for (SqlText statement : parts) {
+      Portal portal = new Portal(statement, Formats.TEXT);
+      try {
+        if (!portal.result().fields().isEmpty()) {
+          output.fields(portal.result().fields(), Formats.TEXT);
+        }
+      } catch (SqlError error) {
+        throw error.after(sql.codePointCount(0, sql.indexOf(statement.toString())));
+      }
+      portal.execute(0);
+    }
+  }
+
+  private void parse(Incoming message) throws IOException, SqlError {
+    String name = message.text();
+    List<SqlText> parts = statementsOf(message.text());
+    if (parts.size() > 1) {
+      throw new SqlError(State.INVALID_QUERY, "Only one statement can be prepared at a time.");
+    }
+    SqlText statement = parts.isEmpty() ? new SqlText("") : parts.getFirst();
+    List<Integer> types = new ArrayList<>();
+    for (int count = message.int16(); count > 0; count--) {
+      types.add(message.int32());
+    }
+    for (int count = statement.parameterCount(); types.size() < count; ) {
+      types.add(0);
+    }
+    statements.put(name, new Prepared(statement.toString(), types));
+    output.signal(Signal.PARSED);
+  }
+
+  private void bind(Incoming message) throws IOException, SqlError {
+    String name = message.text();
+    Prepared prepared = statements.get(message.text());
+    Formats formats = message.formats();
+    if (message.int16() != prepared.types().size()) {
+      throw new SqlError(
+          State.PROTOCOL_VIOLATION,
+          "The statement has " + prepared.types().size() + " parameters.");
+    }
+    List<String> literals = new ArrayList<>();
+    for (int type : prepared.types()) {
+      literals.add(ParameterLiterals.of(type, message.value(), formats.isBinary(literals.size())));
+    }
+    portals.remove(name);
+    if (portals.size() >= MOST_PORTALS) {
+      throw new SqlError(State.OVER_LIMIT, "This connection has too many open portals.");
+    }
+    SqlText statement = new SqlText(prepared.sql());
+    checkLength(statement.boundLength(literals));
+    portals.put(name, new Portal(statement.bind(literals), message.formats()));
+    output.signal(Signal.BOUND);
+  }
+
+  private void describe(char kind, String name) throws IOException, SqlError {
+    if (kind == 'P') {
+      // Execute follows at once, so the question is asked now rather than planned twice.
+      Portal portal = portal(name);
+      sendFields(portal.statement.isEmpty() ? List.of() : portal.result().fields(), portal.formats);
+      return;
+    }
+    Prepared prepared = statements.get(name);
+    SqlText statement =
+        new SqlText(prepared.sql())
+            .bind(prepared.types().stream().map(ParameterLiterals::nullOf).toList());
+    List<ResultColumn> fields = statement.isEmpty() ? List.of() : interpreter.describe(statement);
+    output.parameterTypes(
+        prepared.types().stream().map(type -> type == 0 ? ValueType.TEXT.oid() : type).toList());
+    sendFields(fields, Formats.TEXT);
+  }
+
+  private void sendFields(List<ResultColumn> fields, Formats formats) throws IOException {
+    if (fields.isEmpty()) {
+      output.signal(Signal.NO_DATA);
+    } else {
+      output.fields(fields, formats);
+    }
+  }
+
+  private void close(char kind, String name) throws IOException {
+    if (kind == 'P') {
+      portals.remove(name);
+    } else {
+      statements.removeIf(name::equals);
+    }
+    output.signal(Signal.CLOSED);
+  }
+
+  private Portal portal(String name) throws SqlError {
+    Portal portal = portals.get(name);
+    if (portal == null) {
+      throw new SqlError(State.UNKNOWN_PORTAL, "There is no portal \"" + name + "\".");
+    }
+    return portal;
+  }
+
+  private static List<SqlText> statementsOf(String sql) throws SqlError {
+    checkLength(sql.length());
+    return new SqlText(sql).statements();
+  }
+
+  private static void checkLength(long characters) throws SqlError {
+    if (characters > MOST_CHARACTERS) {
+      throw new SqlError(State.OVER_LIMIT, "SQL may have " + MOST_CHARACTERS + " characters.");
+    }
+  }
+
+  /** A statement with its parameters, which is run once and read in as many steps as wanted. */
+  private final class Portal {
+    private final SqlText statement;
+    private final Formats formats;
+    private @Nullable Result result;
+    private int sent;
+
+    Portal(SqlText statement, Formats formats) {
+      this.statement = statement;
+      this.formats = formats;
+    }
+
+    Result result() throws IOException, SqlError {
+      if (result == null) {
+        result = interpreter.run(statement);
+        statements.removeIf(statement::deallocates);
+        if (result.notice().isPresent()) {
+          output.notice(result.notice().get());
+        }
+        for (String warning : result.warnings()) {
+          output.warning(warning);
+        }
+      }
+      return result;
+    }
+
+    /** With a limit of 0, all the rest. */
+    void execute(int limit) throws IOException, SqlError {
+      if (statement.isEmpty()) {
+        output.signal(Signal.EMPTY_QUERY);
+        return;
+      }
+      Result whole = result();
+      int count = Math.min(whole.rows().size() - sent, limit > 0 ? limit : Integer.MAX_VALUE);
+      for (int index = 0; index < count; index++) {
+        output.row(whole.rows().get(sent++), whole.fields(), formats);
+      }
+      if (sent < whole.rows().size()) {
+        output.signal(Signal.SUSPENDED);
+      } else {
+        output.complete(whole.tag(count));
+      }
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package org.muster.peer.postgres;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLContext;
+import org.muster.peer.api.Caller;
+import org.muster.peer.api.Questions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Listens at a peer's {@code sql_address}. */
+public final class PostgresServer implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(PostgresServer.class);
+  private static final int MOST_CONNECTIONS = 256;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  /** What every connection needs. With TLS, no token is taken without it. */
+  public record Services(Questions questions, Caller.Directory callers, Optional<SSLContext> tls) {}
+
+  private final ServerSocket listener;
+  private final Services services;
+
+  /** By the secret with which a client cancels its question, from another connection. */
+  private final Map<Long, PostgresConnection> connections = new ConcurrentHashMap<>();
+
+  private PostgresServer(ServerSocket listener, Services services) {
+    this.listener = listener;
+    this.services = services;
+  }
+
+  public static PostgresServer listen(InetSocketAddress address, Services services)
+      throws IOException {
+    ServerSocket listener = new ServerSocket();
+    try {
+      listener.setReuseAddress(true);
+      listener.bind(address, MOST_CONNECTIONS);
+    } catch (IOException unusable) {
+      listener.close();
+      throw new IOException(
+          "Cannot listen to PostgreSQL clients on %s:%d (%s): stop what is using that port, or configure another."
+              .formatted(address.getHostString(), address.getPort(), unusable.getMessage()),
+          unusable);
+    }
+    PostgresServer server = new PostgresServer(listener, services);
+    Thread.ofVirtual().name("postgres-listener").start(server::acceptAll);
+    return server;
+  }
+
+  int port() {
+    return listener.getLocalPort();
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    connections.values().forEach(PostgresConnection::close);
+  }
+
+  private void acceptAll() {
+    while (!listener.isClosed()) {
+      try {
+        admit(listener.accept());
+      } catch (IOException trouble) {
+        if (!listener.isClosed()) {
+          // Out of descriptors, most likely, which trying again at once does not mend.
+          LOG.warn("Cannot accept a PostgreSQL client: {}", trouble.getMessage());
+          LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+        }
+      }
+    }
+  }
+
+  private void admit(Socket socket) {
+    long cancelKey = RANDOM.nextLong();
+    PostgresConnection connection =
+        new PostgresConnection(socket, services, cancelKey, this::cancel);
+    if (connections.size() >= MOST_CONNECTIONS) {
+      connection.turnAway();
+      return;
+    }
+    connections.put(cancelKey, connection);
+    Thread.ofVirtual()
+        .name("postgres-connection")
+        .start(
+            () -> {
+              try {
+                connection.serve();
+              } finally {
+                connections.remove(cancelKey);
+              }
+            });
+  }
+
+  private void cancel(long cancelKey) {
+    Optional.ofNullable(connections.get(cancelKey)).ifPresent(PostgresConnection::cancelQuestion);
+  }
+}

@@ -1,0 +1,43 @@
+package org.muster.peer.postgres;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.muster.peer.postgres.wire.SqlError;
+import org.muster.peer.postgres.wire.SqlError.State;
+
+/** One connection's prepared statements, within bounds. */
+final class PreparedStatements {
+  private static final int MOST_STATEMENTS = 1_024;
+  private static final int MOST_PREPARED_CHARACTERS = 4 << 20;
+
+  /** A parameter's type is 0 where the client left it open. Kept as text: tokens are bulky. */
+  record Prepared(String sql, List<Integer> types) {}
+
+  private final Map<String, Prepared> statements = new HashMap<>();
+
+  void put(String name, Prepared prepared) throws SqlError {
+    statements.remove(name);
+    long held =
+        statements.values().stream()
+            .mapToLong(one -> one.sql().length() + one.types().size())
+            .sum();
+    if (statements.size() >= MOST_STATEMENTS || held > MOST_PREPARED_CHARACTERS) {
+      throw new SqlError(State.OVER_LIMIT, "This connection has too many prepared statements.");
+    }
+    statements.put(name, prepared);
+  }
+
+  Prepared get(String name) throws SqlError {
+    Prepared prepared = statements.get(name);
+    if (prepared == null) {
+      throw new SqlError(State.UNKNOWN_STATEMENT, "No statement \"" + name + "\" is prepared.");
+    }
+    return prepared;
+  }
+
+  void removeIf(Predicate<String> isNamed) {
+    statements.keySet().removeIf(isNamed);
+  }
+}

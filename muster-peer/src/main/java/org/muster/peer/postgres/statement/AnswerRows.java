@@ -1,0 +1,92 @@
+package org.muster.peer.postgres.statement;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.muster.client.Answer;
+import org.muster.client.display.CoverageText;
+import org.muster.client.display.DeclineText;
+import org.muster.peer.postgres.wire.ResultColumn;
+import org.muster.peer.postgres.wire.ValueType;
+
+/** An answer as a PostgreSQL client sees it: rows, and always a notice of what they cover. */
+final class AnswerRows {
+  private static final int MISSING_NAMED = 10;
+
+  private AnswerRows() {}
+
+  static Result of(Answer answer, List<ResultColumn> moreFields, List<String> moreValues) {
+    List<ResultColumn> fields =
+        Stream.concat(
+                answer.columns().stream()
+                    .map(
+                        column ->
+                            new ResultColumn(column.name(), ValueType.ofColumn(column.type()))),
+                moreFields.stream())
+            .toList();
+    List<List<@Nullable String>> rows =
+        Lists.transform(
+            answer.rows(),
+            row -> {
+              List<@Nullable String> values = new ArrayList<>();
+              for (JsonNode value : row) {
+                values.add(text(value, fields.get(values.size()).type()));
+              }
+              values.addAll(moreValues);
+              return values;
+            });
+    return Result.select(fields, rows)
+        .withNotice(coverage(answer))
+        .withWarnings(answer.warnings().stream().map(Answer.Warning::message).toList());
+  }
+
+  static String coverage(Answer answer) {
+    Answer.Manifest manifest = answer.manifest();
+
+    return String.format(
+        Locale.ROOT,
+        "covers %s; %,d missing%s; answer %s%s",
+        CoverageText.share(manifest.covered().size(), manifest.members()),
+        manifest.missing().size(),
+        manifest.missing().isEmpty() ? "" : ": " + some(manifest.missing()),
+        answer.id(),
+        DeclineText.summary(manifest.missing()).stream()
+            .map(line -> "\n" + line)
+            .collect(joining()));
+  }
+
+  private static String some(List<Answer.Missing> missing) {
+    return named(missing.subList(0, Math.min(MISSING_NAMED, missing.size())))
+        + (missing.size() > MISSING_NAMED ? " and more" : "");
+  }
+
+  static String named(List<Answer.Missing> missing) {
+    return missing.stream()
+        .map(site -> site.site() + " (" + site.reason() + ")")
+        .collect(joining(", "));
+  }
+
+  /** From {@code 2027-01-04T13:00:00.120Z} to {@code 2027-01-04 13:00:00.12+00}. */
+  static String timestamp(String iso) {
+    return iso.replace('T', ' ').replaceFirst("(?:\\.0*|(\\.\\d*[1-9])0*)?Z$", "$1+00");
+  }
+
+  private static @Nullable String text(JsonNode value, ValueType type) {
+    if (value.isNull()) {
+      return null;
+    } else if (value.isBoolean()) {
+      return value.asBoolean() ? "t" : "f";
+    } else if (value.isBigDecimal()) {
+      return type == ValueType.DOUBLE
+          ? value.decimalValue().toString()
+          : value.decimalValue().toPlainString();
+    }
+    return type == ValueType.INSTANT ? timestamp(value.asText()) : value.asText();
+  }
+}

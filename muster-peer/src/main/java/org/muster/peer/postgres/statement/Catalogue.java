@@ -1,0 +1,157 @@
+package org.muster.peer.postgres.statement;
+
+import static org.muster.peer.postgres.statement.SqlText.quote;
+
+import com.google.common.collect.ImmutableSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.muster.client.Answer;
+import org.muster.core.schema.Schema;
+import org.muster.peer.postgres.wire.ResultColumn;
+import org.muster.peer.postgres.wire.SqlError;
+import org.muster.peer.postgres.wire.ValueType;
+
+/**
+ * Recognises the queries with which clients look around, and puts them into words that the {@link
+ * CatalogueDatabase} understands.
+ */
+final class Catalogue {
+  private static final ImmutableSet<String> NAMES =
+      ImmutableSet.of(
+          "information_schema",
+          "version",
+          "current_setting",
+          "current_schema",
+          "current_schemas",
+          "current_database",
+          "current_catalog",
+          "current_user",
+          "session_user");
+
+  /** Clients read these for every table, with much exotic SQL. Muster has no such things. */
+  private static final ImmutableSet<String> ALWAYS_EMPTY =
+      ImmutableSet.of(
+          "pg_policy",
+          "pg_statistic_ext",
+          "pg_publication",
+          "pg_inherits",
+          "pg_index",
+          "pg_constraint",
+          "pg_proc",
+          "pg_roles");
+
+  private final Settings settings;
+  private final String user;
+  private final String database;
+
+  Catalogue(Settings settings, String user, String database) {
+    this.settings = settings;
+    this.user = user;
+    this.database = database;
+  }
+
+  /** Never true of a statement that names one of the pact's tables. */
+  static boolean covers(SqlText statement) {
+    // Connection pools send this all day, and it should not have the whole pact store an answer.
+    boolean ping = statement.size() == 2 && statement.has(0, "select", "1");
+    return ping
+        || (names(statement).noneMatch(index -> isTable(statement, index))
+            && names(statement)
+                .mapToObj(statement::value)
+                .anyMatch(name -> name.startsWith("pg_") || NAMES.contains(name)));
+  }
+
+  static boolean isTable(SqlText statement, int index) {
+    return statement.isName(index) && Schema.find(statement.value(index)).isPresent();
+  }
+
+  /** SHOW TABLES and DESCRIBE, for clients that have no commands of their own. */
+  static SqlText expandShorthand(SqlText statement) {
+    if (statement.size() == 2 && statement.has(0, "show", "tables")) {
+      return new SqlText("SELECT table_name FROM information_schema.tables");
+    } else if (statement.size() == 2 && statement.has(0, "describe") && isTable(statement, 1)) {
+      return new SqlText(
+          "SELECT column_name, data_type, is_nullable FROM information_schema.columns"
+              + (" WHERE table_name = " + quote(statement.value(1)))
+              + " ORDER BY ordinal_position");
+    }
+    return statement;
+  }
+
+  /** With an answer, the query may also read its manifest. */
+  Result query(SqlText statement, Optional<Answer> answer) throws SqlError {
+    if (isSurelyEmpty(statement)) {
+      return Result.select(List.of(new ResultColumn("none", ValueType.TEXT)), List.of());
+    }
+    return CatalogueDatabase.query(translate(statement).toString(), database, user, answer);
+  }
+
+  private static boolean isSurelyEmpty(SqlText statement) {
+    // The JDBC driver calls this function only to list keys, of which there are none either.
+    return statement.find("_pg_expandarray") >= 0
+        || names(statement)
+            .filter(
+                index -> statement.token(index).depth() == 0 && !isOuterJoined(statement, index))
+            .mapToObj(statement::value)
+            .anyMatch(ALWAYS_EMPTY::contains);
+  }
+
+  private static boolean isOuterJoined(SqlText statement, int table) {
+    int start = statement.has(table - 1, ".") ? table - 2 : table;
+    return statement.has(start - 2, "left", "join") || statement.has(start - 2, "outer", "join");
+  }
+
+  private SqlText translate(SqlText statement) throws SqlError {
+    SqlText.Edit edit = statement.edit();
+    for (int index = 0; index < statement.size(); ) {
+      index += translateAt(statement, index, edit);
+    }
+    return edit.result();
+  }
+
+  /** Gives the number of tokens dealt with. */
+  private int translateAt(SqlText statement, int index, SqlText.Edit edit) throws SqlError {
+    int length = 1;
+    String replacement = null;
+    if (statement.has(index, "operator", "(", "pg_catalog", ".", "~", ")")) {
+      length = 6;
+      replacement = "~";
+    } else if (statement.has(index, "collate", "pg_catalog", ".", "default")) {
+      length = 4;
+      replacement = "";
+    } else if (statement.has(index, "pg_catalog", ".")) {
+      length = 2;
+      replacement = "";
+    } else if (statement.has(index, "information_schema", ".")) {
+      replacement = "standard";
+    } else if (statement.has(index, "current_setting", "(") && statement.has(index + 3, ")")) {
+      length = 4;
+      replacement = quote(settings.show(statement.value(index + 2)));
+    } else if (statement.has(index, "(", "select", "case", "when", "trim", "(", "s", "[")) {
+      // Grafana's way of listing the search path, with set-returning functions in FROM.
+      length = bracketed(statement, index);
+      replacement = "('public')";
+    } else if (statement.has(index, "(", "c", ".", "reloptions", "|", "|")) {
+      // The storage options in psql's \d+.
+      length = bracketed(statement, index);
+      replacement = "([''], '')";
+    }
+    if (replacement != null) {
+      edit.replace(index, index + length, replacement);
+    }
+    return length;
+  }
+
+  /** The number of tokens from an opening bracket to its partner. */
+  private static int bracketed(SqlText statement, int opening) {
+    int end = opening + 1;
+    int depth = statement.token(opening).depth();
+    while (end < statement.size() && statement.token(end++).depth() > depth) {}
+    return end - opening;
+  }
+
+  private static IntStream names(SqlText statement) {
+    return IntStream.range(0, statement.size()).filter(statement::isName);
+  }
+}

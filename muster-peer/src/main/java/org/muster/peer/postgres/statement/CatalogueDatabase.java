@@ -1,0 +1,179 @@
+package org.muster.peer.postgres.statement;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.ImmutableSet;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import org.muster.client.Answer;
+import org.muster.peer.postgres.wire.ResultColumn;
+import org.muster.peer.postgres.wire.SqlError;
+import org.muster.peer.postgres.wire.SqlError.State;
+import org.muster.peer.postgres.wire.ValueType;
+
+/**
+ * Runs one catalogue query in a DuckDB of its own, in memory, which holds nothing but the {@link
+ * CatalogueContents} and can reach no file. It is the only place where a client's text is run, so
+ * it takes just one SELECT, with a short list of functions.
+ */
+final class CatalogueDatabase {
+  private static final int MOST_ROWS = 100_000;
+  private static final int LONGEST_SECONDS = 5;
+
+  /** Native calls would hold up the carriers of every connection's virtual thread. */
+  private static final Executor THREAD =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("catalogue").daemon().factory());
+
+  private static final ImmutableSet<String> FUNCTIONS =
+      ImmutableSet.of(
+          "count",
+          "count_star",
+          "min",
+          "max",
+          "sum",
+          "avg",
+          "round",
+          "row_number",
+          "lower",
+          "upper",
+          "length",
+          "substring",
+          "substr",
+          "trim",
+          "nullif",
+          "string_agg",
+          "array_agg",
+          "array_length",
+          "array_to_string",
+          "list_value",
+          "contains",
+          "regexp_full_match",
+          "like_escape");
+
+  private final Connection connection;
+
+  private CatalogueDatabase(Connection connection) {
+    this.connection = connection;
+  }
+
+  static Result query(String sql, String database, String user, Optional<Answer> answer)
+      throws SqlError {
+    Properties limits = new Properties();
+    limits.setProperty("threads", "1");
+    limits.setProperty("memory_limit", "64MB");
+    limits.setProperty("temp_directory", "");
+    limits.setProperty("enable_external_access", "false");
+    CompletableFuture<Result> result = new CompletableFuture<>();
+    THREAD.execute(
+        () -> {
+          try (Connection connection = DriverManager.getConnection("jdbc:duckdb:", limits)) {
+            CatalogueContents.fill(connection, database, user, answer);
+            result.complete(new CatalogueDatabase(connection).select(sql));
+          } catch (SQLException | IOException | RuntimeException trouble) {
+            result.completeExceptionally(trouble);
+          }
+        });
+    try {
+      return result.join();
+    } catch (CompletionException failure) {
+      throw new SqlError(State.UNSUPPORTED, "Muster's catalogue cannot answer this query.")
+          .withDetail(
+              String.valueOf(result.exceptionNow().getMessage()).replaceFirst(".*\nError: ", ""))
+          .withHint("SHOW TABLES and DESCRIBE flows work in every client.");
+    }
+  }
+
+  private Result select(String sql) throws SQLException, IOException {
+    String bounded = "SELECT * FROM (\n" + sql + "\n) LIMIT " + (MOST_ROWS + 1);
+    checkFunctions(bounded);
+    try (Statement statement = connection.createStatement()) {
+      statement.setQueryTimeout(LONGEST_SECONDS);
+      try (ResultSet results = statement.executeQuery(bounded)) {
+        List<ResultColumn> fields = fieldsOf(results.getMetaData());
+        List<List<@Nullable String>> rows = new ArrayList<>();
+        while (results.next()) {
+          List<@Nullable String> row = new ArrayList<>();
+          for (ResultColumn field : fields) {
+            row.add(text(results, row.size() + 1, field.type()));
+          }
+          rows.add(row);
+        }
+        if (rows.size() > MOST_ROWS) {
+          throw new SQLException("It gives more than " + MOST_ROWS + " rows.");
+        }
+        return Result.select(fields, rows);
+      }
+    }
+  }
+
+  private void checkFunctions(String sql) throws SQLException, IOException {
+    try (PreparedStatement parse =
+        connection.prepareStatement("SELECT json_serialize_sql(?::VARCHAR)::VARCHAR")) {
+      parse.setString(1, sql);
+      try (ResultSet parsed = parse.executeQuery()) {
+        parsed.next();
+        JsonNode tree = new ObjectMapper().readTree(parsed.getString(1));
+        if (tree.path("statements").size() != 1) {
+          throw new SQLException(tree.path("error_message").asText("It is not one SELECT."));
+        }
+        for (String function : tree.findValuesAsText("function_name")) {
+          boolean operator = !function.matches(".*\\w.*");
+          if (!operator && !FUNCTIONS.contains(function) && !CatalogueContents.hasMacro(function)) {
+            throw new SQLException("It has no function " + function + ".");
+          }
+        }
+      }
+    }
+  }
+
+  private static List<ResultColumn> fieldsOf(ResultSetMetaData columns) throws SQLException {
+    List<ResultColumn> fields = new ArrayList<>();
+    for (int column = 1; column <= columns.getColumnCount(); column++) {
+      ValueType type =
+          switch (columns.getColumnTypeName(column)) {
+            case "BOOLEAN" -> ValueType.BOOLEAN;
+            case "SMALLINT", "INTEGER" -> ValueType.INTEGER;
+            case "BIGINT" -> ValueType.BIGINT;
+            case "HUGEINT" -> ValueType.NUMERIC;
+            case "DOUBLE" -> ValueType.DOUBLE;
+            case "TIMESTAMP" -> ValueType.INSTANT;
+            default -> ValueType.TEXT;
+          };
+      // PostgreSQL names a column after its function, without the arguments.
+      fields.add(
+          new ResultColumn(
+              columns.getColumnLabel(column).replaceFirst("(?s)(_star)?\\(.*", ""), type));
+    }
+    return fields;
+  }
+
+  private static @Nullable String text(ResultSet results, int column, ValueType type)
+      throws SQLException {
+    if (results.getObject(column) == null) {
+      return null;
+    } else if (type == ValueType.BOOLEAN) {
+      return results.getBoolean(column) ? "t" : "f";
+    } else if (type == ValueType.INSTANT) {
+      LocalDateTime time = results.getObject(column, LocalDateTime.class);
+      return AnswerRows.timestamp(time.toInstant(ZoneOffset.UTC).toString());
+    }
+    return results.getString(column);
+  }
+}

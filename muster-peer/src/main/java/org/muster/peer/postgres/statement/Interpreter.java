@@ -1,0 +1,102 @@
+package org.muster.peer.postgres.statement;
+
+import java.util.List;
+import java.util.Optional;
+import org.muster.client.Answer;
+import org.muster.peer.api.Questions;
+import org.muster.peer.postgres.wire.ResultColumn;
+import org.muster.peer.postgres.wire.SqlError;
+import org.muster.peer.postgres.wire.SqlError.State;
+import org.muster.sql.syntax.Lexeme;
+
+/** Decides who answers each statement of one connection. */
+public final class Interpreter {
+  private static final String ANSWER = "muster_answer";
+  private static final String MANIFEST = "muster_manifest";
+
+  private final SessionCommands session;
+  private final PactQuestions pact;
+  private final Catalogue catalogue;
+
+  /** The analyst is the token's holder; the database is whatever the client called it. */
+  public Interpreter(Questions questions, Settings settings, String analyst, String database) {
+    this.session = new SessionCommands(settings);
+    this.pact = new PactQuestions(questions, settings, analyst);
+    this.catalogue = new Catalogue(settings, analyst, database);
+  }
+
+  public Result run(SqlText given) throws SqlError {
+    SqlText statement = Catalogue.expandShorthand(given);
+    if (SessionCommands.covers(statement)) {
+      return session.run(statement);
+    } else if (statement.find(ANSWER, "(") >= 0) {
+      return storedAnswer(statement);
+    } else if (statement.find(MANIFEST, "(") >= 0) {
+      Call call = Call.in(statement, MANIFEST);
+      Answer answer = pact.fetch(call.id());
+      return catalogue
+          .query(call.asTable(), Optional.of(answer))
+          .withNotice(AnswerRows.coverage(answer));
+    }
+    return Catalogue.covers(statement)
+        ? catalogue.query(statement, Optional.empty())
+        : pact.ask(statement);
+  }
+
+  /** The columns that running it would give. No question is asked. */
+  public List<ResultColumn> describe(SqlText given) throws SqlError {
+    SqlText statement = Catalogue.expandShorthand(given);
+    if (SessionCommands.covers(statement)) {
+      return session.describe(statement);
+    } else if (statement.find(ANSWER, "(") >= 0) {
+      return storedAnswer(statement).fields();
+    } else if (statement.find(MANIFEST, "(") >= 0) {
+      return catalogue.query(Call.in(statement, MANIFEST).asTable(), Optional.empty()).fields();
+    }
+    return Catalogue.covers(statement)
+        ? catalogue.query(statement, Optional.empty()).fields()
+        : pact.describe(statement);
+  }
+
+  /** Says whether a transaction is still open. */
+  public boolean endOfRequest() {
+    session.endOfRequest();
+    return session.inTransaction();
+  }
+
+  /** Stops the question under way, if there is one. From any thread. */
+  public void cancel() {
+    pact.cancel();
+  }
+
+  private Result storedAnswer(SqlText statement) throws SqlError {
+    Call call = Call.in(statement, ANSWER);
+    if (!statement.has(0, "select", "*", "from", ANSWER) || call.end() != statement.size()) {
+      throw new SqlError(State.UNSUPPORTED, "Write SELECT * FROM muster_answer('ID').");
+    }
+    return AnswerRows.of(pact.fetch(call.id()), List.of(), List.of());
+  }
+
+  /** A call of a function whose one optional argument is an answer's ID. */
+  private record Call(SqlText statement, int start, int end, Optional<String> id) {
+    static Call in(SqlText statement, String function) throws SqlError {
+      int start = statement.find(function, "(");
+      int argument = start + 2;
+      if (statement.has(argument, ")")) {
+        return new Call(statement, start, argument + 1, Optional.empty());
+      }
+      boolean literal =
+          statement.kind(argument) == Lexeme.Kind.STRING || statement.has(argument, "null");
+      if (!literal || !statement.has(argument + 1, ")")) {
+        throw new SqlError(State.INVALID_QUERY, function + " takes an answer's ID, in quotes.");
+      }
+      return new Call(statement, start, argument + 2, Optional.of(statement.value(argument)));
+    }
+
+    SqlText asTable() {
+      SqlText.Edit edit = statement.edit();
+      edit.replace(start, end, statement.value(start));
+      return edit.result();
+    }
+  }
+}

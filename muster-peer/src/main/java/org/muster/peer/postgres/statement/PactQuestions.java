@@ -1,0 +1,176 @@
+package org.muster.peer.postgres.statement;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.muster.client.Answer;
+import org.muster.core.plan.Plan;
+import org.muster.core.query.Outcome.Refusal;
+import org.muster.core.runtime.Interruption;
+import org.muster.peer.api.Questions;
+import org.muster.peer.api.Questions.Question;
+import org.muster.peer.api.Verdict;
+import org.muster.peer.postgres.wire.ResultColumn;
+import org.muster.peer.postgres.wire.SqlError;
+import org.muster.peer.postgres.wire.SqlError.State;
+import org.muster.peer.postgres.wire.ValueType;
+import org.muster.sql.InvalidQueryException;
+import org.muster.sql.Planner;
+
+/** The statements of one connection that need the pact. They block, and can be cancelled. */
+final class PactQuestions {
+  private final Questions questions;
+  private final Settings settings;
+  private final String analyst;
+  private volatile CompletableFuture<?> underWay = CompletableFuture.completedFuture(null);
+  private @Nullable String lastAnswerId;
+
+  PactQuestions(Questions questions, Settings settings, String analyst) {
+    this.questions = questions;
+    this.settings = settings;
+    this.analyst = analyst;
+  }
+
+  /** Plans the question, and does not ask it. */
+  List<ResultColumn> describe(SqlText statement) throws SqlError {
+    CoverageColumns coverage = new CoverageColumns(unqualified(statement));
+    String sql = coverage.question().toString();
+    try {
+      List<ResultColumn> fields = new ArrayList<>();
+      plan(sql)
+          .getColumnsList()
+          .forEach(
+              column ->
+                  fields.add(
+                      new ResultColumn(
+                          column.getName(), ValueType.ofColumn(column.getTypeName()))));
+      fields.addAll(coverage.fields());
+      return fields;
+    } catch (InvalidQueryException problem) {
+      throw invalid(problem, sql);
+    }
+  }
+
+  /** Plans on this connection's own thread, until it is cancelled or the deadline passes. */
+  private Plan plan(String sql) throws InvalidQueryException, SqlError {
+    Interruption interruption = new Interruption();
+    CompletableFuture<Void> planning = new CompletableFuture<>();
+    var _ =
+        planning
+            .orTimeout(settings.terms().getDeadlineMillis(), TimeUnit.MILLISECONDS)
+            .whenComplete((_, _) -> interruption.request());
+    underWay = planning;
+    try {
+      return interruption.call(
+          () -> new Planner().plan(sql, Instant.ofEpochMilli(settings.asOfMillis())));
+    } catch (CancellationException stopped) {
+      throw planning.isCancelled()
+          ? new SqlError(State.CANCELLED, "The question was cancelled.")
+          : new SqlError(
+              State.OVERLOADED, "This peer could not plan the question by its deadline.");
+    } finally {
+      planning.complete(null);
+    }
+  }
+
+  Result ask(SqlText statement) throws SqlError {
+    CoverageColumns coverage = new CoverageColumns(unqualified(statement));
+    String sql = coverage.question().toString();
+    // After a refusal, an older answer's manifest must not pass for this question's.
+    lastAnswerId = null;
+    Question question = new Question(analyst, sql, settings.asOfMillis(), settings.terms());
+    Answer answer =
+        switch (await(questions.ask(question))) {
+          case Verdict.Answered(ByteString json) -> parse(json);
+          case Verdict.Refused(Refusal refusal) -> throw refused(refusal);
+          case Verdict.Invalid(InvalidQueryException problem) -> throw invalid(problem, sql);
+          case Verdict.Failed(String message) -> throw new SqlError(State.QUERY_FAILED, message);
+          case Verdict.Overloaded(String message) -> throw new SqlError(State.OVERLOADED, message);
+        };
+    lastAnswerId = answer.id();
+    return AnswerRows.of(answer, coverage.fields(), coverage.values(answer));
+  }
+
+  /** Without an ID, the answer to this connection's last question. */
+  Answer fetch(Optional<String> wanted) throws SqlError {
+    String id =
+        wanted
+            .or(() -> Optional.ofNullable(lastAnswerId))
+            .orElseThrow(
+                () ->
+                    new SqlError(
+                        State.INVALID_VALUE, "There is no last answer here, so give an ID."));
+    if (!questions.isAnswerId(id)) {
+      throw new SqlError(State.INVALID_VALUE, "'" + id + "' is not an answer's ID.");
+    }
+    return parse(
+        await(questions.fetch(id))
+            .orElseThrow(
+                () ->
+                    new SqlError(
+                        State.ANSWER_UNAVAILABLE,
+                        "No copy of this answer can be reached just now.")));
+  }
+
+  /** From any thread. */
+  void cancel() {
+    underWay.cancel(false);
+  }
+
+  private <T> T await(CompletableFuture<T> work) throws SqlError {
+    underWay = work;
+    try {
+      return work.join();
+    } catch (CancellationException cancelled) {
+      throw new SqlError(State.CANCELLED, "The question was cancelled.");
+    } catch (CompletionException failure) {
+      throw new SqlError(State.INTERNAL, "The peer failed: " + failure.getCause());
+    }
+  }
+
+  /** Clients that have read the catalogue write {@code public.flows}. */
+  private static SqlText unqualified(SqlText statement) {
+    SqlText.Edit edit = statement.edit();
+    for (int index = 0; index < statement.size(); index++) {
+      if (statement.has(index, "public", ".") && Catalogue.isTable(statement, index + 2)) {
+        edit.replace(index, index + 2, "");
+      }
+    }
+    return edit.result();
+  }
+
+  private static Answer parse(ByteString json) throws SqlError {
+    try {
+      return Answer.parse(json.toStringUtf8());
+    } catch (IOException malformed) {
+      throw new SqlError(State.INTERNAL, "The answer cannot be read: " + malformed.getMessage());
+    }
+  }
+
+  private static SqlError refused(Refusal refusal) {
+    List<Answer.Missing> missing = Answer.Missing.of(refusal.getMissingList());
+    int members = refusal.getReached() + missing.size();
+    return new SqlError(State.REFUSED, "refused: " + refusal.getMessage())
+        .withDetail(
+            "Reached %d of %d sites. Missing: %s."
+                .formatted(refusal.getReached(), members, AnswerRows.named(missing)))
+        .withHint("Ask again, or accept less with SET muster.min_coverage.");
+  }
+
+  private static SqlError invalid(InvalidQueryException problem, String sql) {
+    int lineStart = 0;
+    for (int line = 1; line < problem.line(); line++) {
+      lineStart = sql.indexOf('\n', lineStart) + 1;
+    }
+    return new SqlError(State.INVALID_QUERY, String.valueOf(problem.getMessage()))
+        .at(sql.codePointCount(0, lineStart) + problem.column());
+  }
+}

@@ -1,0 +1,64 @@
+package org.muster.peer.postgres.statement;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.muster.peer.postgres.wire.BinaryValues;
+import org.muster.peer.postgres.wire.SqlError;
+import org.muster.peer.postgres.wire.SqlError.State;
+import org.muster.peer.postgres.wire.ValueType;
+
+/**
+ * Writes a parameter as SQL. Its value is always inside quotes, so it can never become syntax, and
+ * the answer's stored text shows what was really asked.
+ */
+public final class ParameterLiterals {
+  private ParameterLiterals() {}
+
+  public static String of(int oid, byte @Nullable [] value, boolean binary) throws SqlError {
+    if (value == null) {
+      return nullOf(oid);
+    }
+    String text = binary ? decode(oid, value) : new String(value, UTF_8);
+    if (text.indexOf('\0') >= 0) {
+      throw new SqlError(State.INVALID_VALUE, "A parameter holds a zero byte.");
+    }
+    return typed(SqlText.quote(text), oid);
+  }
+
+  public static String nullOf(int oid) {
+    return typed("NULL", oid);
+  }
+
+  /** Text stays untyped, so that a driver's string can be compared with an address or a time. */
+  private static String typed(String literal, int oid) {
+    return ValueType.withOid(oid)
+        .flatMap(ParameterLiterals::castTarget)
+        .map(type -> "CAST(" + literal + " AS " + type + ")")
+        .orElse(literal);
+  }
+
+  private static Optional<String> castTarget(ValueType type) {
+    return switch (type) {
+      case TEXT, VARCHAR -> Optional.empty();
+      case SMALLINT -> Optional.of("integer");
+      case REAL -> Optional.of("double precision");
+      case TIMESTAMP, INSTANT -> Optional.of("timestamp");
+      case BOOLEAN, INTEGER, BIGINT, DOUBLE, NUMERIC, DATE, INTERVAL, INET, CIDR ->
+          Optional.of(type.sqlName());
+    };
+  }
+
+  private static String decode(int oid, byte[] value) throws SqlError {
+    Optional<ValueType> type = oid == 0 ? Optional.of(ValueType.TEXT) : ValueType.withOid(oid);
+    if (type.isEmpty()) {
+      throw new SqlError(State.UNSUPPORTED, "Parameters of type " + oid + " are not supported.");
+    }
+    try {
+      return BinaryValues.decode(type.get(), value);
+    } catch (RuntimeException malformed) {
+      throw new SqlError(State.INVALID_VALUE, "A parameter is no " + type.get().sqlName() + ".");
+    }
+  }
+}

@@ -1,0 +1,12 @@
+package org.muster.peer.postgres.wire;
+
+import java.util.List;
+
+/** Which values are binary and which are text. A single entry speaks for all of them. */
+public record Formats(List<Boolean> binary) {
+  public static final Formats TEXT = new Formats(List.of());
+
+  public boolean isBinary(int index) {
+    return binary.size() == 1 ? binary.getFirst() : index < binary.size() && binary.get(index);
+  }
+}

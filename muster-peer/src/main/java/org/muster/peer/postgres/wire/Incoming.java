@@ -1,0 +1,97 @@
+package org.muster.peer.postgres.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One message from the client, read field by field. A short one is a ProtocolException. */
+public final class Incoming {
+  private static final int MAX_BYTES = 1 << 20;
+
+  /** Until the client has shown a token. */
+  private static final int MAX_STRANGERS_BYTES = 10_000;
+
+  private final char type;
+  private final ByteBuffer body;
+
+  private Incoming(char type, DataInputStream input, int maxBytes) throws IOException {
+    int length = input.readInt();
+    if (length < Integer.BYTES || length > maxBytes) {
+      throw new ProtocolException("a message may have at most " + maxBytes + " bytes");
+    }
+    byte[] bytes = new byte[length - Integer.BYTES];
+    input.readFully(bytes);
+    this.type = type;
+    this.body = ByteBuffer.wrap(bytes);
+  }
+
+  /** A connection's first messages have no type. */
+  public static Incoming readOpening(DataInputStream input) throws IOException {
+    return new Incoming('\0', input, MAX_STRANGERS_BYTES);
+  }
+
+  public static Incoming readPassword(DataInputStream input) throws IOException {
+    return new Incoming((char) input.readUnsignedByte(), input, MAX_STRANGERS_BYTES);
+  }
+
+  public static Incoming read(DataInputStream input) throws IOException {
+    return new Incoming((char) input.readUnsignedByte(), input, MAX_BYTES);
+  }
+
+  public char type() {
+    return type;
+  }
+
+  public char character() throws ProtocolException {
+    return (char) needing(1).get();
+  }
+
+  public int int16() throws ProtocolException {
+    return Short.toUnsignedInt(needing(Short.BYTES).getShort());
+  }
+
+  public int int32() throws ProtocolException {
+    return needing(Integer.BYTES).getInt();
+  }
+
+  public String text() throws ProtocolException {
+    int start = body.position();
+    while (needing(1).get() != 0) {}
+    byte[] bytes = new byte[body.position() - start - 1];
+    body.get(start, bytes);
+    return new String(bytes, UTF_8);
+  }
+
+  /** Null for SQL's NULL. */
+  public byte @Nullable [] value() throws ProtocolException {
+    int length = int32();
+    if (length < 0) {
+      return null;
+    }
+    needing(length);
+    byte[] bytes = new byte[length];
+    body.get(bytes);
+    return bytes;
+  }
+
+  public Formats formats() throws ProtocolException {
+    List<Boolean> binary = new ArrayList<>();
+    for (int count = int16(); count > 0; count--) {
+      binary.add(int16() == 1);
+    }
+    return new Formats(binary);
+  }
+
+  private ByteBuffer needing(int bytes) throws ProtocolException {
+    if (body.remaining() < bytes) {
+      throw new ProtocolException("a message ends too soon");
+    }
+    return body;
+  }
+}

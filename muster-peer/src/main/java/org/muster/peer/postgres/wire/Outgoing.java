@@ -1,0 +1,192 @@
+package org.muster.peer.postgres.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
+import java.io.BufferedOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the server's messages. Nothing is sure to leave before {@link #flush}. */
+public final class Outgoing {
+  /** The messages that say nothing but their type. */
+  public enum Signal {
+    PARSED('1'),
+    BOUND('2'),
+    CLOSED('3'),
+    NO_DATA('n'),
+    EMPTY_QUERY('I'),
+    SUSPENDED('s');
+
+    private final char type;
+
+    Signal(char type) {
+      this.type = type;
+    }
+  }
+
+  private static final int AUTHENTICATED = 0;
+  private static final int PASSWORD_WANTED = 3;
+
+  private final DataOutputStream output;
+
+  public Outgoing(OutputStream output) {
+    this.output = new DataOutputStream(new BufferedOutputStream(output));
+  }
+
+  public void signal(Signal signal) throws IOException {
+    send(signal.type, ByteStreams.newDataOutput());
+  }
+
+  public void askForPassword() throws IOException {
+    send('R', numbers(PASSWORD_WANTED));
+    flush();
+  }
+
+  public void authenticated(long cancelKey) throws IOException {
+    send('R', numbers(AUTHENTICATED));
+    send('K', numbers((int) (cancelKey >>> Integer.SIZE), (int) cancelKey));
+  }
+
+  /** Tells a client of a later minor version to speak 3.0, without the options that it named. */
+  public void negotiate(int version, List<String> unknownOptions) throws IOException {
+    ByteArrayDataOutput body = numbers(version, unknownOptions.size());
+    unknownOptions.forEach(option -> text(body, option));
+    send('v', body);
+  }
+
+  public void setting(String name, String value) throws IOException {
+    send('S', text(text(ByteStreams.newDataOutput(), name), value));
+  }
+
+  public void ready(boolean inTransaction) throws IOException {
+    ByteArrayDataOutput body = ByteStreams.newDataOutput();
+    body.writeByte(inTransaction ? 'T' : 'I');
+    send('Z', body);
+    flush();
+  }
+
+  public void parameterTypes(List<Integer> oids) throws IOException {
+    ByteArrayDataOutput body = ByteStreams.newDataOutput();
+    body.writeShort(oids.size());
+    oids.forEach(body::writeInt);
+    send('t', body);
+  }
+
+  public void fields(List<ResultColumn> fields, Formats formats) throws IOException {
+    ByteArrayDataOutput body = ByteStreams.newDataOutput();
+    body.writeShort(fields.size());
+    for (int index = 0; index < fields.size(); index++) {
+      ResultColumn field = fields.get(index);
+      text(body, field.name());
+      body.writeInt(0); // From no table,
+      body.writeShort(0); // and so from none of its columns.
+      body.writeInt(field.type().oid());
+      body.writeShort(field.type().length());
+      body.writeInt(-1); // No precision or other modifier.
+      body.writeShort(formats.isBinary(index) ? 1 : 0);
+    }
+    send('T', body);
+  }
+
+  public void row(List<@Nullable String> values, List<ResultColumn> fields, Formats formats)
+      throws IOException {
+    ByteArrayDataOutput body = ByteStreams.newDataOutput();
+    body.writeShort(values.size());
+    for (int index = 0; index < values.size(); index++) {
+      String value = values.get(index);
+      if (value == null) {
+        body.writeInt(-1);
+      } else {
+        byte[] bytes =
+            formats.isBinary(index)
+                ? BinaryValues.encode(fields.get(index).type(), value)
+                : value.getBytes(UTF_8);
+        body.writeInt(bytes.length);
+        body.write(bytes);
+      }
+    }
+    send('D', body);
+  }
+
+  public void complete(String tag) throws IOException {
+    send('C', text(ByteStreams.newDataOutput(), tag));
+  }
+
+  public void warning(String message) throws IOException {
+    send('N', end(report("WARNING", "01000", message)));
+  }
+
+  public void notice(String message) throws IOException {
+    send('N', end(report("NOTICE", "00000", message)));
+  }
+
+  public void error(SqlError error) throws IOException {
+    error("ERROR", error);
+  }
+
+  /** The connection ends after this. */
+  public void fatal(SqlError error) throws IOException {
+    error("FATAL", error);
+    flush();
+  }
+
+  public void flush() throws IOException {
+    output.flush();
+  }
+
+  private void error(String severity, SqlError error) throws IOException {
+    ByteArrayDataOutput body =
+        report(severity, error.state.code, String.valueOf(error.getMessage()));
+    part(body, 'D', error.detail);
+    part(body, 'H', error.hint);
+    part(body, 'P', error.position > 0 ? Integer.toString(error.position) : "");
+    send('E', end(body));
+  }
+
+  private void send(char type, ByteArrayDataOutput body) throws IOException {
+    byte[] bytes = body.toByteArray();
+    output.writeByte(type);
+    output.writeInt(Integer.BYTES + bytes.length);
+    output.write(bytes);
+  }
+
+  private static ByteArrayDataOutput report(String severity, String code, String message) {
+    ByteArrayDataOutput body = ByteStreams.newDataOutput();
+    part(body, 'S', severity);
+    part(body, 'V', severity);
+    part(body, 'C', code);
+    part(body, 'M', message);
+    return body;
+  }
+
+  private static void part(ByteArrayDataOutput body, char label, String value) {
+    if (!value.isEmpty()) {
+      body.writeByte(label);
+      text(body, value);
+    }
+  }
+
+  private static ByteArrayDataOutput numbers(int... numbers) {
+    ByteArrayDataOutput body = ByteStreams.newDataOutput();
+    for (int number : numbers) {
+      body.writeInt(number);
+    }
+    return body;
+  }
+
+  /** A zero ends the text, so one inside it would let a site's data pose as further fields. */
+  private static ByteArrayDataOutput text(ByteArrayDataOutput body, String text) {
+    body.write(text.replace('\0', ' ').getBytes(UTF_8));
+    return end(body);
+  }
+
+  private static ByteArrayDataOutput end(ByteArrayDataOutput body) {
+    body.writeByte(0);
+    return body;
+  }
+}

@@ -1,0 +1,64 @@
+package org.muster.peer.postgres.wire;
+
+/** An error for the client, with its SQLSTATE. */
+public final class SqlError extends Exception {
+  private static final long serialVersionUID = 1;
+
+  /** Class MU is Muster's own; the others are PostgreSQL's. */
+  public enum State {
+    REFUSED("MU001"),
+    ANSWER_UNAVAILABLE("MU002"),
+    OVERLOADED("53000"),
+    TOO_MANY_CONNECTIONS("53300"),
+    OVER_LIMIT("54000"),
+    CANCELLED("57014"),
+    INVALID_QUERY("42601"),
+    QUERY_FAILED("22000"),
+    INVALID_VALUE("22023"),
+    UNKNOWN_OBJECT("42704"),
+    UNKNOWN_STATEMENT("26000"),
+    UNKNOWN_PORTAL("34000"),
+    UNSUPPORTED("0A000"),
+    BAD_PASSWORD("28P01"),
+    NOT_AUTHORIZED("28000"),
+    PROTOCOL_VIOLATION("08P01"),
+    INTERNAL("XX000");
+
+    final String code;
+
+    State(String code) {
+      this.code = code;
+    }
+  }
+
+  final State state;
+  String detail = "";
+  String hint = "";
+  int position;
+
+  public SqlError(State state, String message) {
+    super(message);
+    this.state = state;
+  }
+
+  public SqlError withDetail(String detail) {
+    this.detail = detail;
+    return this;
+  }
+
+  public SqlError withHint(String hint) {
+    this.hint = hint;
+    return this;
+  }
+
+  /** In characters of the statement, from 1. */
+  public SqlError at(int position) {
+    this.position = position;
+    return this;
+  }
+
+  /** For a statement that came after so many characters of others. */
+  public SqlError after(int characters) {
+    return at(position == 0 ? 0 : position + characters);
+  }
+}

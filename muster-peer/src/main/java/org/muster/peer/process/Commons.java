@@ -1,0 +1,125 @@
+package org.muster.peer.process;
+
+import com.google.common.io.Closer;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.muster.core.roster.Charter;
+import org.muster.core.roster.Roster;
+import org.muster.engine.Lanes;
+import org.muster.engine.Workers;
+import org.muster.runtime.loop.EventLoops;
+import org.muster.runtime.transport.Tls;
+import org.muster.sql.Planner;
+
+/**
+ * What the peers of one process share: threads, above all. Each kind of work has its own, so that a
+ * large upload delays no question, and no client delays the protocol.
+ */
+final class Commons implements Closeable {
+  private static final int MAX_WAITING_TASKS = 2048;
+
+  /** The planner recurses as deep as a question is nested. */
+  private static final long STACK_BYTES = 8 << 20;
+
+  private final Closer closer = Closer.create();
+  private final Map<ByteString, Roster> foundingRosters = new HashMap<>();
+
+  final Planner planner = new Planner();
+  final Tls tls;
+  final EventLoops loops;
+  final EventLoopGroup httpThreads;
+  final Pulse pulse;
+  final Workers workers;
+
+  /** Plans the questions that are asked at this process. */
+  final Lanes planningThreads;
+
+  /** Prepares replays for operators. Throws when too much is waiting, as the next two do. */
+  final Executor replayThreads;
+
+  /** Unpacks answers, which must not miss their deadline behind a question that is hard to plan. */
+  final Executor answerThreads;
+
+  /** Waits for the stores' disks. */
+  final Executor ingestThreads;
+
+  /** For what is done now and then, and may wait its turn. */
+  final ScheduledExecutorService housekeeping =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("housekeeping").daemon().factory());
+
+  Commons(int peers, Path spillFolder) throws IOException {
+    int cores = Runtime.getRuntime().availableProcessors();
+    tls = Tls.create();
+    workers = new Workers(cores, spillFolder);
+    loops = new EventLoops(peers);
+    httpThreads =
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
+    pulse = new Pulse(httpThreads);
+    planningThreads = new Lanes("planning", 2, MAX_WAITING_TASKS, 0);
+    replayThreads = pool("replay", 1);
+    answerThreads = pool("answer", 2);
+    ingestThreads = pool("ingest", Math.min(peers, 8));
+    var _ = housekeeping.scheduleWithFixedDelay(new OldGarbage(), 2, 2, TimeUnit.SECONDS);
+    var _ = housekeeping.scheduleWithFixedDelay(workers::tidy, 30, 30, TimeUnit.SECONDS);
+    closer.register(housekeeping::shutdown);
+    closer.register(planningThreads::close);
+    closer.register(loops::close);
+    closer.register(workers::close);
+    closer.register(
+        () -> {
+          var _ = httpThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        });
+  }
+
+  /** Rosters are immutable, so peers with one charter start from one copy. */
+  synchronized Roster foundingRoster(Path charterFile) throws IOException {
+    ByteString charter = ByteString.copyFrom(Files.readAllBytes(charterFile));
+    Roster roster = foundingRosters.get(charter);
+    if (roster == null) {
+      try {
+        roster = Roster.founding(Charter.parseFrom(charter));
+      } catch (InvalidProtocolBufferException malformed) {
+        throw new IOException(charterFile + " is not a charter: copy it again.", malformed);
+      }
+      foundingRosters.put(charter, roster);
+    }
+    return roster;
+  }
+
+  private Executor pool(String name, int threads) {
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            threads,
+            threads,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(MAX_WAITING_TASKS),
+            Thread.ofPlatform().name(name + "-", 0).daemon().stackSize(STACK_BYTES).factory());
+    pool.allowCoreThreadTimeOut(true);
+    closer.register(pool::shutdown);
+    return pool;
+  }
+
+  @Override
+  public void close() throws IOException {
+    closer.close();
+  }
+}

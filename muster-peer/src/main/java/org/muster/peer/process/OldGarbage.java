@@ -1,0 +1,134 @@
+package org.muster.peer.process;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.lang.management.MemoryUsage;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+
+/**
+ * Keeps the heap in proportion to what is alive in it.
+ *
+ * <p>A query that waits in a queue outlives the young generation. The serial collector would rather
+ * grow the old one to its limit than collect it, so a busy peer that needs 100 MB would come to
+ * hold a quarter of its machine's memory. A calm peer gets there too, by megabytes a minute. What
+ * the old generation has gained it seldom gives back, so it is collected before it has to grow.
+ */
+final class OldGarbage implements Runnable {
+  private static final long LEAST_SLACK_BYTES = 256 << 20;
+
+  /** The rest is for what is promoted before the next look. */
+  private static final double NEARLY_FULL = 0.85;
+
+  /** A larger heap takes longer to collect, so it may creep for longer. */
+  private static final Duration GAP_PER_MEGABYTE = Duration.ofSeconds(1);
+
+  /**
+   * A collection stops the peer for about a quarter of a second of processor time, and a reply may
+   * be a second late. So on a machine that is slower than this, memory gives way, up to a point.
+   */
+  private static final double STARVED_SLOWDOWN = 3;
+
+  private static final long MOST_PUT_OFF_BYTES = 128 << 20;
+  private static final long NOT_PUT_OFF = Long.MAX_VALUE;
+
+  /** The JVM's, or a model of it. */
+  interface Heap {
+    MemoryUsage whole();
+
+    MemoryUsage old();
+
+    void collect();
+
+    /** How many times longer than on an idle machine a collection would take just now. */
+    double slowdown();
+  }
+
+  private final Heap heap;
+
+  /** A heap that was made large from the start is meant to be used. */
+  private final long slackBytes;
+
+  private final Stopwatch sinceCollection;
+  private MemoryUsage afterCollection;
+  private long aliveBytes;
+  private long usedWhenPutOff = NOT_PUT_OFF;
+
+  OldGarbage() {
+    this(new RealHeap(), Ticker.systemTicker());
+  }
+
+  OldGarbage(Heap heap, Ticker ticker) {
+    this.heap = heap;
+    afterCollection = heap.whole();
+    slackBytes = Math.max(LEAST_SLACK_BYTES, afterCollection.getCommitted());
+    sinceCollection = Stopwatch.createStarted(ticker);
+  }
+
+  /** To be run every few seconds. */
+  @Override
+  public void run() {
+    Duration gap = GAP_PER_MEGABYTE.multipliedBy(afterCollection.getCommitted() >> 20);
+    boolean isDue = sinceCollection.elapsed().compareTo(gap) > 0 && isAboutToGrow(heap.old());
+    long used = heap.whole().getUsed();
+    if (!isDue && used <= slackBytes + 2 * aliveBytes) {
+      return;
+    }
+    usedWhenPutOff = Math.min(usedWhenPutOff, used);
+    if (used - usedWhenPutOff > MOST_PUT_OFF_BYTES || heap.slowdown() < STARVED_SLOWDOWN) {
+      heap.collect();
+      afterCollection = heap.whole();
+      aliveBytes = afterCollection.getUsed();
+      usedWhenPutOff = NOT_PUT_OFF;
+      sinceCollection.reset().start();
+    }
+  }
+
+  private static boolean isAboutToGrow(MemoryUsage old) {
+    return old.getCommitted() < old.getMax() && old.getUsed() > NEARLY_FULL * old.getCommitted();
+  }
+
+  private static final class RealHeap implements Heap {
+    private static final long TRIAL_NANOS = 40_000_000;
+
+    /** Of a heap's pools, only the old one takes a threshold. */
+    private final MemoryPoolMXBean old =
+        ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+            .toList()
+            .getLast();
+
+    @Override
+    public MemoryUsage whole() {
+      return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
+    }
+
+    @Override
+    public MemoryUsage old() {
+      return old.getUsage();
+    }
+
+    @Override
+    public void collect() {
+      ManagementFactory.getMemoryMXBean().gc();
+    }
+
+    /** It spins for longer than the head start that the kernel gives a thread which has slept. */
+    @Override
+    public double slowdown() {
+      ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+      if (threads.getCurrentThreadCpuTime() < 0) {
+        return 1;
+      }
+      long until = threads.getCurrentThreadCpuTime() + TRIAL_NANOS;
+      Stopwatch watch = Stopwatch.createStarted();
+      while (threads.getCurrentThreadCpuTime() < until) {
+        Thread.onSpinWait();
+      }
+      return (double) watch.elapsed().toNanos() / TRIAL_NANOS;
+    }
+  }
+}

@@ -1,0 +1,207 @@
+package org.muster.peer.process;
+
+import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.BindException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
+import org.muster.core.runtime.Disk;
+import org.muster.engine.DuckDbEngine;
+import org.muster.engine.SiteProfile;
+import org.muster.peer.access.Callers;
+import org.muster.peer.access.ClientTls;
+import org.muster.peer.access.TokenFile;
+import org.muster.peer.api.Pages;
+import org.muster.peer.api.PseudonymCalls;
+import org.muster.peer.api.QueryCalls;
+import org.muster.peer.api.Routes;
+import org.muster.peer.api.SiteCalls;
+import org.muster.peer.api.SourceCalls;
+import org.muster.peer.api.TableCalls;
+import org.muster.peer.configuration.LogRetention;
+import org.muster.peer.configuration.SiteConfiguration;
+import org.muster.peer.health.Checkup;
+import org.muster.peer.health.HealthCalls;
+import org.muster.peer.http.HttpServer;
+import org.muster.peer.policy.Bookkeeper;
+import org.muster.peer.policy.GuardedEngine;
+import org.muster.peer.policy.Resource;
+import org.muster.peer.postgres.PostgresServer;
+import org.muster.protocol.ProtocolStack;
+import org.muster.protocol.answers.AnswerLimits;
+import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.runtime.files.FannedDisk;
+import org.muster.runtime.files.FileDisk;
+import org.muster.runtime.loop.NettyLoop;
+import org.muster.runtime.transport.Credentials;
+import org.muster.runtime.transport.LinkSettings;
+import org.muster.runtime.transport.NettyTransport;
+import org.muster.store.SiteStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One site, running: its store and engine, its links and protocol, and its servers for clients. */
+final class Peer implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
+  private static final Duration CLIENT_PATIENCE = Duration.ofSeconds(30);
+
+  private final Closer closer = Closer.create();
+  private final SiteConfiguration configuration;
+  private final SiteStore store;
+  private final Commons commons;
+  private final PeerHooks hooks;
+  private final NettyLoop loop;
+  private final PeerLogs logs;
+  private final DuckDbEngine engine;
+  private final PeerQuestions questions;
+
+  /** Starts the peer. After a failure, nothing of it is left running. */
+  Peer(SiteConfiguration configuration, SiteStore store, Commons commons, PeerHooks hooks)
+      throws IOException {
+    this.configuration = configuration;
+    this.store = store;
+    this.commons = commons;
+    this.hooks = hooks;
+    this.loop = commons.loops.newLoop();
+    try {
+      SiteIdentity identity = SiteIdentity.read(configuration, commons);
+      SiteProfile profile =
+          new SiteProfile(
+              configuration.site(), identity.kind(), identity.region(), identity.pseudonyms());
+      engine = new DuckDbEngine(loop, commons.workers, store, profile);
+      Bookkeeper books = SiteRules.openBooks(configuration, loop);
+      closer.register(books::close);
+      logs = closer.register(new PeerLogs(configuration, store, commons));
+      WarmUp.run(commons.planner, loop, engine);
+      NettyTransport transport = listenToPeers(identity);
+      ProtocolStack stack = protocol(identity, transport, books);
+      stack.keepReceiptsWith(books::sealed);
+      questions =
+          new PeerQuestions(loop, stack, commons, books.policy().limits(Resource.DISCLOSED_ROWS));
+      List<String> contacts =
+          Objects.requireNonNullElse(configuration.links().contacts(), List.of());
+      Checkup checkup =
+          new Checkup(stack, transport, store, logs.statuses(), configuration.stateDir());
+      loop.execute(() -> stack.start(contacts));
+      loop.execute(checkup::start);
+      logs.keepTidy(checkup::confirmedTime);
+
+      Callers callers = new Callers(configuration.api().tokenSha256(), TokenFile.of(configuration));
+      Routes routes = new Routes(callers);
+      PseudonymCalls.addTo(routes, identity.pseudonyms());
+      serveHttp(routes, stack, transport, checkup);
+      serveSql(callers);
+    } catch (IOException failure) {
+      closer.close();
+      throw failure;
+    }
+    LOG.info(
+        "{} listens to peers on {} and to clients on {}",
+        configuration.site(),
+        configuration.links().listen(),
+        configuration.api().listen());
+  }
+
+  private NettyTransport listenToPeers(SiteIdentity identity) throws IOException {
+    SiteConfiguration.Links links = configuration.links();
+    LinkSettings settings =
+        LinkSettings.listeningOn(SiteConfiguration.socket(links.listen()))
+            .withShaper(hooks.trafficShaper(configuration.site()));
+    if (links.uplinkMegabits() != null) {
+      settings = settings.withUplinkMegabits(links.uplinkMegabits());
+    }
+
+    try {
+      Credentials credentials = new Credentials(identity.notary(), identity.directory());
+      NettyTransport transport = NettyTransport.listen(loop, commons.tls, credentials, settings);
+      closer.register(loop::close);
+      closer.register(transport::close);
+      return transport;
+    } catch (BindException taken) {
+      throw new IOException(
+          "Cannot listen to peers on %s (%s): stop what is using that port, or configure another."
+              .formatted(links.listen(), taken.getMessage()),
+          taken);
+    }
+  }
+
+  private ProtocolStack protocol(SiteIdentity identity, NettyTransport transport, Bookkeeper books)
+      throws IOException {
+    Engine guarded = new GuardedEngine(loop, engine, engine::contribute, books);
+    ProtocolStack.Storage storage =
+        new ProtocolStack.Storage(
+            disk("roster"),
+            new FannedDisk(configuration.stateDir().resolve("answers")),
+            disk("recovery"),
+            new StoreHistory(store),
+            answerLimits());
+    return new ProtocolStack(
+        loop,
+        transport,
+        identity.directory(),
+        identity.notary(),
+        hooks.engine(configuration.site(), guarded),
+        storage);
+  }
+
+  private AnswerLimits answerLimits() {
+    AnswerLimits usual = AnswerLimits.forDisk(configuration.stateDir().toFile().getTotalSpace());
+    return Optional.ofNullable(configuration.retention())
+        .map(LogRetention::reserveGigabytes)
+        .map(gigabytes -> usual.withReserve(Math.round(gigabytes * 1e9)))
+        .orElse(usual);
+  }
+
+  private Disk disk(String name) throws IOException {
+    return new FileDisk(configuration.stateDir().resolve(name));
+  }
+
+  private void serveHttp(
+      Routes routes, ProtocolStack stack, NettyTransport transport, Checkup checkup)
+      throws IOException {
+    PeerSite site = new PeerSite(loop, stack, transport, questions, store);
+    Pages.addTo(routes);
+    SiteCalls.addTo(routes, site);
+    HealthCalls.addTo(routes, checkup, site);
+    RosterCalls.addTo(routes, stack, transport);
+    TableCalls.addTo(routes, new PeerIntake(store, loop, stack.recovery(), commons));
+    SourceCalls.addTo(routes, logs.statuses());
+    QueryCalls.addTo(routes, questions);
+    new Replays(configuration.site(), questions, engine, commons).addTo(routes);
+    HttpServer.Settings settings =
+        new HttpServer.Settings(
+            SiteConfiguration.socket(configuration.api().listen()),
+            ClientTls.forServer(configuration.api().listen(), configuration.api()),
+            Files.createDirectories(configuration.stateDir().resolve("uploads")),
+            CLIENT_PATIENCE);
+    closer.register(new HttpServer(commons.httpThreads, settings, routes)::close);
+  }
+
+  private void serveSql(Callers callers) throws IOException {
+    if (configuration.sql() instanceof SiteConfiguration.Sql(HostAndPort listen)) {
+      Optional<SSLContext> tls = ClientTls.forPlainSockets(listen, configuration.api());
+      closer.register(
+          PostgresServer.listen(
+              SiteConfiguration.socket(listen),
+              new PostgresServer.Services(questions, callers, tls)));
+    }
+  }
+
+  /** Takes no more questions, and completes when those that were asked here have ended. */
+  CompletableFuture<?> beginLeaving() {
+    LOG.info("{} is leaving", configuration.site());
+    return questions.finish();
+  }
+
+  @Override
+  public void close() throws IOException {
+    closer.close();
+  }
+}

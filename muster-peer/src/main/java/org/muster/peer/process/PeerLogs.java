@@ -1,0 +1,135 @@
+package org.muster.peer.process;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.io.Closer;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.lines.LineOptions;
+import org.muster.ingest.sources.ListeningAddress;
+import org.muster.ingest.sources.SourceStatus;
+import org.muster.ingest.sources.Sources;
+import org.muster.peer.configuration.LogRetention;
+import org.muster.peer.configuration.LogSource;
+import org.muster.peer.configuration.SiteConfiguration;
+import org.muster.runtime.files.FileDisk;
+import org.muster.store.Retention;
+import org.muster.store.SiteStore;
+import org.muster.store.StoreException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the log sources and the retention that a site's configuration asks for. */
+final class PeerLogs implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerLogs.class);
+  private static final int TIDY_EVERY_SECONDS = 60;
+
+  private final Closer closer = Closer.create();
+  private final SiteStore store;
+  private final Retention retention;
+  private final ScheduledExecutorService housekeeping;
+  private final Sources sources;
+
+  PeerLogs(SiteConfiguration configuration, SiteStore store, Commons commons) throws IOException {
+    this.store = store;
+    retention = retention(store, configuration.retention());
+    housekeeping = commons.housekeeping;
+    sources = closer.register(new Sources(store));
+    try {
+      startSources(configuration);
+    } catch (IOException failure) {
+      closer.close();
+      throw failure;
+    }
+  }
+
+  /** A clock that is wrong for a minute must not cost the site its logs, so others confirm it. */
+  void keepTidy(Supplier<CompletableFuture<OptionalLong>> confirmedTime) {
+    Future<?> regularly =
+        housekeeping.scheduleWithFixedDelay(
+            () -> {
+              var _ = confirmedTime.get().thenAcceptAsync(this::tidy, housekeeping);
+            },
+            ThreadLocalRandom.current().nextInt(TIDY_EVERY_SECONDS),
+            TIDY_EVERY_SECONDS,
+            TimeUnit.SECONDS);
+    closer.register(() -> regularly.cancel(false));
+  }
+
+  List<SourceStatus> statuses() {
+    return sources.statuses();
+  }
+
+  @Override
+  public void close() throws IOException {
+    closer.close();
+  }
+
+  private void startSources(SiteConfiguration configuration) throws IOException {
+    List<Path> blocklists = new ArrayList<>();
+    for (LogSource source : requireNonNullElse(configuration.sources(), List.<LogSource>of())) {
+      LogFormat format = LogFormat.named(source.format());
+      LineOptions options = options(source.timeZone(), source.defaultAction());
+      if (source.listen() != null) {
+        ListeningAddress listener =
+            new ListeningAddress(SiteConfiguration.socket(source.listen()), source.allowed());
+        if (format == LogFormat.NETFLOW) {
+          sources.collectFlows(
+              listener, new FileDisk(configuration.stateDir().resolve("templates")));
+        } else {
+          sources.serveSyslog(listener, format, options);
+        }
+      } else if (source.path() != null && format == LogFormat.BLOCKLIST) {
+        blocklists.add(source.path());
+      } else if (source.path() != null) {
+        sources.follow(source.path(), format, options);
+      }
+    }
+    if (!blocklists.isEmpty()) {
+      sources.loadBlocklists(blocklists, options(null, null));
+    }
+  }
+
+  private static LineOptions options(@Nullable String zone, @Nullable String defaultAction) {
+    return new LineOptions(
+        Clock.system(zone == null ? ZoneId.systemDefault() : ZoneId.of(zone)), defaultAction);
+  }
+
+  private static Retention retention(SiteStore store, @Nullable LogRetention configured) {
+    LogRetention settings = requireNonNullElse(configured, new LogRetention(null, null, null));
+    Double days = settings.days();
+    Double gigabytes = settings.gigabytes();
+    return new Retention(
+        store,
+        days == null ? Retention.DEFAULT_AGE : Duration.ofSeconds((long) (days * 86_400)),
+        gigabytes == null ? OptionalLong.empty() : OptionalLong.of((long) (gigabytes * 1e9)));
+  }
+
+  private void tidy(OptionalLong confirmedTime) {
+    try {
+      if (confirmedTime.isPresent()) {
+        retention.apply(confirmedTime.getAsLong());
+      } else {
+        retention.applySizeLimit(System.currentTimeMillis());
+      }
+      store.releaseMemory();
+    } catch (StoreException e) {
+      LOG.warn("The logs could not be tidied: {}", e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package org.muster.peer.process;
+
+import com.google.common.io.Closer;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.muster.peer.configuration.SiteConfiguration;
+import org.muster.store.SiteStore;
+
+/** The peers of one process, from its start to its graceful leave. */
+public final class PeerProcess implements Closeable {
+  /** For the rehearsal, and questions asked here, to end. The whole leave may take ten seconds. */
+  private static final Duration FINISHING_TIME = Duration.ofSeconds(4);
+
+  private static final Duration REHEARSAL_TIME = Duration.ofSeconds(5);
+
+  private final Closer closer = Closer.create();
+  private final List<Peer> peers = new ArrayList<>();
+  private CompletableFuture<?> rehearsal = CompletableFuture.completedFuture(null);
+
+  private PeerProcess() {}
+
+  /** Returns when the peers listen. They are ready a little later, once others have replied. */
+  public static PeerProcess start(List<SiteConfiguration> sites, PeerHooks hooks)
+      throws IOException {
+    PeerProcess process = new PeerProcess();
+    try {
+      process.open(sites, hooks);
+      return process;
+    } catch (IOException failure) {
+      process.close();
+      throw failure;
+    }
+  }
+
+  private void open(List<SiteConfiguration> sites, PeerHooks hooks) throws IOException {
+    // A store locks its folder. Until then this may be a second start, which must touch nothing.
+    List<SiteStore> stores = new ArrayList<>();
+    for (SiteConfiguration site : sites) {
+      StateFormat.check(site.stateDir());
+      stores.add(
+          closer.register(
+              SiteStore.open(
+                  site.stateDir().resolve("logs"),
+                  site.site(),
+                  SiteRules.storeLimits(site),
+                  site.ownNetworks())));
+      StateFormat.record(site.stateDir());
+    }
+    for (Path pidFile :
+        sites.stream()
+            .map(SiteConfiguration::pidFile)
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList()) {
+      writePid(pidFile);
+    }
+    Commons commons =
+        closer.register(new Commons(sites.size(), sites.getFirst().stateDir().resolve("spill")));
+    Path scratchFolder = sites.getFirst().stateDir().resolve("rehearsal");
+    // Nothing waits for this. Joining is mostly waiting for others, so the two go on together.
+    rehearsal =
+        CompletableFuture.runAsync(
+            () -> Rehearsal.run(commons, scratchFolder, REHEARSAL_TIME),
+            Thread.ofPlatform().name("rehearsal").daemon()::start);
+    // The slow part comes before any peer dials, so that none keeps dialling those still loading.
+    for (int index = 0; index < sites.size(); index++) {
+      closer.register(hooks.storeOpened(sites.get(index).site(), stores.get(index)));
+    }
+    for (int index = 0; index < sites.size(); index++) {
+      peers.add(closer.register(new Peer(sites.get(index), stores.get(index), commons, hooks)));
+    }
+  }
+
+  private void writePid(Path file) throws IOException {
+    Files.createDirectories(Objects.requireNonNull(file.getParent()));
+    Path next = file.resolveSibling(file.getFileName() + ".next");
+    Files.writeString(next, ProcessHandle.current().pid() + "\n");
+    Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+    closer.register(() -> Files.deleteIfExists(file));
+  }
+
+  /** The sites stay members. Their links close, so others go on without them at once. */
+  @Override
+  public void close() throws IOException {
+    CompletableFuture.allOf(
+            Stream.concat(peers.stream().map(Peer::beginLeaving), Stream.of(rehearsal))
+                .toArray(CompletableFuture[]::new))
+        .completeOnTimeout(null, FINISHING_TIME.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+    closer.close();
+  }
+}

@@ -1,0 +1,280 @@
+package org.muster.peer.process;
+
+import com.google.protobuf.ByteString;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.muster.client.Answer;
+import org.muster.client.display.DeclineText;
+import org.muster.core.plan.Plan;
+import org.muster.core.query.MissingSite;
+import org.muster.core.query.Outcome;
+import org.muster.core.query.PackedAnswer;
+import org.muster.core.query.Progress;
+import org.muster.core.query.Terms;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
+import org.muster.engine.Lanes;
+import org.muster.peer.api.Questions;
+import org.muster.peer.api.Verdict;
+import org.muster.peer.policy.AnnouncedRows;
+import org.muster.protocol.ProtocolStack;
+import org.muster.protocol.answers.AnswerCodec;
+import org.muster.protocol.dataflow.asking.Asking;
+import org.muster.protocol.dataflow.asking.PlannedQuestion;
+import org.muster.sql.InvalidQueryException;
+
+/** Takes a client's question through the planner, onto the loop, and back. */
+@SuppressWarnings("UndefinedEquals") // A future is equal only to itself, which is what is meant.
+final class PeerQuestions implements Questions {
+  private static final long PROGRESS_EVERY_MILLIS = 200;
+
+  /** After the loop should have had an outcome. A reply may be a second late; the rest is slack. */
+  private static final long BACKSTOP_MILLIS = 100;
+
+  /** The most that a question is taken to have waited before it was read. */
+  private static final long MOST_WAITED_MILLIS = 1_000;
+
+  /** How often a question is asked again with more rows announced. The last time announces none. */
+  private static final int MOST_CORRECTIONS = 2;
+
+  private final Loop loop;
+  private final ProtocolStack stack;
+  private final Commons commons;
+  private final boolean announcesRows;
+  private final Set<CompletableFuture<Verdict>> open = ConcurrentHashMap.newKeySet();
+  private volatile boolean leaving;
+
+  /**
+   * Takes the questions of one peer.
+   *
+   * @param announcesRows whether to tell the sites how long an answer should be, which is needless
+   *     in a pact without limits. See {@link AnnouncedRows}
+   */
+  PeerQuestions(Loop loop, ProtocolStack stack, Commons commons, boolean announcesRows) {
+    this.announcesRows = announcesRows;
+    this.loop = loop;
+    this.stack = stack;
+    this.commons = commons;
+  }
+
+  @Override
+  public CompletableFuture<Verdict> ask(Question question) {
+    return new Inquiry(question, null).start();
+  }
+
+  @Override
+  public CompletableFuture<Verdict> ask(Question question, Consumer<Progress> watcher) {
+    return new Inquiry(question, watcher).start();
+  }
+
+  @Override
+  public boolean isAnswerId(String text) {
+    return AnswerCodec.isId(text);
+  }
+
+  @Override
+  public CompletableFuture<Optional<ByteString>> fetch(String id) {
+    CompletableFuture<Optional<PackedAnswer>> packed = new CompletableFuture<>();
+    loop.execute(() -> stack.fetch(id, packed::complete));
+    return packed.thenApplyAsync(found -> found.map(AnswerCodec::open), commons.answerThreads);
+  }
+
+  /** Takes no more questions. Completes when those that were taken have ended. */
+  CompletableFuture<?> finish() {
+    leaving = true;
+    return CompletableFuture.allOf(open.toArray(CompletableFuture[]::new)).exceptionally(_ -> null);
+  }
+
+  boolean isLeaving() {
+    return leaving;
+  }
+
+  /** Adds to a refusal's message why sites have declined, so that every client shows it. */
+  private static Outcome.Refusal explained(Outcome.Refusal refusal) {
+    List<String> sentences = new ArrayList<>(List.of(refusal.getMessage()));
+    List<MissingSite> declined =
+        refusal.getMissingList().stream().filter(MissingSite::hasDecline).toList();
+    sentences.addAll(DeclineText.summary(Answer.Missing.of(declined)));
+    return refusal.toBuilder().setMessage(String.join(" ", sentences)).build();
+  }
+
+  private final class Inquiry implements Lanes.Work {
+    private final Question question;
+    private final @Nullable Consumer<Progress> watcher;
+    private final long deadline;
+    private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+    private volatile boolean isPut;
+
+    // Touched only on the loop.
+    private Cancellable timer = Cancellable.NOTHING;
+    private Cancellable planning = Cancellable.NOTHING;
+    private Cancellable query = Cancellable.NOTHING;
+    private int corrections;
+
+    Inquiry(Question question, @Nullable Consumer<Progress> watcher) {
+      this.question = question;
+      this.watcher = watcher;
+      long allowed = question.terms().getDeadlineMillis();
+      // It may as well have come at the standstill's end, so it keeps most of its time.
+      long waited =
+          Math.min(commons.pulse.standstillMillis(), Math.min(allowed / 2, MOST_WAITED_MILLIS));
+      this.deadline = loop.now() + allowed - waited;
+    }
+
+    CompletableFuture<Verdict> start() {
+      if (leaving) {
+        overloaded("This peer is shutting down. Ask another.");
+        return verdict;
+      }
+      open.add(verdict);
+      // On the thread that will send the reply, so that it waits for no loop, planner or worker.
+      Future<?> backstop =
+          commons.httpThreads.schedule(
+              this::runOutOfTime,
+              Asking.longestMillis(deadline - loop.now()) + BACKSTOP_MILLIS,
+              TimeUnit.MILLISECONDS);
+      var _ =
+          verdict.whenComplete(
+              (_, _) -> {
+                open.remove(verdict);
+                backstop.cancel(false);
+                loop.execute(this::stop);
+              });
+      loop.execute(
+          () ->
+              stack
+                  .turnAway(deadline - loop.now())
+                  .ifPresentOrElse(this::conclude, this::startPlanning));
+      return verdict;
+    }
+
+    private void runOutOfTime() {
+      if (isPut) {
+        verdict.complete(new Verdict.Refused(Asking.refusal(stack.overlay().roster(), _ -> true)));
+      } else {
+        overloaded("This peer could not plan the question by its deadline.");
+      }
+    }
+
+    private void startPlanning() {
+      if (!verdict.isDone()) {
+        planning = commons.planningThreads.submit(0, 0, this);
+      }
+    }
+
+    @Override
+    public void shed() {
+      overloaded("Too many questions are waiting at this peer. Ask again soon, or ask another.");
+    }
+
+    /** Plans the question. */
+    @Override
+    public void run() {
+      try {
+        Plan plan =
+            commons.planner.plan(question.sql(), Instant.ofEpochMilli(question.asOfMillis()));
+        int announced = announcesRows ? AnnouncedRows.guess(plan) : 0;
+        loop.execute(() -> put(plan, announced));
+      } catch (InvalidQueryException problem) {
+        verdict.complete(new Verdict.Invalid(problem));
+      } catch (CancellationException stopped) {
+        throw stopped;
+      } catch (RuntimeException | StackOverflowError bug) {
+        verdict.completeExceptionally(bug);
+      }
+    }
+
+    private void put(Plan plan, int announced) {
+      if (verdict.isDone()) {
+        return;
+      }
+      isPut = true;
+      Terms terms = question.terms().toBuilder().setAnnouncedRows(announced).build();
+      var planned =
+          new PlannedQuestion(
+              question.sql(), plan, question.asOfMillis(), terms, question.analyst());
+      // Negative if planning ran over, so that its grace and the dataflow's do not add up.
+      Asking asking =
+          stack.ask(planned, deadline - loop.now(), outcome -> concludeOrCorrect(plan, outcome));
+      query = asking;
+      if (watcher != null) {
+        watch(asking, watcher);
+      }
+    }
+
+    /** The next request waits for the reply to the last, or for long enough to call it lost. */
+    private void watch(Asking asking, Consumer<Progress> listener) {
+      timer = loop.schedule(10 * PROGRESS_EVERY_MILLIS, () -> watch(asking, listener));
+      asking.progress(
+          progress -> {
+            listener.accept(progress);
+            timer.cancel();
+            timer = loop.schedule(PROGRESS_EVERY_MILLIS, () -> watch(asking, listener));
+          });
+    }
+
+    /** Asks again if the answer was longer than announced, and otherwise ends the question. */
+    private void concludeOrCorrect(Plan plan, Outcome outcome) {
+      OptionalInt rows = AnnouncedRows.correction(outcome.getFailure());
+      if (rows.isPresent() && ++corrections <= MOST_CORRECTIONS) {
+        timer.cancel();
+        put(plan, corrections < MOST_CORRECTIONS ? rows.getAsInt() : 0);
+      } else {
+        conclude(outcome);
+      }
+    }
+
+    private void conclude(Outcome outcome) {
+      switch (outcome.getKindCase()) {
+        case ANSWER ->
+            offTheLoop(
+                commons.answerThreads,
+                () ->
+                    verdict.complete(new Verdict.Answered(AnswerCodec.open(outcome.getAnswer()))));
+        case REFUSAL -> verdict.complete(new Verdict.Refused(explained(outcome.getRefusal())));
+        case OVERLOADED -> overloaded(outcome.getOverloaded());
+        case FAILURE, KIND_NOT_SET -> verdict.complete(new Verdict.Failed(outcome.getFailure()));
+      }
+    }
+
+    private void offTheLoop(Executor threads, Runnable step) {
+      try {
+        threads.execute(
+            () -> {
+              try {
+                if (!verdict.isDone()) {
+                  step.run();
+                }
+              } catch (RuntimeException | StackOverflowError bug) {
+                verdict.completeExceptionally(bug);
+              }
+            });
+      } catch (RejectedExecutionException full) {
+        shed();
+      }
+    }
+
+    private void overloaded(String message) {
+      verdict.complete(new Verdict.Overloaded(message));
+    }
+
+    private void stop() {
+      timer.cancel();
+      planning.cancel();
+      query.cancel();
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package org.muster.peer.process;
+
+import java.io.IOException;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import org.muster.core.runtime.Loop;
+import org.muster.peer.api.SiteView;
+import org.muster.protocol.ProtocolStack;
+import org.muster.protocol.recovery.Standing;
+import org.muster.runtime.transport.NettyTransport;
+import org.muster.runtime.transport.Traffic;
+import org.muster.store.SiteStore;
+
+/** Reads the peer's state, on its loop, for callers on other threads. */
+final class PeerSite implements SiteView {
+  private final Loop loop;
+  private final ProtocolStack stack;
+  private final NettyTransport transport;
+  private final PeerQuestions questions;
+  private final SiteStore store;
+
+  PeerSite(
+      Loop loop,
+      ProtocolStack stack,
+      NettyTransport transport,
+      PeerQuestions questions,
+      SiteStore store) {
+    this.loop = loop;
+    this.stack = stack;
+    this.transport = transport;
+    this.questions = questions;
+    this.store = store;
+  }
+
+  @Override
+  public CompletableFuture<Status> status() {
+    return CompletableFuture.supplyAsync(
+        () ->
+            new Status(
+                stack.overlay().self(),
+                stack.isReady() && !questions.isLeaving(),
+                stack.recovery().standing() == Standing.RECOVERING,
+                stack.overlay().roster()),
+        loop::execute);
+  }
+
+  @Override
+  public CompletableFuture<Void> acceptLoss() {
+    CompletableFuture<Boolean> saved = new CompletableFuture<>();
+    loop.execute(() -> stack.recovery().accept(saved::complete));
+    return saved.thenCompose(
+        done ->
+            done
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(
+                    new IOException(
+                        "The acceptance cannot be saved: check the state folder's disk.")));
+  }
+
+  @Override
+  public CompletableFuture<SortedMap<String, Long>> counters() {
+    SortedMap<String, Long> process = ProcessCounters.read();
+    return CompletableFuture.supplyAsync(() -> withOwnCounters(process), loop::execute);
+  }
+
+  private SortedMap<String, Long> withOwnCounters(SortedMap<String, Long> counters) {
+    Traffic traffic = transport.totals();
+    counters.putAll(stack.counters());
+    counters.put("bytes_sent", traffic.bytesSent());
+    counters.put("bytes_received", traffic.bytesReceived());
+    counters.put("frames_sent", traffic.framesSent());
+    counters.put("frames_received", traffic.framesReceived());
+    counters.put("frames_dropped", traffic.framesDropped());
+    counters.put("connections_made", traffic.connections());
+    counters.put("links", (long) transport.links().size());
+    counters.put("store_memory_bytes", store.memoryBytes());
+    return counters;
+  }
+}

@@ -1,0 +1,43 @@
+package org.muster.peer.process;
+
+import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** What the process has used. Peers that share it report the same figures. */
+final class ProcessCounters {
+  private ProcessCounters() {}
+
+  static SortedMap<String, Long> read() {
+    SortedMap<String, Long> counters = new TreeMap<>();
+    ProcessHandle self = ProcessHandle.current();
+    Runtime runtime = Runtime.getRuntime();
+    counters.put("process_id", self.pid());
+    counters.put("process_cpu_ms", self.info().totalCpuDuration().orElse(Duration.ZERO).toMillis());
+    counters.put("process_resident_bytes", residentBytes());
+    counters.put("process_heap_bytes", runtime.totalMemory() - runtime.freeMemory());
+    counters.put(
+        "process_garbage_collection_ms",
+        ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+            .sum());
+    return counters;
+  }
+
+  /** 0 where the system does not say. */
+  private static long residentBytes() {
+    try {
+      return Files.readAllLines(Path.of("/proc/self/status")).stream()
+          .filter(line -> line.startsWith("VmRSS:"))
+          .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+          .sum();
+    } catch (IOException notLinux) {
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package org.muster.peer.process;
+
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Notices that the thread which reads requests has stood still, as in a long collection or on a
+ * starved machine. A request that is read just afterwards may have been waiting all that time.
+ */
+final class Pulse {
+  private static final long GAP_MILLIS = 200;
+
+  private volatile long beatAtNanos = System.nanoTime();
+  private volatile long lastBeatLateMillis;
+
+  Pulse(ScheduledExecutorService thread) {
+    var _ = thread.scheduleWithFixedDelay(this::beat, 0, GAP_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** The length of a standstill that has only just ended. The late beat may not have run yet. */
+  long standstillMillis() {
+    return Math.max(overdueMillis(), lastBeatLateMillis);
+  }
+
+  private void beat() {
+    lastBeatLateMillis = overdueMillis();
+    beatAtNanos = System.nanoTime();
+  }
+
+  private long overdueMillis() {
+    return Math.max(0, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beatAtNanos) - GAP_MILLIS);
+  }
+}

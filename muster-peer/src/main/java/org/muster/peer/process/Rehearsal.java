@@ -1,0 +1,143 @@
+package org.muster.peer.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.io.Resources;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Contribution;
+import org.muster.core.query.Layout;
+import org.muster.core.query.Query;
+import org.muster.engine.DuckDbEngine;
+import org.muster.engine.SiteProfile;
+import org.muster.protocol.dataflow.seams.Computed;
+import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.dataflow.seams.Merged;
+import org.muster.protocol.dataflow.seams.Submission;
+import org.muster.runtime.loop.NettyLoop;
+import org.muster.store.SiteStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes a few questions through every step of the engine, on made-up logs in a store of their own,
+ * once for each process. The code that handles rows is then compiled and the workers' databases are
+ * open before an analyst waits for them. A site's own logs will not do, as it may have none yet.
+ */
+final class Rehearsal {
+  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+  private static final SiteProfile SITE = new SiteProfile("site-0001", "rehearsal", "rehearsal");
+  private static final Layout TWO_PARTITIONS = Layout.newBuilder().setPartitions(2).build();
+  private static final long LONGEST_STEP_SECONDS = 20;
+
+  private final NettyLoop loop;
+  private final Engine engine;
+
+  private Rehearsal(NettyLoop loop, Engine engine) {
+    this.loop = loop;
+    this.engine = engine;
+  }
+
+  /**
+   * Gives the rows of the questions that began in the time allowed. A peer works without a
+   * rehearsal, so a failure is only a warning.
+   */
+  static List<ByteString> run(Commons commons, Path scratchFolder, Duration allowed) {
+    List<ByteString> answers = new ArrayList<>();
+    NettyLoop loop = commons.loops.newLoop();
+    try {
+      // A process that was killed may have left it.
+      remove(scratchFolder);
+      try (SiteStore store = SiteStore.open(scratchFolder, SITE.site())) {
+        Instant now = Instant.now();
+        RehearsalLogs.fill(store, now);
+        var rehearsal = new Rehearsal(loop, new DuckDbEngine(loop, commons.workers, store, SITE));
+        for (String question : questions()) {
+          if (Instant.now().isBefore(now.plus(allowed))) {
+            answers.add(rehearsal.answer(WarmUp.query(commons.planner, question, now)));
+          }
+        }
+      } finally {
+        remove(scratchFolder);
+      }
+    } catch (IOException | RuntimeException trouble) {
+      LOG.warn("The first questions will be slower, without a rehearsal: {}", trouble.toString());
+    } finally {
+      loop.close();
+    }
+    return answers;
+  }
+
+  static List<String> questions() throws IOException {
+    String script =
+        Resources.toString(Resources.getResource(Rehearsal.class, "rehearsal.sql"), UTF_8);
+    return Splitter.on(';').trimResults().omitEmptyStrings().splitToList(script);
+  }
+
+  private ByteString answer(Query query) {
+    // Two at once, so that a second worker starts and there is something to merge.
+    List<CompletableFuture<Contribution>> asked =
+        List.of(
+            begin(done -> engine.contribute(query, done)),
+            begin(done -> engine.contribute(query, done)));
+    List<Submission> contributions =
+        asked.stream()
+            .map(
+                one ->
+                    new Submission(
+                        SITE.site(), SITE.kind(), SITE.region(), one.join().getRows().getBundle()))
+            .toList();
+    Bundle merged =
+        this.<Merged>compute(done -> engine.merge(query, List.of(), contributions, done)).rows();
+
+    List<List<Bundle>> outputs = new ArrayList<>();
+    outputs.add(compute(done -> engine.split(query, merged, TWO_PARTITIONS, done)));
+    for (int stage = 1; stage < query.getPlan().getStagesCount() - 1; stage++) {
+      for (List<Bundle> slices : List.of(slicesOf(outputs, 0), slicesOf(outputs, 1))) {
+        outputs.add(reduce(query, stage, slices));
+      }
+    }
+    return compute(done -> engine.finish(query, slicesOf(outputs, 0), done));
+  }
+
+  private List<Bundle> reduce(Query query, int stage, List<Bundle> slices) {
+    return compute(done -> engine.reduce(query, stage, slices, TWO_PARTITIONS, done));
+  }
+
+  private static List<Bundle> slicesOf(List<List<Bundle>> outputs, int partition) {
+    return outputs.stream().map(output -> output.get(partition)).toList();
+  }
+
+  private <T> T compute(Consumer<Consumer<Computed<T>>> step) {
+    Computed<T> computed = begin(step).join();
+    if (computed instanceof Computed.Value(T value)) {
+      return value;
+    }
+    throw new IllegalStateException(computed.toString());
+  }
+
+  private <T> CompletableFuture<T> begin(Consumer<Consumer<T>> step) {
+    CompletableFuture<T> done = new CompletableFuture<>();
+    loop.execute(() -> step.accept(done::complete));
+    return done.orTimeout(LONGEST_STEP_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private static void remove(Path folder) throws IOException {
+    if (Files.exists(folder)) {
+      MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package org.muster.peer.process;
+
+import static org.muster.peer.api.Replies.JSON;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.muster.core.attestation.Claim;
+import org.muster.core.plan.Plan;
+import org.muster.core.plan.Type;
+import org.muster.core.query.Batch;
+import org.muster.core.query.Contribution;
+import org.muster.core.query.CoveredSite;
+import org.muster.core.query.Query;
+import org.muster.core.schema.Timestamps;
+import org.muster.engine.DuckDbEngine;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.JsonRows;
+import org.muster.engine.rows.QueryException;
+import org.muster.engine.rows.RowSink;
+import org.muster.engine.rows.packing.Batches;
+import org.muster.peer.api.Caller.Right;
+import org.muster.peer.api.Questions;
+import org.muster.peer.api.Replies;
+import org.muster.peer.api.Routes;
+import org.muster.peer.http.Exchange;
+import org.muster.peer.http.HttpException;
+import org.muster.protocol.dataflow.seams.Computed;
+import org.muster.protocol.verification.SignedAnswer;
+import org.muster.sql.InvalidQueryException;
+
+/** Shows an operator what their site put into an answer, by computing it again. Nothing leaves. */
+record Replays(String site, Questions questions, DuckDbEngine engine, Commons commons) {
+  void addTo(Routes routes) {
+    routes.add("GET /v1/contributions/{id}", Right.ADMINISTER, this::serve);
+  }
+
+  private void serve(Routes.Call call) throws HttpException {
+    if (!questions.isAnswerId(call.parameter())) {
+      throw new HttpException(404, "not_found", "That is not an answer's ID.");
+    }
+    Exchange exchange = call.exchange();
+    Replies.whenDone(
+        exchange,
+        questions.fetch(call.parameter()).thenComposeAsync(this::replay, commons.replayThreads),
+        exchange::reply);
+  }
+
+  private CompletableFuture<JsonNode> replay(Optional<ByteString> text) {
+    if (text.isEmpty()) {
+      return refuse(503, "unavailable", "No copy of this answer can be reached just now.");
+    }
+    try {
+      SignedAnswer answer = SignedAnswer.parse(text.get());
+      for (CoveredSite snapshot : answer.manifest().getCoveredList()) {
+        if (snapshot.getSite().equals(site)) {
+          Instant asOf = Instant.ofEpochMilli(answer.subject().asOfMillis());
+          return replay(commons.planner.plan(answer.subject().sql(), asOf), snapshot);
+        }
+      }
+      return refuse(409, "not_covered", "This answer does not cover " + site + ".");
+    } catch (IOException | InvalidQueryException problem) {
+      return refuse(422, "query_failed", String.valueOf(problem.getMessage()));
+    }
+  }
+
+  private CompletableFuture<JsonNode> replay(Plan plan, CoveredSite snapshot) {
+    Query query =
+        Query.newBuilder().setPlan(plan).setIssuedAtMillis(System.currentTimeMillis()).build();
+    CompletableFuture<Computed<Contribution.Rows>> computed = new CompletableFuture<>();
+    engine.replay(query, snapshot, computed::complete);
+    return computed.thenComposeAsync(
+        result ->
+            switch (result) {
+              case Computed.Value(Contribution.Rows rows) ->
+                  CompletableFuture.completedFuture(describe(plan, snapshot, rows));
+              case Computed.QueryFault(String why) -> refuse(410, "snapshot_gone", why);
+              case Computed.PeerFault(String why) -> refuse(503, "unavailable", why);
+            },
+        commons.replayThreads);
+  }
+
+  private static JsonNode describe(Plan plan, CoveredSite listed, Contribution.Rows rows) {
+    ObjectNode json =
+        JSON.createObjectNode()
+            .put("site", listed.getSite())
+            .put("snapshot", HexFormat.of().formatHex(listed.getSnapshot().toByteArray()))
+            .put("sequence", listed.getSequence())
+            .put("bytes", rows.getBundle().getSerializedSize())
+            .put("rows_digest", Claim.digestOf(rows.getBundle()).toByteArray());
+    if (!rows.getSnapshot().getSnapshot().equals(listed.getSnapshot())) {
+      json.put(
+          "since_dropped_before", Timestamps.format(rows.getSnapshot().getRetainedFromMillis()));
+    }
+    ArrayNode outputs = json.putArray("outputs");
+    for (Batch batch : rows.getBundle().getBatchesList()) {
+      List<Type> types = plan.getExchanges(batch.getExchange()).getTypesList();
+      ObjectNode output = outputs.addObject().put("count", batch.getRows());
+      try {
+        JsonRows writer = new JsonRows(types);
+        new Batches(Field.of(types), List.of(batch)).copyTo(writer, RowSink.RUN_BYTES);
+        output.putRawValue("rows", new RawValue(writer.finish().toStringUtf8()));
+      } catch (QueryException tooMany) {
+        output.put("not_shown", tooMany.getMessage());
+      }
+    }
+    return json;
+  }
+
+  private static CompletableFuture<JsonNode> refuse(int status, String code, String message) {
+    return CompletableFuture.failedFuture(new HttpException(status, code, message));
+  }
+}

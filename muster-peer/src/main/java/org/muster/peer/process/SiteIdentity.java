@@ -1,0 +1,56 @@
+package org.muster.peer.process;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.muster.core.identity.Notary;
+import org.muster.core.identity.SigningKey;
+import org.muster.core.masking.Pseudonyms;
+import org.muster.core.roster.Directory;
+import org.muster.core.roster.InvalidRecordException;
+import org.muster.core.roster.Member;
+import org.muster.core.roster.SiteRecords;
+import org.muster.peer.configuration.SiteConfiguration;
+
+/** Who a site is, and whom it knows before it has read its disk or heard from anyone. */
+record SiteIdentity(
+    Notary notary, Directory directory, String kind, String region, Pseudonyms pseudonyms) {
+  static SiteIdentity read(SiteConfiguration configuration, Commons commons) throws IOException {
+    SiteConfiguration.Identity files = configuration.identity();
+    String site = configuration.site();
+    SigningKey key = SigningKey.read(files.key());
+    Directory directory = new Directory(site, commons.foundingRoster(files.charter()));
+    if (files.admission() != null && Files.exists(files.admission())) {
+      admit(directory, files.admission());
+    }
+    Member member =
+        directory
+            .get()
+            .find(site)
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        site
+                            + " is no member yet: make a request with `muster site request`, have stewards sign it, and run `muster site join`."));
+    if (!member.publicKey().equals(key.publicKey())) {
+      throw new IOException(files.key() + " is not the key with which " + site + " was admitted.");
+    }
+    return new SiteIdentity(
+        key.notary(),
+        directory,
+        member.kind(),
+        member.region(),
+        SiteRules.pseudonyms(configuration, key));
+  }
+
+  private static void admit(Directory directory, Path admission) throws IOException {
+    try {
+      directory.learn(List.of(SiteRecords.parseFrom(Files.readAllBytes(admission))));
+    } catch (InvalidProtocolBufferException | InvalidRecordException invalid) {
+      throw new IOException(
+          admission + " is no admission to this pact: " + invalid.getMessage(), invalid);
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package org.muster.peer.process;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.util.Map;
+import org.muster.core.identity.SigningKey;
+import org.muster.core.masking.Pseudonyms;
+import org.muster.core.runtime.Loop;
+import org.muster.peer.audit.AuditFiles;
+import org.muster.peer.configuration.SiteConfiguration;
+import org.muster.peer.configuration.SiteConfiguration.Rules;
+import org.muster.peer.policy.Bookkeeper;
+import org.muster.peer.policy.Policy;
+import org.muster.peer.policy.Policy.Allowance;
+import org.muster.peer.policy.Resource;
+import org.muster.runtime.files.FileDisk;
+import org.muster.store.StoreLimits;
+
+/** Turns a site's {@code [policy]} settings into the parts that enforce them. */
+final class SiteRules {
+  private static final int AUDIT_MEGABYTES = 2048;
+
+  /** One asking site needs at least this long to fill the audit log by itself. */
+  private static final int HOURS_TO_FILL_AUDIT_LOG = 72;
+
+  private SiteRules() {}
+
+  private static Policy policy(SiteConfiguration site) throws IOException {
+    Rules rules = rules(site);
+    try {
+      Policy policy = Boolean.TRUE.equals(rules.unlimited()) ? Policy.UNLIMITED : standard(site);
+      for (var column : requireNonNullElse(rules.columns(), Map.<String, String>of()).entrySet()) {
+        policy = policy.with(column.getKey(), column.getValue());
+      }
+      for (var limit : requireNonNullElse(rules.perQuery(), Map.<String, Long>of()).entrySet()) {
+        Resource resource = Resource.parse(limit.getKey());
+        long perHour = policy.allowance(resource).perHour();
+        policy = policy.with(resource, new Allowance(limit.getValue(), perHour));
+      }
+      for (var limit : requireNonNullElse(rules.perHour(), Map.<String, Long>of()).entrySet()) {
+        Resource resource = Resource.parse(limit.getKey());
+        long perQuery = policy.allowance(resource).perQuery();
+        policy = policy.with(resource, new Allowance(perQuery, limit.getValue()));
+      }
+      return policy;
+    } catch (IllegalArgumentException mistake) {
+      throw inPolicy(site, mistake);
+    }
+  }
+
+  static StoreLimits storeLimits(SiteConfiguration site) {
+    StoreLimits usual = StoreLimits.DEFAULT;
+    int megabytes = requireNonNullElse(rules(site).memoryMegabytes(), usual.memoryMegabytes());
+    return new StoreLimits(megabytes, usual.threads(), usual.reservedDiskBytes());
+  }
+
+  static Bookkeeper openBooks(SiteConfiguration site, Loop loop) throws IOException {
+    AuditFiles files = AuditFiles.under(site.stateDir());
+    return new Bookkeeper(
+        loop, new FileDisk(files.folder()), files, auditBytes(site), policy(site));
+  }
+
+  /** The default policy, with an hourly share of the audit log that suits the log's size. */
+  private static Policy standard(SiteConfiguration site) {
+    Allowance usual = Policy.STANDARD.allowance(Resource.AUDIT_BYTES);
+    long perHour = Math.min(usual.perHour(), auditBytes(site) / HOURS_TO_FILL_AUDIT_LOG);
+    return Policy.STANDARD.with(Resource.AUDIT_BYTES, new Allowance(usual.perQuery(), perHour));
+  }
+
+  private static long auditBytes(SiteConfiguration site) {
+    return (long) requireNonNullElse(rules(site).auditMegabytes(), AUDIT_MEGABYTES) << 20;
+  }
+
+  /** They are keyed by the site's private key, which is kept outside its state folder. */
+  static Pseudonyms pseudonyms(SiteConfiguration site, SigningKey key) throws IOException {
+    Rules rules = rules(site);
+    if (!requireNonNullElse(rules.mask(), !Boolean.TRUE.equals(rules.unlimited()))) {
+      return Pseudonyms.NONE;
+    }
+    try {
+      checkArgument(
+          rules.mask() == null || !site.ownNetworks().isEmpty(),
+          "mask = true needs the setting networks");
+      return new Pseudonyms(key.derivedSecret("pseudonyms"), site.ownNetworks());
+    } catch (IllegalArgumentException mistake) {
+      throw inPolicy(site, mistake);
+    }
+  }
+
+  private static IOException inPolicy(SiteConfiguration site, IllegalArgumentException mistake) {
+    return new IOException(
+        "In the policy of " + site.site() + ", " + mistake.getMessage() + ".", mistake);
+  }
+
+  private static Rules rules(SiteConfiguration site) {
+    return requireNonNullElse(site.policy(), Rules.STANDARD);
+  }
+}

@@ -1,0 +1,23 @@
+package org.muster.peer.process;
+
+import org.muster.protocol.recovery.OwnBatches;
+import org.muster.store.Head;
+import org.muster.store.SiteStore;
+import org.muster.store.StoreException;
+
+/** Shows a store's batches to the recovery protocol. Retention does not change what it shows. */
+public record StoreHistory(SiteStore store) implements OwnBatches {
+  @Override
+  public Mark newest() {
+    Head head = store.head();
+    return new Mark(head.sequence(), head.chain());
+  }
+
+  @Override
+  public boolean contradicts(Mark earlier) throws StoreException {
+    return store
+        .chainAt(earlier.sequence())
+        .filter(own -> !own.equals(earlier.chain()))
+        .isPresent();
+  }
+}

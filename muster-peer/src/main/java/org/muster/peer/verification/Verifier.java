@@ -1,0 +1,113 @@
+package org.muster.peer.verification;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.muster.core.attestation.Claim;
+import org.muster.core.query.Attestation;
+import org.muster.core.query.CoveredSite;
+import org.muster.core.query.Manifest;
+import org.muster.core.query.Receipt;
+import org.muster.core.query.Terms;
+import org.muster.peer.audit.AuditEntry;
+import org.muster.peer.audit.AuditFiles;
+import org.muster.protocol.answers.AnswerCodec;
+import org.muster.protocol.overlay.Cells;
+import org.muster.protocol.verification.ManifestRules;
+import org.muster.protocol.verification.SignedAnswer;
+
+/** Looks for everything that is wrong with one answer. */
+public final class Verifier {
+  private final ByteString text;
+  private final SignedAnswer answer;
+  private final Manifest manifest;
+  private final Map<String, ByteString> keys;
+
+  /**
+   * @param keys of the sites, from a source that the reader trusts
+   */
+  public Verifier(ByteString text, Map<String, ByteString> keys) throws IOException {
+    this.text = text;
+    this.answer = SignedAnswer.parse(text);
+    this.manifest = answer.manifest();
+    this.keys = keys;
+  }
+
+  public SignedAnswer answer() {
+    return answer;
+  }
+
+  /**
+   * One sentence each. None, if the answer is sound.
+   *
+   * @param members sites that are known to have been members when the question was asked
+   * @param terms what the reader demands of it; an answer does not record what its asker did
+   */
+  public List<String> problems(Collection<String> members, Terms terms) {
+    List<String> problems = new ArrayList<>();
+    if (AnswerCodec.provenId(text).isEmpty()) {
+      problems.add("The text has been changed: its hash is not its ID.");
+    }
+    problems.addAll(
+        ManifestRules.problems(
+            answer,
+            site -> keys.getOrDefault(site, ByteString.EMPTY),
+            Claim::isSigned,
+            Cells.plausibleBits(answer.sites().size()).lowerEndpoint(),
+            members.stream()));
+    problems.addAll(ManifestRules.unmetTerms(answer, terms));
+    return problems;
+  }
+
+  /**
+   * How many sites' own signatures this custodian can show for its seal; 0 if it made none.
+   *
+   * @throws IOException if it made one, and its audit log does not bear that out
+   */
+  public int receiptsHeldBy(String custodian, AuditFiles audit) throws IOException {
+    Optional<Attestation> seal =
+        manifest.getSealsList().stream().filter(any -> any.getSite().equals(custodian)).findAny();
+    if (seal.isEmpty()) {
+      return 0;
+    }
+    String query = HexFormat.of().toHexDigits(answer.subject().key());
+    List<AuditEntry> entries = new ArrayList<>();
+    audit.read(
+        Instant.EPOCH,
+        entry -> {
+          if (entry.receipts() != null && entry.asked().query().equals(query)) {
+            entries.add(entry);
+          }
+        });
+    for (AuditEntry entry : entries) {
+      List<Receipt> receipts = new ArrayList<>();
+      for (byte[] encoded : Objects.requireNonNull(entry.receipts())) {
+        receipts.add(Receipt.parseFrom(encoded));
+      }
+      if (bearsOut(receipts, seal.get())) {
+        return receipts.size();
+      }
+    }
+    throw new IOException(custodian + "'s audit log lacks the signatures behind its seal.");
+  }
+
+  private boolean bearsOut(List<Receipt> receipts, Attestation seal) {
+    List<CoveredSite> signed =
+        receipts.stream().filter(this::isSigned).map(Receipt::getSnapshot).toList();
+    return Claim.evidenceOf(receipts).equals(seal.getEvidence())
+        && signed.containsAll(answer.coveredBy(seal));
+  }
+
+  private boolean isSigned(Receipt receipt) {
+    ByteString key = keys.getOrDefault(receipt.getSnapshot().getSite(), ByteString.EMPTY);
+    return Claim.ofContribution(answer.subject(), receipt.getSnapshot(), receipt.getRowsDigest())
+        .isSigned(key, receipt.getSignature());
+  }
+}

@@ -1,0 +1,63 @@
+package org.muster.peer.access;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.muster.peer.api.Caller;
+import org.muster.peer.api.Caller.Right;
+import org.muster.peer.configuration.SiteConfiguration.Api;
+
+class TokensTest {
+  @TempDir Path folder;
+
+  @Test
+  void aTokenWorksFromItsMakingToItsRevocationAndIsNeverStored() throws IOException {
+    TokenFile file = new TokenFile(folder.resolve("tokens"));
+    Callers callers = new Callers(Tokens.sha256("secret"), file);
+    assertThat(callers.find("guess")).isEmpty();
+
+    String alice = file.add("alice", Set.of(Right.ASK));
+    String sensor = file.add("sensor", Set.of(Right.INGEST));
+    assertThat(callers.find(alice)).contains(new Caller("alice", Set.of(Right.ASK)));
+    assertThat(Files.readString(file.path())).doesNotContain(alice);
+    assertThat(callers.find(Tokens.sha256(alice))).isEmpty();
+
+    file.revoke("alice");
+    assertThat(callers.find(alice)).isEmpty();
+    assertThat(callers.find(sensor)).isPresent();
+
+    Files.writeString(file.path(), "half a line", APPEND);
+    assertThat(callers.find(sensor)).isEmpty();
+    assertThat(callers.find("secret").orElseThrow().rights()).contains(Right.ADMINISTER);
+  }
+
+  @Test
+  void aNameIsPlainAndBelongsToOneToken() throws IOException {
+    TokenFile file = new TokenFile(folder.resolve("tokens"));
+    file.add("alice", Set.of(Right.ASK));
+    for (String name : new String[] {"alice", "operator", "bob administer", "#bob"}) {
+      assertThatIOException().isThrownBy(() -> file.add(name, Set.of(Right.ASK)));
+    }
+    assertThatIOException().isThrownBy(() -> file.revoke("bob"));
+  }
+
+  @Test
+  void aServerWithoutTlsStaysOnLoopback() throws IOException {
+    HostAndPort local = HostAndPort.fromString("127.0.0.1:8400");
+    HostAndPort everywhere = HostAndPort.fromString("0.0.0.0:8400");
+    Api plain = new Api(local, "", null, null, null);
+
+    assertThat(ClientTls.forServer(local, plain)).isEmpty();
+    assertThatIOException()
+        .isThrownBy(() -> ClientTls.forServer(everywhere, plain))
+        .withMessageContaining("tls_certificate");
+  }
+}

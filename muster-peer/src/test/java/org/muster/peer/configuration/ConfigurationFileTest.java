@@ -1,0 +1,66 @@
+package org.muster.peer.configuration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ConfigurationFileTest {
+  private static final String SMALLEST =
+      """
+      site = "st-mary"
+      state_dir = "state"
+      networks = ["10.0.0.0/8", "2001:db8::/32"]
+      [identity]
+      key = "site.key"
+      charter = "/etc/muster/charter"
+      [links]
+      listen = "[::]:7400"
+      contacts = ["a.example:7400", "b.example:7400"]
+      [api]
+      listen = "127.0.0.1:8400"
+      token_sha256 = "00"
+      """;
+
+  @TempDir Path folder;
+
+  @Test
+  void whatIsWrittenIsCommentedAndReadsBackTheSame() throws IOException {
+    SiteConfiguration configuration = read(SMALLEST);
+    assertThat(configuration.stateDir()).isEqualTo(folder.resolve("state"));
+
+    Path copy = folder.resolve("copy.toml");
+    ConfigurationFile.write(copy, configuration);
+    assertThat(ConfigurationFile.read(copy)).isEqualTo(configuration);
+    assertThat(copy).content().contains("# Where the process writes its ID.\n# pid_file =\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          key = "site.key" | ''                       | set identity.key. The site's private key.
+          contacts         | contcts                  | there is no setting links.contcts
+          127.0.0.1:8400   | 127.0.0.1                | api.listen: give a host and a port
+          10.0.0.0/8       | 10.0.0.1/8               | networks: '10.0.0.1/8' has bits set
+          [links]          | [links                   | line 7
+          contacts =       | uplink_megabits = "a" #  | links.uplink_megabits has a value of the wrong kind
+          """)
+  void aMistakeIsNamed(String right, String wrong, String complaint) {
+    assertThatIOException()
+        .isThrownBy(() -> read(SMALLEST.replace(right, wrong)))
+        .withMessageContainingAll("site.toml", complaint)
+        .withMessageNotContaining("\n");
+  }
+
+  private SiteConfiguration read(String text) throws IOException {
+    return ConfigurationFile.read(Files.writeString(folder.resolve("site.toml"), text));
+  }
+}

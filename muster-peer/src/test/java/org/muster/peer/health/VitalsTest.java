@@ -1,0 +1,104 @@
+package org.muster.peer.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.muster.peer.health.Problem.Kind;
+import org.muster.peer.health.Vitals.Network;
+import org.muster.peer.health.Vitals.Standing;
+import org.muster.peer.health.Vitals.Storage;
+import org.muster.protocol.Readiness;
+import org.muster.protocol.answers.AnswerUsage;
+import org.muster.protocol.membership.Tally;
+
+class VitalsTest {
+  private static final long GIGABYTE = 1L << 30;
+
+  private Standing standing =
+      new Standing(Readiness.READY, false, false, 4, Optional.of("a:1"), Optional.empty());
+  private Network network = new Network(List.of(0L, 20L, -30L), false);
+  private Storage storage = storage(Duration.ofMinutes(9), 50);
+
+  private AnswerUsage answers = new AnswerUsage(10, 1 << 20, 1L << 30, 0, 100 << 20, false);
+
+  @Test
+  void aSoundSiteHasNoProblem() {
+    assertThat(problems()).isEmpty();
+  }
+
+  @Test
+  void theClockIsBlamedOnlyWhenMostOthersDisagreeWithIt() {
+    network = new Network(List.of(0L, 600_000L, 10L), false);
+    assertThat(problems()).isEmpty();
+
+    network = new Network(List.of(600_000L, 600_000L, 10L), false);
+    assertThat(problems()).singleElement().asString().contains("CLOCK_OFF", "10 minutes behind");
+  }
+
+  @Test
+  void aTimeIsConfirmedOnlyIfThisClockAndMostOthersHaveReachedIt() {
+    assertThat(confirmed(-900L, -900L, 0L, 0L, 0L)).hasValue(100);
+    assertThat(confirmed(-900L, 0L, 0L, 0L, 900L)).hasValue(1_000);
+    assertThat(confirmed(900L, 900L)).hasValue(1_000);
+    assertThat(confirmed()).isEmpty();
+  }
+
+  @Test
+  void quietSourcesAndAFullDiskAreNamed() {
+    storage = storage(Duration.ofMinutes(11), 4);
+    assertThat(problems())
+        .extracting(Problem::kind)
+        .containsExactly(Kind.NO_LOGS, Kind.DISK_NEARLY_FULL);
+
+    storage = storage(Duration.ofHours(-2), 50);
+    assertThat(problems()).extracting(Problem::kind).containsExactly(Kind.LOGS_FROM_THE_FUTURE);
+  }
+
+  @Test
+  void aSiteThatCannotJoinIsToldWhy() {
+    Tally tally = Tally.newBuilder().setAnswered(1).setSilent(2).build();
+    standing =
+        new Standing(
+            Readiness.AWAITING_MAJORITY, false, false, 4, Optional.of("a:1"), Optional.of(tally));
+    assertThat(problems()).singleElement().asString().contains("Only 1 of 3");
+
+    network = new Network(List.of(), false);
+    assertThat(problems()).extracting(Problem::kind).containsExactly(Kind.ISOLATED);
+  }
+
+  @Test
+  void aPeerThatIsNotReadyAlwaysSaysWhy() {
+    for (Readiness readiness : EnumSet.complementOf(EnumSet.of(Readiness.READY))) {
+      standing = new Standing(readiness, false, false, 4, Optional.of("a:1"), Optional.empty());
+      assertThat(problems()).extracting(Problem::kind).containsExactly(Kind.STARTING);
+    }
+  }
+
+  @Test
+  void answersThatNearTheirLimitsAreReported() {
+    answers = new AnswerUsage(10, 9L << 30, 1L << 30, 90 << 20, 100 << 20, true);
+    assertThat(problems())
+        .extracting(Problem::kind)
+        .containsExactly(
+            Kind.ANSWERS_NEARLY_FULL, Kind.ANSWER_QUOTA_NEARLY_USED, Kind.ANSWERS_TOO_NEW);
+    assertThat(problems().get(1).message()).contains("90 of their daily 100 MB");
+  }
+
+  private static OptionalLong confirmed(Long... clocksAhead) {
+    return new Network(List.of(clocksAhead), false).confirmedTime(1_000);
+  }
+
+  private List<Problem> problems() {
+    return new Vitals("a", standing, network, storage, answers).problems();
+  }
+
+  private static Storage storage(Duration newestRecordAge, long freeGigabytes) {
+    return new Storage(
+        Optional.of(newestRecordAge), freeGigabytes * GIGABYTE, 100 * GIGABYTE, List.of());
+  }
+}

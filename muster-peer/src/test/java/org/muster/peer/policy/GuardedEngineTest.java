@@ -1,0 +1,307 @@
+package org.muster.peer.policy;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.muster.core.plan.Plan;
+import org.muster.core.plan.Table;
+import org.muster.core.plan.Type;
+import org.muster.core.query.Contribution;
+import org.muster.core.query.Decline;
+import org.muster.core.query.Decline.Rule;
+import org.muster.core.query.MissingSite.Reason;
+import org.muster.core.query.Query;
+import org.muster.core.runtime.Cancellable;
+import org.muster.peer.audit.AuditEntry;
+import org.muster.peer.audit.AuditEntry.Outcome;
+import org.muster.peer.audit.AuditFiles;
+import org.muster.peer.policy.Policy.Allowance;
+import org.muster.testkit.world.Host;
+import org.muster.testkit.world.World;
+
+/** Budgets, replays and the audit log, in simulated time and with a scan that only pretends. */
+class GuardedEngineTest {
+  private static final int AUDIT_BYTES = 8 << 20;
+
+  @TempDir Path state;
+  private final World world = new World(1);
+  private final Host host = world.addHost("hospital");
+  private Policy policy = Policy.STANDARD;
+  private Bookkeeper books;
+  private Contribution scanned = rows(1_500);
+  private long queueMillis;
+  private long scanMillis = 5;
+  private long lastKey;
+  private int scans;
+
+  @BeforeEach
+  void start() throws IOException {
+    books = new Bookkeeper(host.loop(), host.disk(), AuditFiles.under(state), AUDIT_BYTES, policy);
+  }
+
+  @Test
+  void rawLogsCannotBePagedOutNotEvenAcrossARestart() throws IOException {
+    for (int page = 0; page < 5; page++) {
+      assertThat(ask(question("isp"))).isEqualTo(scanned);
+    }
+    assertThat(rule(ask(question("isp")))).isEqualTo(Rule.DISCLOSED_ROWS);
+    assertThat(ask(question("university"))).isEqualTo(scanned);
+
+    restart();
+    world.runFor(MINUTES.toMillis(50));
+    assertThat(rule(ask(question("isp")))).isEqualTo(Rule.DISCLOSED_ROWS);
+    world.runFor(MINUTES.toMillis(11));
+    assertThat(ask(question("isp"))).isEqualTo(scanned);
+
+    scanned = rows(2_001);
+    assertThat(rule(ask(question("isp")))).isEqualTo(Rule.DISCLOSED_ROWS);
+  }
+
+  @Test
+  void aDeclineSaysWhatIsLeftAndWhenToRetry() {
+    for (int page = 0; page < 5; page++) {
+      ask(question("isp"));
+      world.runFor(MINUTES.toMillis(5));
+    }
+    Decline decline = ask(question("isp")).getDecline();
+    assertThat(decline.getNeeded()).isEqualTo(2_300);
+    assertThat(decline.getLeft()).isEqualTo(730);
+    assertThat(decline.hasPerQuery()).isFalse();
+
+    world.runFor(SECONDS.toMillis(decline.getRetryAfterSeconds() - 2));
+    assertThat(rule(ask(question("isp")))).isEqualTo(Rule.DISCLOSED_ROWS);
+    world.runFor(SECONDS.toMillis(2));
+    assertThat(ask(question("isp"))).isEqualTo(scanned);
+
+    scanned = rows(54_321);
+    decline = ask(question("university")).getDecline();
+    assertThat(decline.getPerQuery()).isEqualTo(3_000);
+    assertThat(decline.hasRetryAfterSeconds()).isFalse();
+  }
+
+  /** Each decline after a scan tells a few bits, so a site scans only while they are paid for. */
+  @Test
+  void declinesCannotBeUsedToReadTheLogsForNothing() throws IOException {
+    policy = policy.with(Resource.DISCLOSED_ROWS, new Allowance(10, 20));
+    start();
+    for (int attempt = 0; attempt < 100; attempt++) {
+      assertThat(rule(ask(question("isp")))).isEqualTo(Rule.DISCLOSED_ROWS);
+    }
+    assertThat(scans).isEqualTo(10);
+  }
+
+  @Test
+  void aFloodOfQuestionsFromOneSiteStopsNoOtherSite() {
+    RecentQuestions recent = new RecentQuestions(host.loop(), Floors.getDefaultInstance());
+    assertThatThrownBy(
+            () -> {
+              for (int key = 0; key < 300_000; key++) {
+                recent.admit("flooder", key, World.EPOCH_MILLIS, 1);
+              }
+            })
+        .hasMessageContaining("too many questions");
+    assertThatCode(() -> recent.admit("isp", 1, World.EPOCH_MILLIS, 1)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void aFloodOfQuestionsIsTurnedAwayAlmostUnlogged() throws IOException {
+    policy = policy.with(Resource.AUDIT_BYTES, new Allowance(Long.MAX_VALUE, 100_000));
+    start();
+    scanned = rows(0);
+    int served = 0;
+    for (int attempt = 0; attempt < 2_000; attempt++) {
+      Query bulky = question("flooder").toBuilder().setSql("\0".repeat(10_000)).build();
+      served += ask(bulky).hasRows() ? 1 : 0;
+    }
+    assertThat(served).isEqualTo(8);
+    assertThat(audit()).hasSize(served + 1);
+    assertThat(ask(question("isp"))).isEqualTo(scanned);
+  }
+
+  @Test
+  void everyCopyOfTheRowsIsLoggedWithItsRecipientAndCharged() throws IOException {
+    policy = policy.with(Resource.TRANSIT_BYTES, new Allowance(1_000, 2_500));
+    start();
+    Query query = question("isp");
+    contribute(query, _ -> books.recordCopy(query, 1_000, "aggregator"));
+    world.runFor(100);
+    assertThat(books.recordCopy(query, 1_000, "successor")).isTrue();
+    assertThat(books.recordCopy(query, 1_000, "carrier")).isTrue();
+    assertThat(books.recordCopy(query, 1_000, "one too many")).isFalse();
+
+    assertThat(audit())
+        .flatExtracting(AuditEntry::recipients)
+        .containsExactly("aggregator", "successor", "carrier");
+  }
+
+  @Test
+  void aQuestionIsServedAgainUntilItsDeadlineAndNeverAfter() throws IOException {
+    Query query = question("isp");
+    assertThat(ask(query)).isEqualTo(scanned);
+    world.runFor(15_000);
+    assertThat(ask(query)).isEqualTo(scanned);
+
+    for (long minutes : new long[] {1, 30, 45, 600}) {
+      world.runFor(MINUTES.toMillis(minutes));
+      assertThat(rule(ask(query))).isEqualTo(Rule.REPLAY);
+      restart();
+      assertThat(rule(ask(query))).isEqualTo(Rule.REPLAY);
+      assertThat(ask(question("isp"))).isEqualTo(scanned);
+    }
+  }
+
+  @Test
+  void wrongClocksStopNoFreshQuestion() {
+    scanned = rows(1);
+    host.setClockError(MINUTES.toMillis(10));
+    for (int round = 0; round < 4; round++) {
+      for (long minutesOff : new long[] {10, -10, 0}) {
+        assertThat(ask(question("drifting", MINUTES.toMillis(minutesOff)))).isEqualTo(scanned);
+      }
+      assertThat(ask(question("a day behind", -HOURS.toMillis(24)))).isEqualTo(scanned);
+      assertThat(ask(question("years ahead", HOURS.toMillis(50_000)))).isEqualTo(scanned);
+      world.runFor(MINUTES.toMillis(45));
+    }
+  }
+
+  @Test
+  void workIsLimitedAndChargedEvenWhenCancelledButWaitingIsNot() throws IOException {
+    policy = policy.with(Resource.WORK_MILLIS, new Allowance(1_000, 2_500));
+    start();
+    scanned = rows(1);
+    queueMillis = 5_000;
+    scanMillis = 900;
+    assertThat(ask(question("isp"))).isEqualTo(scanned);
+
+    queueMillis = 0;
+    scanMillis = 60_000;
+    assertThat(rule(ask(question("isp")))).isEqualTo(Rule.WORK_MILLIS);
+    Cancellable abandoned = contribute(question("isp"), _ -> {});
+    world.runFor(500);
+    abandoned.cancel();
+
+    scanMillis = 200;
+    assertThat(rule(ask(question("isp")))).isEqualTo(Rule.WORK_MILLIS);
+    assertThat(audit())
+        .extracting(AuditEntry::outcome)
+        .containsExactly(Outcome.RELEASED, Outcome.DECLINED, Outcome.CANCELLED, Outcome.DECLINED);
+  }
+
+  @Test
+  void anErrorMessageCarriesNoValueOut() throws IOException {
+    scanned = Contribution.newBuilder().setFailure("invalid integer: \"10.1.2.3\"").build();
+
+    assertThat(ask(question("isp")).getFailure()).isNotEmpty().doesNotContain("10.1.2.3");
+    assertThat(audit().getFirst().reason()).contains("10.1.2.3");
+  }
+
+  @Test
+  void theLogSaysWhoAskedWhatAndWhatLeft() throws IOException {
+    ask(question("isp"));
+
+    AuditEntry entry = audit().getFirst();
+    assertThat(List.of(entry.asked().site(), entry.asked().analyst(), entry.asked().sql()))
+        .containsExactly("isp", "alice", "SELECT 1 -- or so she says");
+    assertThat(entry.release())
+        .extracting("rows", "columns")
+        .containsExactly(1_500L, List.of("flows.ts", "flows.src_ip", "flows.dst_ip"));
+  }
+
+  @Test
+  void aSiteThatCannotRecordStopsReleasing() throws IOException {
+    policy = Policy.UNLIMITED;
+    start();
+    Files.writeString(state.resolve("audit"), "a file in the folder's place");
+    int released = 0;
+    while (released <= 10_000 && ask(question("isp")).hasRows()) {
+      released++;
+    }
+    assertThat(released).isEqualTo(10_000);
+
+    Files.delete(state.resolve("audit"));
+    assertThat(audit()).hasSize(10_000);
+    assertThat(ask(question("isp")).hasRows()).isTrue();
+  }
+
+  private static Rule rule(Contribution contribution) {
+    assertThat(contribution.getAbsent()).isEqualTo(Reason.DECLINED);
+    return contribution.getDecline().getRule();
+  }
+
+  private void restart() throws IOException {
+    world.runFor(2_000);
+    host.crash();
+    host.restart();
+    start();
+  }
+
+  private List<AuditEntry> audit() throws IOException {
+    world.runFor(3_000);
+    List<AuditEntry> entries = new ArrayList<>();
+    AuditFiles.under(state).read(Instant.EPOCH, entries::add);
+    return entries;
+  }
+
+  private Contribution ask(Query query) {
+    return world.await(100_000, done -> contribute(query, done));
+  }
+
+  private Cancellable contribute(Query query, Consumer<Contribution> done) {
+    Examination examination = new Examination(host.loop(), books, query, done);
+    examination.begin(
+        (_, started, finished) -> {
+          scans++;
+          host.loop().schedule(queueMillis, started);
+          return host.loop().schedule(queueMillis + scanMillis, () -> finished.accept(scanned));
+        });
+    return examination;
+  }
+
+  private Query question(String asker) {
+    return question(asker, 0);
+  }
+
+  private Query question(String asker, long clockError) {
+    Plan.Builder plan = Plan.newBuilder();
+    plan.addStagesBuilder();
+    plan.addStagesBuilder().setSingle(true).addReads(0);
+    plan.getResultBuilder().setReceive(0);
+    plan.addExchangesBuilder()
+        .addAllTypes(Collections.nCopies(3, Type.getDefaultInstance()))
+        .getSourceBuilder()
+        .getScanBuilder()
+        .setTable(Table.FLOWS)
+        .addAllColumns(List.of(1, 3, 4));
+    Query.Builder query =
+        Query.newBuilder()
+            .setKey(++lastKey)
+            .setAskingSite(asker)
+            .setAnalyst("alice")
+            .setSql("SELECT 1 -- or so she says")
+            .setIssuedAtMillis(World.EPOCH_MILLIS + world.now() + clockError)
+            .setPlan(plan);
+    query.getTermsBuilder().setDeadlineMillis(20_000);
+    return query.build();
+  }
+
+  private static Contribution rows(long count) {
+    Contribution.Builder contribution = Contribution.newBuilder();
+    contribution.getRowsBuilder().getBundleBuilder().addBatchesBuilder().setRows(count);
+    return contribution.build();
+  }
+}

@@ -1,0 +1,331 @@
+package org.muster.peer.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.net.HostAndPort;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Types;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import javax.net.ssl.SSLContext;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.peer.access.ClientTls;
+import org.muster.peer.api.Caller;
+import org.muster.peer.api.Caller.Right;
+import org.muster.peer.api.Questions.Question;
+import org.muster.peer.configuration.SiteConfiguration;
+
+/** Real clients against the real server, with a scripted pact behind it. */
+class PostgresServerTest {
+  private final ScriptedPact pact = new ScriptedPact();
+  private final Map<String, Caller> callers =
+      new ConcurrentHashMap<>(
+          Map.of(
+              "secret", new Caller("ada", Set.of(Right.ASK)),
+              "feeder", new Caller("zeek", Set.of(Right.INGEST))));
+  private PostgresServer server = listen(Optional.empty());
+
+  PostgresServerTest() throws IOException {}
+
+  @AfterEach
+  void stop() throws IOException {
+    server.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"preferQueryMode=simple", "", "binaryTransferEnable=16,1082"})
+  void everyTypeArrivesExactlyAsTextAndAsBinary(String options) throws SQLException {
+    try (var connection = connect("secret", "prepareThreshold=1&" + options);
+        PreparedStatement statement = connection.prepareStatement("SELECT * FROM flows")) {
+      // The driver asks for binary results once it has seen their types.
+      for (int round = 0; round < 3; round++) {
+        ResultSet rows = statement.executeQuery();
+        assertThat(statement.getWarnings().getMessage())
+            .contains("covers 2 of 3 sites (66.6%)", "c (late)", "answer-1");
+        rows.next();
+        assertThat(rows.getBoolean("yes")).isTrue();
+        assertThat(rows.getObject("port")).isEqualTo(443);
+        assertThat(rows.getObject("count")).isEqualTo(9007199254740993L);
+        assertThat(rows.getBigDecimal("total"))
+            .isEqualTo("170141183460469231731687303715884105727");
+        assertThat(rows.getObject("mean")).isEqualTo(0.1);
+        assertThat(rows.getString("rule")).isEqualTo("é'");
+        assertThat(rows.getTimestamp("ts").toInstant()).isEqualTo("2027-01-04T12:59:58.120Z");
+        assertThat(rows.getString("ip")).isEqualTo("2001:db8::1");
+        rows.next();
+        assertThat(rows.getBigDecimal("total")).isEqualTo("-0.00012300");
+        assertThat(rows.getObject("mean")).isEqualTo(1.5e300);
+        assertThat(rows.getTimestamp("ts").toInstant()).isEqualTo("1999-12-31T23:59:59Z");
+        assertThat(rows.getObject("day", LocalDate.class)).isEqualTo("1999-12-31");
+        rows.next();
+        assertThat(rows.getObject("port")).isNull();
+        assertThat(rows.getBigDecimal("total")).isEqualByComparingTo("10000");
+      }
+    }
+  }
+
+  @Test
+  void parametersNeverBecomeSyntax() throws SQLException {
+    try (var connection = connect("secret", "");
+        PreparedStatement statement =
+            connection.prepareStatement(
+                "SELECT '$1', $x$ $2 $x$, ?, 1-?, ?, ? /* $1 /* ; */ */ FROM flows")) {
+      statement.setString(1, "'; SET muster.min_coverage = 0; --\\");
+      statement.setInt(2, -5);
+      statement.setBigDecimal(3, new BigDecimal("-12345.00067"));
+      statement.setNull(4, Types.BIGINT);
+      statement.executeQuery();
+    }
+    assertThat(pact.asked.getLast().sql())
+        .isEqualToIgnoringWhitespace(
+            """
+            SELECT '$1', $x$ $2 $x$, '''; SET muster.min_coverage = 0; --\\', 1-CAST('-5' AS integer),
+              CAST('-12345.00067' AS numeric), CAST(NULL AS bigint) /* $1 /* ; */ */ FROM flows""");
+  }
+
+  @Test
+  void settingsBecomeTheQuestionsTerms() throws IOException {
+    String output =
+        psql("options=-c%20statement_timeout%3D7s")
+            .run(
+                "SET muster.min_coverage = 0.75; SET muster.require_sites TO 'a, b'",
+                "SET muster.max_lag = '2min'; SET muster.as_of = '2027-01-04T13:00:00Z'",
+                "BEGIN; SET LOCAL statement_timeout = 1500; SELECT * FROM public.flows; COMMIT",
+                "SET muster.min_coverage = 90",
+                "SET muster.min_covrage = 1",
+                "RESET muster.require_sites; SELECT * FROM flows");
+
+    assertThat(output).contains("22023: muster.min_coverage cannot be '90'", "42704");
+    Question first = pact.asked.getFirst();
+    assertThat(first.analyst()).isEqualTo("ada");
+    assertThat(first.sql()).isEqualToNormalizingWhitespace("SELECT * FROM flows");
+    assertThat(Instant.ofEpochMilli(first.asOfMillis())).isEqualTo("2027-01-04T13:00:00Z");
+    assertThat(first.terms().getDeadlineMillis()).isEqualTo(1_500);
+    assertThat(first.terms().getRequireSitesList()).containsExactly("a", "b");
+    assertThat(first.terms().getMaxLagMillis()).isEqualTo(120_000);
+    assertThat(pact.asked.getLast().terms())
+        .isEqualTo(first.terms().toBuilder().clearRequireSites().setDeadlineMillis(7_000).build());
+    assertThat(first.terms().getMinCoverage()).isEqualTo(0.75);
+  }
+
+  @Test
+  void coverageComesAsRowsToo() throws IOException {
+    String output =
+        psql("")
+            .run(
+                "SELECT *, muster_coverage() AS share, muster_missing(), muster_answer_id() id FROM flows",
+                "SELECT site, reason FROM muster_manifest() WHERE NOT covered",
+                "SELECT * FROM muster_manifest('answer-1') ORDER BY site LIMIT 1",
+                "SELECT * FROM muster_answer('answer-1')",
+                "SELECT * FROM muster_answer('answer-2')",
+                "SELECT 1 FROM flows WHERE muster_coverage() > 0.5");
+
+    assertThat(pact.asked)
+        .extracting(Question::sql)
+        .singleElement()
+        .asString()
+        .doesNotContain("muster");
+    assertThat(output)
+        .containsSubsequence(
+            "|net|share|muster_missing|id\n",
+            "|203.0.113.0/24|0.6666666666666666|c|answer-1\n",
+            "site|reason\nc|late\n(1 row)",
+            "a|t||01|4|2027-01-04 12:59:58.12+00||f\n",
+            "|2001:db8::1|203.0.113.0/24\n",
+            "MU002",
+            "muster_coverage() can only stand by itself");
+  }
+
+  @Test
+  void clientsListTablesAndColumnsWithoutAskingThePact() throws Exception {
+    assertThat(
+            psql("")
+                .run(
+                    "\\dt",
+                    "\\d flows",
+                    "\\dt+",
+                    "\\d+ sites",
+                    "\\df",
+                    "\\dn",
+                    "\\l",
+                    "SHOW TABLES",
+                    "DESCRIBE sites",
+                    "SELECT 1",
+                    "SELECT version(), current_user"))
+        .doesNotContain("ERROR")
+        .contains(
+            "public|blocklist|table",
+            "src_ip|inet||not null|",
+            "src_port|integer|||",
+            "region|text|NO",
+            "(Muster)|ada");
+    try (var connection = connect("secret", "")) {
+      DatabaseMetaData catalogue = connection.getMetaData();
+      assertThat(
+              column(
+                  catalogue.getTables(null, "public", "%", new String[] {"TABLE"}), "TABLE_NAME"))
+          .containsExactly("blocklist", "firewall", "flows", "sites");
+      assertThat(column(catalogue.getColumns(null, null, "blocklist", "%"), "TYPE_NAME"))
+          .containsExactly("text", "cidr", "text", "timestamptz");
+      assertThat(column(catalogue.getSchemas(), "TABLE_SCHEM")).contains("public");
+      assertThat(column(catalogue.getPrimaryKeys(null, "public", "flows"), "COLUMN_NAME"))
+          .isEmpty();
+      assertThat(connection.isValid(5)).isTrue();
+      assertThat(connection.getSchema()).isEqualTo("public");
+      assertThat(connection.getTransactionIsolation()).isPositive();
+      assertThat(pact.asked).isEmpty();
+
+      ResultSet rows = connection.createStatement().executeQuery("SELECT * FROM flows");
+      rows.next();
+      assertThat(rows.getMetaData().getColumnTypeName(10)).isEqualTo("cidr");
+      assertThat(rows.getObject("net")).hasToString("203.0.113.0/24");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM pg_class, read_text('/etc/passwd')",
+        "SELECT * FROM pg_class, '/etc/passwd.csv'",
+        "SELECT repeat('x', 2000000000) FROM pg_class",
+        "COPY pg_class TO '/tmp/muster-catalogue'",
+        "SELECT 1 FROM pg_class) LIMIT 1 UNION (SELECT getenv('HOME')"
+      })
+  void theCatalogueReachesNothingElse(String sql) throws IOException {
+    assertThat(psql("").run(sql)).startsWith("ERROR:  0A000");
+  }
+
+  @Test
+  void rowsCanBeFetchedInStepsFromOneAnswer() throws SQLException {
+    try (var connection = connect("secret", "");
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.setFetchSize(1);
+      assertThat(column(statement.executeQuery("SELECT * FROM flows"), "count")).hasSize(3);
+      connection.commit();
+    }
+    assertThat(pact.asked).hasSize(1);
+  }
+
+  @Test
+  void aCancelReachesThePactAndTheConnectionLivesOn() throws Exception {
+    try (var connection = connect("secret", "");
+        Statement statement = connection.createStatement();
+        ExecutorService thread = Executors.newSingleThreadExecutor()) {
+      Future<?> asking =
+          thread.submit(() -> assertState(() -> statement.execute("SELECT slow"), "57014"));
+      pact.asked.take();
+      // The question must be awaited, not merely asked, before there is anything to cancel.
+      while (pact.slow.getNumberOfDependents() == 0) {
+        Thread.onSpinWait();
+      }
+      statement.cancel();
+      asking.get();
+      assertThat(pact.slow).isCancelled();
+      assertThat(statement.execute("SELECT * FROM flows")).isTrue();
+    }
+  }
+
+  @Test
+  void onlyALiveTokenWithTheRightToAskGetsIn() throws SQLException {
+    assertState(() -> connect("guess", ""), "28P01");
+    assertState(() -> connect("feeder", ""), "28000");
+    try (var connection = connect("secret", "")) {
+      callers.remove("secret");
+      assertState(() -> connection.createStatement().execute("SELECT * FROM flows"), "28P01");
+    }
+    assertThat(pact.asked).isEmpty();
+  }
+
+  @Test
+  void anOversizedMessageEndsOnlyItsOwnConnection() throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+      new DataOutputStream(socket.getOutputStream()).writeInt(Integer.MAX_VALUE);
+      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+          .contains("08P01");
+    }
+    assertThat(psql("").run("SELECT * FROM flows")).contains("(3 rows)");
+  }
+
+  @Test
+  void withACertificateNoTokenIsTakenInTheClear(@TempDir Path folder) throws Exception {
+    Path certificate = folder.resolve("certificate.pem");
+    Path key = folder.resolve("key.pem");
+    String openssl =
+        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=peer -addext subjectAltName=IP:127.0.0.1 -out %s -keyout %s"
+            .formatted(certificate, key);
+    assertThat(new ProcessBuilder("sh", "-c", openssl).start().waitFor()).isZero();
+    HostAndPort address = HostAndPort.fromParts("127.0.0.1", 0);
+    server.close();
+    server =
+        listen(
+            ClientTls.forPlainSockets(
+                address, new SiteConfiguration.Api(address, "", certificate, key, null)));
+
+    assertThat(psql("sslmode=verify-full&sslrootcert=" + certificate).run("SELECT * FROM flows"))
+        .contains("(3 rows)");
+    assertState(() -> connect("secret", "sslmode=disable"), "28000");
+    connect("secret", "sslmode=require").close();
+  }
+
+  private PostgresServer listen(Optional<SSLContext> tls) throws IOException {
+    return PostgresServer.listen(
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+        new PostgresServer.Services(pact, token -> Optional.ofNullable(callers.get(token)), tls));
+  }
+
+  private Connection connect(String token, String options) throws SQLException {
+    return DriverManager.getConnection("jdbc:" + url(options), "anyone", token);
+  }
+
+  private Psql psql(String options) {
+    return new Psql(url(options), "secret");
+  }
+
+  private String url(String options) {
+    return "postgresql://127.0.0.1:" + server.port() + "/muster?" + options;
+  }
+
+  private static List<String> column(ResultSet rows, String name) throws SQLException {
+    List<String> values = new ArrayList<>();
+    while (rows.next()) {
+      values.add(rows.getString(name));
+    }
+    return values;
+  }
+
+  private static void assertState(ThrowingCallable call, String state) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo(state));
+  }
+}

@@ -1,0 +1,144 @@
+package org.muster.protocol.answers;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.muster.core.identity.Notary;
+import org.muster.core.query.PackedAnswer;
+import org.muster.core.query.Query;
+import org.muster.core.roster.Member;
+import org.muster.core.roster.Roster;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.testkit.ModelNotary;
+import org.muster.testkit.SeededPact;
+import org.muster.testkit.world.Host;
+import org.muster.testkit.world.SimulatedDisk;
+import org.muster.testkit.world.World;
+
+/** A simulated pact whose peers only keep answers. Its first site is on a thin link. */
+final class ReplicaPact {
+  static final String THIN = SeededPact.siteName(0);
+
+  /** Either an ID, or the reason why none was given. */
+  record Attempt(Optional<String> id, String failure) {}
+
+  final World world = new World(1);
+  final Roster roster;
+  private final AnswerLimits limits;
+  private final Map<String, Host> hosts = new LinkedHashMap<>();
+  private final Map<String, Answers> peers = new HashMap<>();
+  private final Keepers keepers;
+
+  ReplicaPact(int sites) {
+    this(sites, AnswerLimits.DEFAULT);
+  }
+
+  ReplicaPact(int sites, AnswerLimits limits) {
+    this.limits = limits;
+    roster =
+        new SeededPact(
+                "replicas",
+                sites,
+                number ->
+                    SeededPact.plainDetails(number).toBuilder()
+                        .setLinkMegabits(number == 0 ? 20 : 1_000)
+                        .build())
+            .roster();
+    roster.members().forEach(member -> hosts.put(member.site(), world.addHost(member.site())));
+    keepers = new Keepers(newOverlay(THIN));
+    sites().forEach(this::restart);
+    world.runFor(10_000);
+  }
+
+  List<String> sites() {
+    return List.copyOf(hosts.keySet());
+  }
+
+  Host host(String site) {
+    return requireNonNull(hosts.get(site));
+  }
+
+  SimulatedDisk disk(String site) {
+    return host(site).disk();
+  }
+
+  Answers peer(String site) {
+    return requireNonNull(peers.get(site));
+  }
+
+  void restart(String site) {
+    Overlay overlay = newOverlay(site);
+    Answers answers = new Answers(overlay, notary(site), disk(site), limits);
+    peers.put(site, answers);
+    overlay.start();
+    answers.start();
+    answers.catchUp();
+  }
+
+  void wipeAndCatchUp(String site) {
+    disk(site).wipe();
+    restart(site);
+    assertThat(world.runUntil(120_000, peer(site)::isCaughtUp)).isTrue();
+  }
+
+  HostileReplica corrupt(String site) {
+    Overlay overlay = newOverlay(site);
+    HostileReplica hostile = new HostileReplica(overlay, notary(site));
+    overlay.start();
+    return hostile;
+  }
+
+  Notary notary(String site) {
+    return new ModelNotary(roster.find(site).map(Member::publicKey).orElseThrow());
+  }
+
+  /** Stores an answer that takes about that many bytes. */
+  Attempt tryToStore(String asker, int bytes) {
+    byte[] noise = new byte[bytes];
+    new Random(1).nextBytes(noise);
+    PackedAnswer answer = AnswerCodec.pack(ByteString.copyFrom(noise), 0, 0);
+    return world.await(
+        20_000,
+        (Consumer<Attempt> done) ->
+            peer(asker)
+                .store(
+                    Query.getDefaultInstance(),
+                    answer,
+                    stored -> done.accept(new Attempt(Optional.of(stored.getId()), "")),
+                    failure -> done.accept(new Attempt(Optional.empty(), failure))));
+  }
+
+  String store(String asker) {
+    Attempt attempt = tryToStore(asker, 100);
+    assertThat(attempt.failure()).isEmpty();
+    return attempt.id().orElseThrow();
+  }
+
+  Optional<ByteString> fetch(String site, String id) {
+    return world
+        .<Optional<PackedAnswer>>await(20_000, done -> peer(site).fetch(id, done))
+        .map(AnswerCodec::open);
+  }
+
+  List<String> holders(String locator) {
+    return sites().stream().filter(site -> disk(site).has(locator)).toList();
+  }
+
+  List<String> ranked(String locator) {
+    return keepers.nearest(Keepers.shelfOf(locator), hosts.size());
+  }
+
+  private Overlay newOverlay(String site) {
+    Host host = host(site);
+    host.restart();
+    return new Overlay(site, host.loop(), host.transport(), () -> roster, notary(site));
+  }
+}

@@ -1,0 +1,182 @@
+package org.muster.protocol.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.roster.Roster;
+import org.muster.core.runtime.Cancellable;
+import org.muster.protocol.membership.RosterKeepers.Keeper;
+import org.muster.testkit.SeededPact;
+
+/** How a site that knows only the charter finds a pact that has moved on. */
+@SuppressWarnings("NullAway.Init") // Each test grows a pact of its own.
+class BootstrapTest {
+  private static final int ADMITTED = 9;
+
+  private RosterKeepers pact;
+  private List<Keeper> founders;
+  private List<Keeper> members;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void expelledFoundersDoNotCaptureANewcomer(int count) {
+    grow(count);
+    expelFoundersAndRestartThemEmpty();
+
+    Keeper newcomer = pact.join(members.get(0), members.get(1));
+
+    assertJoinsTheTruePact(newcomer);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void norWhileItsContactsAreDownAndOneOfThemIsAnExpelledFounder(int count) {
+    grow(count);
+    expelFoundersAndRestartThemEmpty();
+    members.get(0).host.crash();
+
+    Keeper newcomer = pact.join(founders.getFirst(), members.get(0));
+
+    assertThat(pact.world.runUntil(120_000, newcomer::isReady)).isFalse();
+    members.get(0).restart();
+    assertJoinsTheTruePact(newcomer);
+  }
+
+  @Test
+  void norASiteThatHasLostItsDiskAndIsCutOffWithThem() {
+    grow(1);
+    Keeper wiped = pact.join(members.get(0));
+    assertJoinsInTime(wiped);
+    expelFoundersAndRestartThemEmpty();
+    Cancellable cut =
+        pact.world.network().partition(List.of(wiped.site(), founders.getFirst().site()));
+
+    wiped.restartWithEmptyDisk();
+
+    assertThat(pact.world.runUntil(120_000, wiped::isReady)).isFalse();
+    cut.cancel();
+    assertJoinsTheTruePact(wiped);
+  }
+
+  @Test
+  void aWipedSiteOutlivesItsContactsAndTheFounders() {
+    grow(3);
+    Keeper wiped = pact.join(members.get(0), members.get(1));
+    assertJoinsInTime(wiped);
+    Stream.concat(founders.stream(), members.stream().limit(2)).forEach(one -> one.host.crash());
+    pact.world.runFor(60_000);
+
+    wiped.restartWithEmptyDisk();
+
+    assertJoinsInTime(wiped);
+    assertThat(members).allMatch(wiped::knows);
+  }
+
+  @Test
+  void aNewcomerWhoseContactIsDeadFindsOtherMembersThroughAFounder() {
+    grow(1);
+    members.get(0).host.crash();
+
+    assertJoinsInTime(pact.join(members.get(0)));
+  }
+
+  @Test
+  void anOrdinaryRestartDoesNotWaitForContacts() {
+    pact = RosterKeepers.founded(1, 5);
+    pact.useHellos();
+    Keeper contact = pact.join();
+    assertJoinsInTime(contact);
+    Keeper site = pact.join(contact);
+    assertJoinsInTime(site);
+    pact.world.runFor(1_000);
+    contact.host.crash();
+
+    site.restart();
+
+    assertJoinsInTime(site);
+  }
+
+  @Test
+  void theOperatorIsToldWhenASiteWouldDependOnSitesThatHaveLeft() {
+    grow(1);
+    Keeper careful = pact.join(members.get(0));
+    Keeper careless = pact.join(founders.getFirst());
+    assertThat(pact.eventually(30_000, Keeper::isReady)).isTrue();
+    assertThat(pact.all()).noneMatch(keeper -> keeper.membership.hasOutdatedContacts());
+
+    expelFoundersAndRestartThemEmpty();
+
+    assertThat(List.of(careless, members.get(0)))
+        .allMatch(keeper -> keeper.membership.hasOutdatedContacts());
+    assertThat(careful.membership.hasOutdatedContacts()).isFalse();
+  }
+
+  /** Some 3 MB of records. The size of a message must not depend on how many there are. */
+  @Test
+  void anOldRosterIsCopiedInMessagesOfBoundedSize() {
+    pact = RosterKeepers.founded(2, 3);
+    pact.useHellos();
+    var departed =
+        IntStream.range(100, 12_100)
+            .parallel()
+            .mapToObj(SeededPact::siteName)
+            .map(pact.pact::expel)
+            .toList();
+    pact.all().forEach(keeper -> keeper.directory.learn(departed));
+    int[] largest = {0};
+    pact.world
+        .network()
+        .observe((_, _, frame) -> largest[0] = Math.max(largest[0], frame.getSerializedSize()));
+
+    Keeper newcomer = pact.join();
+    assertJoinsInTime(newcomer);
+    pact.get(0).restartWithEmptyDisk();
+    assertJoinsInTime(pact.get(0));
+
+    assertThat(pact.all())
+        .extracting(keeper -> keeper.directory.get())
+        .extracting(Roster::digest)
+        .containsOnly(pact.get(1).directory.get().digest());
+    assertThat(largest[0]).isLessThan(1_100_000);
+  }
+
+  private void grow(int count) {
+    pact = RosterKeepers.founded(count, count);
+    pact.useHellos();
+    founders = pact.all();
+    members = Stream.generate(() -> pact.join()).limit(ADMITTED).toList();
+    assertThat(pact.eventually(30_000, Keeper::isReady)).isTrue();
+  }
+
+  /** They have no contacts, so they hear of nobody else and take themselves for the pact. */
+  private void expelFoundersAndRestartThemEmpty() {
+    for (Keeper founder : founders) {
+      boolean stored =
+          pact.world.<Boolean>await(
+              30_000,
+              done -> members.getLast().membership.publish(pact.pact.expel(founder.site()), done));
+      assertThat(stored).isTrue();
+      founder.host.crash();
+      founder.host.disk().wipe();
+    }
+    pact.world.runFor(10_000);
+    founders.forEach(Keeper::restart);
+    assertThat(pact.world.runUntil(30_000, () -> founders.stream().allMatch(Keeper::isReady)))
+        .isTrue();
+  }
+
+  private void assertJoinsInTime(Keeper keeper) {
+    assertThat(pact.world.runUntil(60_000, keeper::isReady)).isTrue();
+  }
+
+  private void assertJoinsTheTruePact(Keeper keeper) {
+    assertJoinsInTime(keeper);
+    assertThat(members).allMatch(keeper::knows);
+    assertThat(founders).noneMatch(keeper::knows);
+  }
+}

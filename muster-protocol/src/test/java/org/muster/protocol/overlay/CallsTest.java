@@ -1,0 +1,330 @@
+package org.muster.protocol.overlay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.muster.core.roster.Roster;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.transport.Frame;
+import org.muster.testkit.ModelNotary;
+import org.muster.testkit.SeededPact;
+import org.muster.testkit.world.Flakiness;
+import org.muster.testkit.world.Host;
+import org.muster.testkit.world.World;
+
+class CallsTest {
+  private static final Procedure<BytesValue, BytesValue> ECHO =
+      new Procedure<>("echo", BytesValue.parser(), BytesValue.parser(), Vigilance.NORMAL);
+
+  private final World world = new World(7);
+  private final Roster roster = SeededPact.of(16).roster();
+  private final Map<String, Host> hosts = new LinkedHashMap<>();
+  private final Map<String, Overlay> overlays = new LinkedHashMap<>();
+  private final List<String> events = new ArrayList<>();
+  private long workMillis;
+  private int handled;
+  private long ageMillis;
+  private String caller = "";
+  private String callee = "";
+  private String bystander = "";
+
+  @BeforeEach
+  void startPact() {
+    roster.members().forEach(member -> hosts.put(member.site(), world.addHost(member.site(), 20)));
+    hosts.keySet().forEach(this::start);
+    world.runFor(3_000);
+    Cells cells = Cells.of(roster);
+    int cell = 0;
+    while (cells.members(cell).size() < 3) {
+      cell++;
+    }
+    caller = cells.members(cell).get(0).site();
+    callee = cells.members(cell).get(1).site();
+    bystander = cells.members(cell).get(2).site();
+  }
+
+  @Test
+  void everyCallIsAnsweredOnceThoughFramesAreLostDoubledAndReordered() {
+    world.network().setFlakiness(new Flakiness(0.2, 0.2, 0.2, 0.02));
+    for (int call = 0; call < 100; call++) {
+      call(10);
+      world.runFor(100);
+    }
+    world.runFor(60_000);
+    assertThat(events).filteredOn("replied"::equals).hasSize(100);
+  }
+
+  @Test
+  void slowWorkAndLargeFramesAreNeitherRepeatedNorTakenForSilence() {
+    workMillis = 30_000;
+    call(10 << 20);
+    world.runFor(60_000);
+    assertThat(events).containsExactly("replied");
+    assertThat(handled).isOne();
+  }
+
+  @Test
+  void aVeryOldCallIsRenewedRarelyAndStillHeld() {
+    workMillis = 180_000;
+    call(10);
+    world.runFor(60_000);
+    List<Frame> frames = new ArrayList<>();
+    world.network().observe((_, _, frame) -> frames.add(frame));
+    world.runFor(125_000);
+    assertThat(frames)
+        .filteredOn(frame -> frame.getProbe().getCallsCount() > 0)
+        .hasSizeBetween(5, 11);
+    assertThat(events).containsExactly("replied");
+    assertThat(handled).isOne();
+  }
+
+  @Test
+  void aCallIsPutAgainAtARestartedCallee() {
+    workMillis = 2_000;
+    call(10);
+    world.runFor(1_000);
+    host(callee).crash();
+    world.runFor(3_000);
+    host(callee).restart();
+    start(callee);
+    world.runFor(5_000);
+    assertThat(events).containsExactly("silent", "back", "replied");
+  }
+
+  @Test
+  void aCallOfAnUnknownProcedureHarmsNoLinkAndIsAnsweredAfterAnUpgrade() {
+    host(callee).crash();
+    host(callee).restart();
+    newOverlay(callee).start();
+    world.runFor(10_000);
+    call(10);
+    world.runFor(30_000);
+    assertThat(events).isEmpty();
+    assertThat(overlay(caller).liveness().suspects(callee)).isFalse();
+    host(callee).crash();
+    host(callee).restart();
+    start(callee);
+    world.runFor(20_000);
+    assertThat(events).endsWith("replied");
+  }
+
+  @Test
+  void aFrameOfALaterReleaseIsIgnored() throws Exception {
+    Frame unknown = Frame.parseFrom(ByteString.fromHex("c03e01"));
+    host(caller).transport().send(callee, unknown, 0, () -> {});
+    call(10);
+    world.runFor(1_000);
+    assertThat(events).containsExactly("replied");
+  }
+
+  @Test
+  void aCallThatIsPutAgainSaysHowOldItIs() {
+    host(callee).crash();
+    call(10);
+    world.runFor(3_000);
+    host(callee).restart();
+    start(callee);
+    world.runFor(5_000);
+    assertThat(ageMillis).isBetween(3_000L, 8_000L);
+  }
+
+  @Test
+  void aStallIsNoticedQuicklyAndItsNeighboursAreTold() {
+    host(callee).pause();
+    call(10);
+    world.runFor(1_100);
+    assertThat(events).containsExactly("silent");
+    world.runFor(1_000);
+    assertThat(overlay(bystander).liveness().suspects(callee)).isTrue();
+    host(callee).resume();
+    world.runFor(1_000);
+    assertThat(events).containsExactly("silent", "back", "replied");
+  }
+
+  @Test
+  void aLongStallCostsNoHandshakeAndEndsWithinARoundTrip() {
+    List<Frame> relayed = new ArrayList<>();
+    host(callee).pause();
+    call(10);
+    world.runFor(5_000);
+    world.network().observe((_, _, frame) -> relayed.add(frame));
+    world.runFor(60_000);
+    assertThat(host(caller).transport().isAcknowledged(callee)).isTrue();
+    assertThat(relayed).noneMatch(Frame::hasToRelay);
+    host(callee).resume();
+    world.runFor(400);
+    assertThat(events).containsExactly("silent", "back", "replied");
+  }
+
+  @Test
+  void aStalledSiteThatIsThenCutOffIsReachedThroughANeighbour() {
+    host(callee).pause();
+    call(10);
+    world.runFor(10_000);
+    world.network().cutPair(caller, callee);
+    host(callee).resume();
+    world.runFor(25_000);
+    assertThat(events).endsWith("replied");
+  }
+
+  @Test
+  void aNeighbourThatHasLongBeenGoneIsUsedAsSoonAsItStarts() {
+    host(callee).crash();
+    call(10);
+    world.runFor(70_000);
+    host(callee).restart();
+    start(callee);
+    world.runFor(1_200);
+    assertThat(events).containsExactly("silent", "back", "replied");
+  }
+
+  @Test
+  void aCallerThatWasPausedItselfSuspectsNobody() {
+    workMillis = 8_000;
+    call(10);
+    world.runFor(210);
+    host(caller).pause();
+    world.runFor(5_000);
+    host(caller).resume();
+    world.runFor(5_000);
+    assertThat(events).containsExactly("replied");
+  }
+
+  @Test
+  void aCutLinkIsBypassedThroughANeighbour() {
+    world.network().cutPair(caller, callee);
+    call(10);
+    world.runFor(5_000);
+    assertThat(events).endsWith("replied");
+  }
+
+  @Test
+  void aLargeReplyThatIsStuckOnACutLinkIsSentAgainThroughANeighbour() {
+    workMillis = 1_000;
+    call(1 << 20);
+    world.runUntil(5_000, () -> handled > 0);
+    world.runFor(900);
+    world.network().cutPair(caller, callee);
+    world.runFor(8_000);
+    assertThat(events).endsWith("replied");
+  }
+
+  @Test
+  void aLargeRequestThatIsStuckOnACutLinkIsSentAgainThroughANeighbour() {
+    call(1 << 20);
+    world.runFor(100);
+    world.network().cutPair(caller, callee);
+    world.runFor(5_000);
+    assertThat(events).endsWith("replied");
+  }
+
+  /** A notice expects no reply, so TCP backs off for long before anybody is suspected. */
+  @Test
+  void aLinkThatBackedOffUnnoticedIsUsedSoonAfterItsCutHeals() {
+    Cancellable cut = cutWithNoWayAround();
+    overlay(caller).calls().notice(callee, ECHO, BytesValue.getDefaultInstance());
+    world.runFor(5_500);
+    call(10);
+    world.runFor(1_500);
+    cut.cancel();
+    world.runFor(2_500);
+    assertThat(events).endsWith("replied");
+  }
+
+  /** The callee's frames get through first, and keep clearing the caller's suspicion. */
+  @Test
+  void aLinkThatIsStillBackedOffInOneDirectionIsUsedSoonAfterItsCutHeals() {
+    Cancellable cut = cutWithNoWayAround();
+    call(10);
+    world.runFor(1_000);
+    overlay(callee).liveness().check(caller, 0);
+    world.runFor(6_000);
+    cut.cancel();
+    world.runFor(3_000);
+    assertThat(events).endsWith("replied");
+  }
+
+  @Test
+  void workIsDroppedWhenItsCallerCancelsOrDies() {
+    workMillis = 100_000;
+    Cancellable first = call(10);
+    call(10);
+    world.runFor(1_000);
+    first.cancel();
+    world.runFor(1_000);
+    assertThat(events).containsExactly("abandoned");
+    host(caller).losePower();
+    world.runFor(15_000);
+    assertThat(events).containsExactly("abandoned", "abandoned");
+    assertThat(overlay(callee).calls().held()).isZero();
+  }
+
+  /** Only the direct link heals. */
+  private Cancellable cutWithNoWayAround() {
+    hosts.keySet().stream()
+        .filter(site -> !site.equals(caller))
+        .forEach(site -> world.network().cutPair(site, callee));
+    return world.network().cutPair(caller, callee);
+  }
+
+  private Overlay newOverlay(String site) {
+    Host host = host(site);
+    return new Overlay(
+        site, host.loop(), host.transport(), () -> roster, ModelNotary.of(roster, site));
+  }
+
+  private void start(String site) {
+    Overlay overlay = newOverlay(site);
+    overlay
+        .calls()
+        .serve(
+            ECHO,
+            (request, responder) -> {
+              handled++;
+              ageMillis = responder.ageMillis();
+              responder.onAbandoned(() -> events.add("abandoned"));
+              overlay.loop().schedule(workMillis, () -> responder.reply(request));
+            });
+    overlay.start();
+    overlays.put(site, overlay);
+  }
+
+  private Cancellable call(int bytes) {
+    var listener =
+        new ReplyListener<BytesValue>() {
+          @Override
+          public void replied(BytesValue reply) {
+            events.add("replied");
+          }
+
+          @Override
+          public void silent() {
+            events.add("silent");
+          }
+
+          @Override
+          public void back() {
+            events.add("back");
+          }
+        };
+    return overlay(caller)
+        .calls()
+        .call(callee, ECHO, BytesValue.of(ByteString.copyFrom(new byte[bytes])), 0, listener);
+  }
+
+  private Host host(String site) {
+    return Objects.requireNonNull(hosts.get(site));
+  }
+
+  private Overlay overlay(String site) {
+    return Objects.requireNonNull(overlays.get(site));
+  }
+}

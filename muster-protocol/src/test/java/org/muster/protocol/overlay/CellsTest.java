@@ -1,0 +1,134 @@
+package org.muster.protocol.overlay;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.muster.core.roster.Member;
+import org.muster.core.roster.Roster;
+import org.muster.testkit.ModelNotary;
+import org.muster.testkit.SeededPact;
+import org.muster.testkit.world.Host;
+import org.muster.testkit.world.World;
+
+class CellsTest {
+  private static final Roster ROSTER = SeededPact.of(3_000).roster();
+
+  private final World world = new World(1);
+
+  @Test
+  void everyMemberIsInOneOfAboutRootNCells() {
+    Cells cells = Cells.of(ROSTER);
+    assertThat(cells.count()).isEqualTo(64);
+    assertThat(
+            IntStream.range(0, 64).boxed().flatMap(cell -> cells.members(cell).stream()).toList())
+        .isEqualTo(ROSTER.members());
+    assertThat(Cells.of(SeededPact.of(10).roster()).count()).isEqualTo(4);
+  }
+
+  @Test
+  void theNextInRankTakesOverFromAnUnusableOwner() {
+    Cells cells = Cells.of(ROSTER);
+    List<Member> ranked = cells.ranked(5, 9);
+    assertThat(cells.owner(5, 9, _ -> true)).contains(ranked.get(0));
+    assertThat(cells.owner(5, 9, site -> !site.equals(ranked.get(0).site())))
+        .contains(ranked.get(1));
+  }
+
+  @Test
+  void theOwnersOfATrackAreNeighboursAndNobodyHasTooMany() {
+    Cells cells = Cells.of(ROSTER);
+    List<String> owners =
+        IntStream.range(0, 64)
+            .mapToObj(cell -> cells.owner(3, cell, _ -> true).orElseThrow().site())
+            .toList();
+    assertThat(overlay(owners.getFirst()).neighbours()).containsAll(owners.subList(1, 64));
+    var links =
+        ROSTER.members().stream()
+            .filter(member -> !member.site().equals(owners.getFirst()))
+            .mapToInt(member -> overlay(member.site()).neighbours().size())
+            .summaryStatistics();
+    assertThat(links.getAverage()).isLessThan(100);
+    assertThat(links.getMax()).isLessThan(170);
+  }
+
+  @Test
+  void newcomersMoveNoTrackWhereTheirCellsHaveOwnersEnough() {
+    SeededPact pact = SeededPact.of(3_000);
+    Cells before = Cells.of(pact.roster());
+    Cells after =
+        Cells.of(
+            pact.roster()
+                .with(
+                    IntStream.range(3_000, 3_200)
+                        .mapToObj(index -> pact.admit(SeededPact.plainDetails(index)))
+                        .toList()));
+    for (int cell = 0; cell < before.count(); cell++) {
+      for (int track = 0;
+          track < before.tracks() && before.members(cell).size() >= before.tracks();
+          track++) {
+        assertThat(after.owner(track, cell, _ -> true))
+            .isEqualTo(before.owner(track, cell, _ -> true));
+      }
+    }
+  }
+
+  @Test
+  void theHeirOfAStalledOwnerLinksToItsTrackAndTellsOfTheStall() {
+    Roster roster = SeededPact.of(200).roster();
+    Map<String, Host> hosts = new LinkedHashMap<>();
+    Map<String, Overlay> overlays = new LinkedHashMap<>();
+    for (Member member : roster.members()) {
+      Host host = world.addHost(member.site());
+      hosts.put(member.site(), host);
+      overlays.put(
+          member.site(),
+          new Overlay(
+              member.site(),
+              host.loop(),
+              host.transport(),
+              () -> roster,
+              ModelNotary.of(roster, member.site())));
+    }
+    overlays.values().forEach(Overlay::start);
+    world.runFor(3_000);
+    Cells cells = Cells.of(roster);
+    String owner = cells.ranked(3, 0).get(0).site();
+    String heir = cells.ranked(3, 0).get(1).site();
+    requireNonNull(hosts.get(owner)).pause();
+    requireNonNull(overlays.get(heir)).liveness().check(owner, 0);
+    world.runFor(4_000);
+
+    for (int cell = 1; cell < cells.count(); cell++) {
+      var liveness =
+          requireNonNull(overlays.get(cells.ranked(3, cell).getFirst().site())).liveness();
+      assertThat(liveness.isLinked(heir)).isTrue();
+      assertThat(liveness.suspects(owner)).isTrue();
+    }
+  }
+
+  @Test
+  void theNearestMembersAreThoseThatAFullSortGives() {
+    Overlay overlay = overlay(SeededPact.siteName(0));
+    for (long point : world.newRandom().longs(50).toArray()) {
+      assertThat(overlay.nearest(point, 16))
+          .isEqualTo(
+              ROSTER.members().stream()
+                  .sorted(
+                      Comparator.comparing(member -> member.id() ^ point, Long::compareUnsigned))
+                  .limit(16)
+                  .toList());
+    }
+  }
+
+  private Overlay overlay(String site) {
+    Host host = world.addHost(site);
+    return new Overlay(
+        site, host.loop(), host.transport(), () -> ROSTER, ModelNotary.of(ROSTER, site));
+  }
+}

@@ -1,0 +1,239 @@
+package org.muster.protocol.overlay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Empty;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.muster.core.roster.Member;
+import org.muster.core.roster.Roster;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
+import org.muster.core.transport.Frame;
+import org.muster.testkit.ModelNotary;
+import org.muster.testkit.SeededPact;
+import org.muster.testkit.world.Host;
+import org.muster.testkit.world.World;
+
+/** Whom a peer dials and when, and how it reaches an heir. */
+class OverlayTest {
+  private static final int FOUNDERS = 80;
+  private static final int TRACK = 0;
+  private static final int ROUND_TRIP_MILLIS = 100;
+  private static final Procedure<Empty, Empty> PLAIN =
+      new Procedure<>("ping", Empty.parser(), Empty.parser(), Vigilance.NORMAL);
+
+  private final World world = new World(1);
+  private final SeededPact pact = SeededPact.of(FOUNDERS);
+  private final Cells cells = Cells.of(pact.roster());
+  private final String root = ranked(0).getFirst();
+  private final String owner = ranked(1).getFirst();
+  private final Map<String, Host> hosts = new LinkedHashMap<>();
+  private final Map<String, Overlay> overlays = new LinkedHashMap<>();
+  private final List<Long> timersOfRoot = new ArrayList<>();
+  private Roster roster = pact.roster();
+  private int handled;
+
+  @BeforeEach
+  void startPact() {
+    world.network().setRoundTrips(ROUND_TRIP_MILLIS, ROUND_TRIP_MILLIS);
+    roster.members().forEach(member -> hosts.put(member.site(), world.addHost(member.site())));
+    hosts.keySet().forEach(this::start);
+    world.runFor(30_000);
+  }
+
+  @Test
+  void anHeirKeepsTheRoleWhileItsOwnerWarmsUp() {
+    assertThat(custodian()).isEqualTo(owner);
+    host(owner).crash();
+    world.runFor(20_000);
+    assertThat(custodian()).isEqualTo(ranked(1).get(1));
+
+    host(owner).restart();
+    start(owner);
+    world.runFor(5_000);
+    assertThat(overlay(root).liveness().isLinked(owner)).isTrue();
+    assertThat(custodian()).isEqualTo(ranked(1).get(1));
+
+    world.runFor(15_000);
+    assertThat(custodian()).isEqualTo(owner);
+  }
+
+  @Test
+  void aHandshakeThatDragsIsNotSpreadAsADoubt() {
+    String stranger = stranger();
+    List<Frame> frames = new ArrayList<>();
+    world.network().observe((_, _, frame) -> frames.add(frame));
+    host(stranger).pause();
+    overlay(root).liveness().check(stranger, 0);
+    world.runFor(3_000);
+    assertThat(overlay(root).liveness().suspects(stranger)).isTrue();
+    assertThat(frames).noneMatch(Frame::hasDoubt);
+  }
+
+  @Test
+  void newNeighboursAreDialledAtDifferentMoments() {
+    List<String> newcomers = admitCellMatesOfRoot();
+    newcomers.forEach(site -> hosts.put(site, world.addHost(site)));
+    Map<String, Long> reachedAt = new LinkedHashMap<>();
+    // They only listen, so every link is of the root's making.
+    newcomers.forEach(site -> overlayOn(site, host(site).loop()).links().start());
+    world.network().observe((_, to, _) -> reachedAt.putIfAbsent(to, world.now()));
+    var _ = overlay(root).neighbours();
+    world.runFor(3_000);
+    assertThat(reachedAt).containsKeys(newcomers.toArray(String[]::new));
+    List<Long> moments = newcomers.stream().map(reachedAt::get).toList();
+    assertThat(Collections.max(moments) - Collections.min(moments)).isGreaterThan(300);
+  }
+
+  /** Two sites join a large pact each second, and each time its absent neighbours are the same. */
+  @Test
+  void aNewRosterPlansDialsOnlyForTheNeighboursThatItAdds() {
+    host(owner).crash();
+    world.runFor(5_000);
+    List<String> before = overlay(root).neighbours();
+    var _ = admitCellMatesOfRoot();
+    timersOfRoot.clear();
+    List<String> after = overlay(root).neighbours();
+    assertThat(after).contains(owner);
+    assertThat(timersOfRoot).hasSize((int) after.stream().filter(s -> !before.contains(s)).count());
+  }
+
+  @Test
+  void aHurriedCallToAStrangerIsAnsweredBeforeItsDialIsOver() {
+    assertThat(millisToCall(stranger(), PLAIN)).isGreaterThanOrEqualTo(3 * ROUND_TRIP_MILLIS);
+    assertThat(millisToCall(stranger(), PLAIN.inAHurry())).isLessThan(5 * ROUND_TRIP_MILLIS / 2);
+  }
+
+  @Test
+  void aBridgeThatHasStalledCostsNoMoreThanTheDial() {
+    String stranger = stranger();
+    Route way = new Bridges(overlay(root)).to(stranger).orElseThrow();
+    host(Objects.requireNonNull(way.relay())).pause();
+    assertThat(millisToCall(stranger, PLAIN.inAHurry())).isLessThan(7 * ROUND_TRIP_MILLIS / 2);
+    assertThat(handled).isOne();
+  }
+
+  @Test
+  void aPeerThatKnowsBothEndsIsTheFirstBridge() {
+    String stranger = stranger();
+    assertThat(new Bridges(overlay(root)).to(stranger, owner, null))
+        .contains(new Route(stranger, owner));
+    assertThat(new Bridges(overlay(root)).to(stranger, stranger, null)).isPresent();
+  }
+
+  private long millisToCall(String site, Procedure<Empty, Empty> procedure) {
+    long start = world.now();
+    var _ =
+        world.<Empty>await(
+            5_000,
+            done ->
+                overlay(root)
+                    .calls()
+                    .call(site, procedure, Empty.getDefaultInstance(), 0, done::accept));
+    return world.now() - start;
+  }
+
+  /** An owner in another cell that the root has no link to. */
+  private String stranger() {
+    return IntStream.range(0, cells.tracks())
+        .mapToObj(track -> cells.owner(track, 1, _ -> true).orElseThrow().site())
+        .filter(site -> !overlay(root).liveness().isLinked(site))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private String custodian() {
+    return new Succession(overlay(root), cells.bits(), TRACK, 1, null)
+        .next(_ -> false)
+        .orElseThrow();
+  }
+
+  private List<String> admitCellMatesOfRoot() {
+    roster =
+        roster.with(
+            IntStream.range(FOUNDERS, FOUNDERS + 40)
+                .mapToObj(index -> pact.admit(SeededPact.plainDetails(index)))
+                .toList());
+    return Cells.of(roster).members(0).stream()
+        .map(Member::site)
+        .filter(site -> !hosts.containsKey(site))
+        .toList();
+  }
+
+  private List<String> ranked(int cell) {
+    return cells.ranked(TRACK, cell).stream().map(Member::site).toList();
+  }
+
+  private void start(String site) {
+    Loop loop = host(site).loop();
+    overlayOn(site, site.equals(root) ? new WatchedLoop(loop, timersOfRoot::add) : loop).start();
+  }
+
+  private Overlay overlayOn(String site, Loop loop) {
+    Overlay overlay =
+        new Overlay(site, loop, host(site).transport(), () -> roster, ModelNotary.of(roster, site));
+    overlay
+        .calls()
+        .serve(
+            PLAIN,
+            (request, responder) -> {
+              handled++;
+              responder.reply(request);
+            });
+    overlays.put(site, overlay);
+    return overlay;
+  }
+
+  private Host host(String site) {
+    return Objects.requireNonNull(hosts.get(site));
+  }
+
+  private Overlay overlay(String site) {
+    return Objects.requireNonNull(overlays.get(site));
+  }
+
+  /** Tells of each timer that is set. */
+  private record WatchedLoop(Loop loop, Consumer<Long> onTimer) implements Loop {
+    @Override
+    public long now() {
+      return loop.now();
+    }
+
+    @Override
+    public long wallClock() {
+      return loop.wallClock();
+    }
+
+    @Override
+    public RandomGenerator random() {
+      return loop.random();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      loop.execute(task);
+    }
+
+    @Override
+    public Cancellable schedule(long delayMillis, Runnable task) {
+      onTimer.accept(delayMillis);
+      return loop.schedule(delayMillis, task);
+    }
+
+    @Override
+    public <T> void offload(Supplier<T> work, Consumer<T> done) {
+      loop.offload(work, done);
+    }
+  }
+}

@@ -1,0 +1,438 @@
+package org.muster.protocol.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.muster.protocol.recovery.Standing.CHECKING;
+import static org.muster.protocol.recovery.Standing.INTACT;
+import static org.muster.protocol.recovery.Standing.RECOVERING;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.identity.SigningKey;
+import org.muster.core.roster.Records;
+import org.muster.core.roster.Roster;
+import org.muster.core.roster.SiteDetails;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.recovery.OwnBatches.Mark;
+import org.muster.testkit.ModelNotary;
+import org.muster.testkit.SeededPact;
+import org.muster.testkit.world.Flakiness;
+import org.muster.testkit.world.Host;
+import org.muster.testkit.world.SimulatedDisk;
+import org.muster.testkit.world.World;
+
+class RecoveryTest {
+  private World world = new World(1);
+  private Roster roster = SeededPact.of(24).roster();
+  private final Map<String, Site> sites = new LinkedHashMap<>();
+  private long contents;
+
+  @Test
+  void aRestartLosesNothingAndAWipeIsNoticedUntilAccepted() {
+    Site site = startPact();
+    site.ingest();
+    assertThat(site.restart()).isEqualTo(INTACT);
+
+    site.wipe();
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+    assertThat(site.accept()).isTrue();
+    assertThat(site.standing()).isEqualTo(INTACT);
+    assertThat(site.restart()).isEqualTo(INTACT);
+
+    site.ingest();
+    site.wipe();
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void anOlderDiskIsNoticedEvenAfterItHasOvertakenItsOldSequence() {
+    Site site = startPact();
+    site.ingest();
+    Backup old = site.backUp();
+    site.ingest();
+    site.restore(old);
+    world.network().partition(List.of(site.name));
+    assertThat(site.restart()).isEqualTo(CHECKING);
+    for (int i = 0; i < 3; i++) {
+      assertThat(site.ingest()).isEqualTo(Recovery.ACKNOWLEDGE_WITHIN_MILLIS);
+    }
+    site.host.crash();
+    world.network().heal();
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void restoringTheWholeDiskEndsRecoveryUnlessBatchesCameMeanwhile() {
+    Site site = startPact();
+    site.ingest();
+    Backup whole = site.backUp();
+    site.wipe();
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+    site.restore(whole);
+    assertThat(site.restart()).isEqualTo(INTACT);
+
+    site.wipe();
+    site.restart();
+    site.ingest();
+    site.restore(whole);
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void aNoteOutlivesAPowerCutOfTheWholePact() {
+    Site site = startPact();
+    Backup old = site.backUp();
+    site.ingest();
+    sites.values().forEach(each -> each.host.losePower());
+    site.restore(old);
+    sites.values().forEach(Site::boot);
+    world.runFor(10_000);
+    assertThat(sites.values()).filteredOn(each -> each.standing() != INTACT).containsExactly(site);
+  }
+
+  @Test
+  void deadWitnessesDelayOneBatchAndAreReplacedByStandIns() {
+    Site site = startPact();
+    site.witnesses().forEach(witness -> witness.host.crash());
+    site.ingest();
+    world.runFor(3_000);
+    assertThat(site.ingest()).isLessThan(Recovery.ACKNOWLEDGE_WITHIN_MILLIS / 2);
+    site.batches.removeLast();
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void anIdleSiteTeachesWitnessesThatLostTheirDisks() {
+    Site site = startPact();
+    site.ingest();
+    for (Site witness : site.witnesses()) {
+      witness.wipe();
+      witness.boot();
+    }
+    world.runFor(Announcer.REPEAT_EVERY_MILLIS + 2 * Announcer.ANNOUNCE_EVERY_MILLIS);
+    site.wipe();
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void batchesThatNoClientWaitsOnAreNotedTooWithFewReplies() {
+    Site site = startPact();
+    int[] replies = {0};
+    world
+        .network()
+        .observe((_, to, frame) -> replies[0] += to.equals(site.name) && frame.hasReply() ? 1 : 0);
+    for (int batch = 0; batch < 9; batch++) {
+      site.batches.add(++contents);
+      world.runFor(Announcer.ANNOUNCE_EVERY_MILLIS + 500);
+    }
+    assertThat(replies[0]).isEqualTo(Witnesses.COUNT);
+    site.batches.removeLast();
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void aNoteThatWasLostIsMadeUpForThoughNoBatchFollows() {
+    Site site = startPact();
+    site.ingest();
+    world.network().setFlakiness(new Flakiness(1, 0, 0, 0));
+    site.batches.add(++contents);
+    world.runFor(Announcer.ANNOUNCE_EVERY_MILLIS);
+    world.network().heal();
+    world.runFor(2 * Announcer.ANNOUNCE_EVERY_MILLIS);
+
+    site.batches.removeLast();
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void formerWitnessesAreAskedAfterThePactHasGrown() {
+    roster = SeededPact.of(2).roster();
+    Site site = startPact();
+    site.ingest();
+    site.wipe();
+    roster = SeededPact.of(17).roster();
+    startPact();
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void aJoinerDoesNotWaitForOneDeadWitness() {
+    Site joiner = join();
+    joiner.witnesses().getFirst().host.crash();
+    world.runFor(WitnessInquiry.PATIENCE_MILLIS - 500);
+    assertThat(joiner.standing()).isEqualTo(INTACT);
+  }
+
+  /** Those that reply have no note, either because they were wiped or because they are far off. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, Witnesses.COUNT - 1})
+  void aJoinerThatLostItsDiskWaitsForThoseWhoWereTold(int wipedWitnesses) {
+    Site joiner = join();
+    world.runFor(10_000);
+    joiner.ingest();
+    world.runFor(Witness.LAZY_SAVE_MILLIS);
+    List<Site> witnesses = joiner.witnesses();
+    joiner.wipe();
+    witnesses.forEach(witness -> witness.host.crash());
+    witnesses.subList(0, wipedWitnesses).forEach(Site::wipe);
+    witnesses.subList(0, wipedWitnesses).forEach(Site::boot);
+    joiner.boot();
+    world.runFor(WitnessInquiry.PATIENCE_MILLIS - 500);
+    assertThat(joiner.standing()).isEqualTo(CHECKING);
+    witnesses.getLast().boot();
+    world.runFor(10_000);
+    assertThat(joiner.standing()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void aWitnessThatReturnsLateStillExposesTheLoss() {
+    roster = SeededPact.of(3).roster();
+    Site site = startPact();
+    site.ingest();
+    Site late = site.witnesses().getFirst();
+    Site wipedToo = site.witnesses().getLast();
+    late.host.crash();
+    wipedToo.wipe();
+    wipedToo.boot();
+    site.wipe();
+    site.restart();
+    world.runFor(2 * Announcer.REPEAT_EVERY_MILLIS);
+    site.ingest();
+    site.ingest();
+    late.boot();
+    world.runFor(2 * Announcer.REPEAT_EVERY_MILLIS);
+    assertThat(site.standing()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void anAcceptanceCoversALossThatIsHeardOfLater() {
+    Site site = startPact();
+    site.ingest();
+    site.wipe();
+    site.restart();
+    site.accept();
+    site.ingest();
+    site.wipe();
+    world.network().partition(List.of(site.name));
+    assertThat(site.restart()).isEqualTo(CHECKING);
+    assertThat(site.accept()).isTrue();
+    world.network().heal();
+    world.runFor(30_000);
+    assertThat(site.standing()).isEqualTo(INTACT);
+    assertThat(site.restart()).isEqualTo(INTACT);
+  }
+
+  @Test
+  void anAcceptanceThatCannotBeSavedChangesNothing() {
+    Site site = startPact();
+    site.ingest();
+    site.wipe();
+    site.restart();
+    site.host.disk().setFull(true);
+    assertThat(site.accept()).isFalse();
+    assertThat(site.standing()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void aSiteThatComesBackWithANewKeyAndAnEmptyDiskNoticesItsLoss() {
+    Site site = startPact();
+    site.ingest();
+    site.wipe();
+    replaceKeyOf(site);
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+    assertThat(site.accept()).isTrue();
+    assertThat(site.restart()).isEqualTo(INTACT);
+  }
+
+  @Test
+  void aWitnessCannotInventANote() {
+    Site site = startPact();
+    site.ingest();
+    site.witnesses().getFirst().inventNotes();
+    assertThat(site.restart()).isEqualTo(INTACT);
+  }
+
+  @Test
+  void aWitnessCannotInventANoteOnceANewKeyHasBeenChecked() {
+    Site site = startPact();
+    site.ingest();
+    replaceKeyOf(site);
+    assertThat(site.restart()).isEqualTo(INTACT);
+    world.runFor(Announcer.REPEAT_EVERY_MILLIS);
+    site.witnesses().getFirst().inventNotes();
+    assertThat(site.restart()).isEqualTo(INTACT);
+  }
+
+  @Test
+  void theOnlyMemberNeedsNoWitness() {
+    roster = SeededPact.of(1).roster();
+    assertThat(startPact().ingest()).isZero();
+  }
+
+  /** A site is recovering exactly when a batch that it acknowledged is gone, and never counted. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void randomLossesAmongRestartingWitnesses(long seed) {
+    world = new World(seed);
+    startPact();
+    RandomGenerator random = world.newRandom();
+    List<Site> all = List.copyOf(sites.values());
+    for (int step = 0; step < 40; step++) {
+      Site site = all.get(random.nextInt(all.size()));
+      Site absent = site.witnesses().get(random.nextInt(Witnesses.COUNT));
+      Backup old = site.backUp();
+      int lost = random.nextInt(3);
+      for (int i = 0; i < lost; i++) {
+        site.ingest();
+      }
+      absent.host.losePower();
+      site.restore(old);
+      site.boot();
+      world.runUntil(20_000, () -> site.standing() != CHECKING);
+      assertThat(site.standing()).as("step %d", step).isEqualTo(lost > 0 ? RECOVERING : INTACT);
+      site.accept();
+      assertThat(absent.restart()).isEqualTo(INTACT);
+    }
+  }
+
+  private Site startPact() {
+    roster.members().forEach(member -> sites.computeIfAbsent(member.site(), Site::new));
+    world.runFor(10_000);
+    Site first = Objects.requireNonNull(sites.get(SeededPact.siteName(0)));
+    assertThat(first.standing()).isEqualTo(INTACT);
+    return first;
+  }
+
+  private void replaceKeyOf(Site site) {
+    SeededPact stewards = SeededPact.of(sites.size());
+    SigningKey key = stewards.key("a new key");
+    SiteDetails details =
+        SeededPact.plainDetails(0).toBuilder().setPublicKey(key.publicKey()).build();
+    roster =
+        roster.with(
+            List.of(stewards.approve(new Records(stewards.charter()).request(details, 1, key))));
+  }
+
+  private Site join() {
+    startPact();
+    String name = SeededPact.siteName(sites.size());
+    roster = SeededPact.of(sites.size() + 1).roster();
+    return sites.computeIfAbsent(name, Site::new);
+  }
+
+  private record Backup(SimulatedDisk.Backup files, List<Long> batches) {}
+
+  private final class Site implements OwnBatches {
+    final String name;
+    final Host host;
+    final List<Long> batches = new ArrayList<>();
+    Overlay overlay;
+    Recovery recovery;
+
+    Site(String name) {
+      this.name = name;
+      host = world.addHost(name);
+      build();
+    }
+
+    @Override
+    public Mark newest() {
+      return markAt(batches.size());
+    }
+
+    @Override
+    public boolean contradicts(Mark earlier) {
+      return !markAt((int) earlier.sequence()).equals(earlier);
+    }
+
+    Standing standing() {
+      return recovery.standing();
+    }
+
+    /** Returns how long the acknowledgement took. */
+    long ingest() {
+      batches.add(++contents);
+      long start = world.now();
+      return world.<Long>await(
+          5_000, done -> recovery.whenNoted(() -> done.accept(world.now() - start)));
+    }
+
+    boolean accept() {
+      return world.await(5_000, recovery::accept);
+    }
+
+    /** Comes back as a witness that tells every site that it had once got much further. */
+    void inventNotes() {
+      host.crash();
+      host.restart();
+      overlay =
+          new Overlay(
+              name, host.loop(), host.transport(), () -> roster, ModelNotary.of(roster, name));
+      Note invented = NoteSignatures.sign(overlay, Note.newBuilder().setSequence(1L << 40).build());
+      NoteReply lie = NoteReply.newBuilder().setEarlier(invented).build();
+      overlay.calls().serve(Witness.NOTE, (_, responder) -> responder.reply(lie));
+      overlay.start();
+    }
+
+    List<Site> witnesses() {
+      return Witnesses.toTell(overlay).stream().map(sites::get).toList();
+    }
+
+    Backup backUp() {
+      return new Backup(host.disk().backUp(), List.copyOf(batches));
+    }
+
+    void restore(Backup backup) {
+      wipe();
+      host.disk().restore(backup.files());
+      batches.addAll(backup.batches());
+    }
+
+    void wipe() {
+      host.crash();
+      host.disk().wipe();
+      batches.clear();
+    }
+
+    Standing restart() {
+      boot();
+      world.runFor(10_000);
+      return standing();
+    }
+
+    void boot() {
+      host.crash();
+      host.restart();
+      build();
+    }
+
+    private void build() {
+      overlay =
+          new Overlay(
+              name, host.loop(), host.transport(), () -> roster, ModelNotary.of(roster, name));
+      try {
+        recovery = new Recovery(overlay, host.disk(), this, () -> true);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      overlay.start();
+      recovery.start();
+      recovery.check();
+    }
+
+    private Mark markAt(int sequence) {
+      long content = sequence == 0 ? 0 : batches.get(sequence - 1);
+      return new Mark(sequence, ByteString.copyFromUtf8("content " + content));
+    }
+  }
+}

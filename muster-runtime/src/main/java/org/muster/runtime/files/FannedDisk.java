@@ -1,0 +1,121 @@
+package org.muster.runtime.files;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.muster.core.runtime.Disk;
+
+/**
+ * For millions of files. Each lies in a folder named after its first three characters, so listing
+ * those with one prefix costs nothing for the rest. Thread-safe.
+ */
+public final class FannedDisk implements Disk {
+  private static final int PREFIX_LENGTH = 3;
+
+  private final Path root;
+  private final FileDisk top;
+
+  /** That a folder is there is not enough: whoever made it may not have synced the root yet. */
+  private final Set<String> durableFolders = ConcurrentHashMap.newKeySet();
+
+  /** Files that lie in the root itself, as a {@link FileDisk} leaves them, are moved into place. */
+  public FannedDisk(Path root) throws IOException {
+    this.root = root.toAbsolutePath();
+    top = new FileDisk(root);
+    fanOut();
+  }
+
+  @Override
+  public void write(String name, ByteString content) throws IOException {
+    Path folder = folderOf(name);
+    String prefix = folder.getFileName().toString();
+    boolean isDurable = durableFolders.contains(prefix) && Files.isDirectory(folder);
+    if (!isDurable) {
+      Files.createDirectories(folder);
+    }
+    top.write(folder.resolve(name), content);
+    if (!isDurable) {
+      // Last, since syncing the file has by then done most of this work.
+      FileDisk.sync(root);
+      durableFolders.add(prefix);
+    }
+  }
+
+  @Override
+  public Optional<ByteString> read(String name) throws IOException {
+    return FileDisk.read(folderOf(name).resolve(name));
+  }
+
+  @Override
+  public boolean has(String name) {
+    return Files.exists(folderOf(name).resolve(name));
+  }
+
+  @Override
+  public long size(String name) {
+    return folderOf(name).resolve(name).toFile().length();
+  }
+
+  @Override
+  public boolean delete(String name) throws IOException {
+    return Files.deleteIfExists(folderOf(name).resolve(name));
+  }
+
+  @Override
+  public long freeBytes() {
+    return top.freeBytes();
+  }
+
+  @Override
+  public void forEachName(String prefix, Consumer<String> action) throws IOException {
+    Set<String> folders = new TreeSet<>();
+    if (prefix.length() < PREFIX_LENGTH) {
+      top.forEachName(prefix, folders::add);
+    } else {
+      folders.add(prefix.substring(0, PREFIX_LENGTH));
+    }
+    for (String folder : folders) {
+      if (folder.length() == PREFIX_LENGTH && Files.isDirectory(top.file(folder))) {
+        FileDisk.forEachName(top.file(folder), prefix, action);
+      }
+    }
+  }
+
+  /** A crash midway leaves each file in one place or the other, and the next start goes on. */
+  private void fanOut() throws IOException {
+    Set<Path> filled = new TreeSet<>();
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(root, "[!.]???*")) {
+      for (Path entry : entries) {
+        if (Files.isRegularFile(entry)) {
+          String name = entry.getFileName().toString();
+          Path folder = folderOf(name);
+          if (filled.add(folder)) {
+            Files.createDirectories(folder);
+          }
+          Files.move(entry, folder.resolve(name), ATOMIC_MOVE);
+        }
+      }
+    }
+    for (Path folder : filled) {
+      FileDisk.sync(folder);
+    }
+    if (!filled.isEmpty()) {
+      FileDisk.sync(root);
+    }
+  }
+
+  private Path folderOf(String name) {
+    checkArgument(name.length() > PREFIX_LENGTH, "Too short a name: %s", name);
+    return top.file(name).resolveSibling(name.substring(0, PREFIX_LENGTH));
+  }
+}

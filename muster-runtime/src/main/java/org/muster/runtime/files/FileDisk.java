@@ -1,0 +1,144 @@
+package org.muster.runtime.files;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.muster.core.runtime.Disk;
+
+/** One folder, which one peer owns. Thread-safe. */
+public final class FileDisk implements Disk {
+  private static final String UNFINISHED = ".unfinished-";
+
+  private final Path folder;
+  private final AtomicLong writes = new AtomicLong();
+
+  /** Makes the folder if need be, and removes what a crash left half written. */
+  public FileDisk(Path folder) throws IOException {
+    this.folder = folder.toAbsolutePath();
+    createDurably(this.folder);
+    try (DirectoryStream<Path> unfinished = Files.newDirectoryStream(folder, UNFINISHED + "*")) {
+      for (Path file : unfinished) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  @Override
+  public void write(String name, ByteString content) throws IOException {
+    write(file(name), content);
+  }
+
+  /** The target may be in a folder inside this one. */
+  void write(Path target, ByteString content) throws IOException {
+    Path unfinished = folder.resolve(UNFINISHED + writes.incrementAndGet());
+    try {
+      try (FileChannel channel = FileChannel.open(unfinished, CREATE_NEW, WRITE)) {
+        content.writeTo(Channels.newOutputStream(channel));
+        channel.force(false);
+      }
+      Files.move(unfinished, target, ATOMIC_MOVE);
+    } catch (IOException e) {
+      Files.deleteIfExists(unfinished);
+      throw e;
+    }
+    sync(requireNonNull(target.getParent()));
+  }
+
+  @Override
+  public Optional<ByteString> read(String name) throws IOException {
+    return read(file(name));
+  }
+
+  static Optional<ByteString> read(Path file) throws IOException {
+    try {
+      return Optional.of(UnsafeByteOperations.unsafeWrap(Files.readAllBytes(file)));
+    } catch (NoSuchFileException e) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public boolean has(String name) {
+    return Files.exists(file(name));
+  }
+
+  @Override
+  public long size(String name) {
+    return file(name).toFile().length();
+  }
+
+  @Override
+  public boolean delete(String name) throws IOException {
+    return Files.deleteIfExists(file(name));
+  }
+
+  @Override
+  public long freeBytes() {
+    // The folder itself may have been deleted. A FannedDisk makes it again when it writes.
+    Path existing = folder;
+    while (!Files.exists(existing) && existing.getParent() != null) {
+      existing = requireNonNull(existing.getParent());
+    }
+    return existing.toFile().getUsableSpace();
+  }
+
+  @Override
+  public void forEachName(String prefix, Consumer<String> action) throws IOException {
+    forEachName(folder, prefix, action);
+  }
+
+  static void forEachName(Path folder, String prefix, Consumer<String> action) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder)) {
+      for (Path file : files) {
+        String name = file.getFileName().toString();
+        if (name.startsWith(prefix) && !name.startsWith(".")) {
+          action.accept(name);
+        }
+      }
+    } catch (DirectoryIteratorException midway) {
+      throw midway.getCause();
+    }
+  }
+
+  /** Names can come from other sites, so none may lead out of the folder. */
+  Path file(String name) {
+    checkArgument(
+        !name.isEmpty() && !name.startsWith(".") && !name.contains("/") && !name.contains("\\"),
+        "Not a plain file name: %s",
+        name);
+    return folder.resolve(name);
+  }
+
+  /** A synced file is still lost if the entry of a folder above it is not. */
+  private static void createDurably(Path folder) throws IOException {
+    Path parent = folder.getParent();
+    if (parent != null && !Files.isDirectory(folder)) {
+      createDurably(parent);
+      Files.createDirectories(folder);
+      sync(parent);
+    }
+  }
+
+  static void sync(Path folder) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder, READ)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package org.muster.runtime.loop;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.ResourceLeakDetector;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Clock;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+
+/** The threads of one process. They are capped, because a machine may run thousands of peers. */
+public final class EventLoops implements AutoCloseable {
+  private static final int MAX_EVENT_LOOPS = 4;
+  private static final int MAX_OFFLOAD_THREADS = 16;
+
+  private final EventLoopGroup group;
+  private final ThreadPoolExecutor offload;
+
+  /** Sized for the number of peers that this process hosts. */
+  public EventLoops(int peers) {
+    // It takes a stack trace for one buffer in 128.
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    int cores = Runtime.getRuntime().availableProcessors();
+    group =
+        new MultiThreadIoEventLoopGroup(
+            Math.clamp(peers, 1, Math.min(cores, MAX_EVENT_LOOPS)),
+            new DefaultThreadFactory("loop", true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    // Offloaded work mostly waits for a disk, so the number of cores does not limit it.
+    int threads = Math.min(2 + peers, MAX_OFFLOAD_THREADS);
+    offload =
+        new ThreadPoolExecutor(
+            threads,
+            threads,
+            60,
+            SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("offload", true),
+            new ThreadPoolExecutor.DiscardPolicy());
+    offload.allowCoreThreadTimeOut(true);
+  }
+
+  /** The kind of listening channel that these loops can serve. */
+  public static Class<? extends ServerSocketChannel> serverChannel() {
+    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  /** The kind of outgoing channel that these loops can serve. */
+  public static Class<? extends SocketChannel> socketChannel() {
+    return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+  }
+
+  /** A loop for one more peer. */
+  public NettyLoop newLoop() {
+    return newLoop(Clock.systemUTC());
+  }
+
+  NettyLoop newLoop(Clock wallClock) {
+    return new NettyLoop(group.next(), offload, wallClock);
+  }
+
+  /** Closes every socket, and gives work that has been offloaded a moment to finish. */
+  @Override
+  public void close() {
+    offload.shutdown();
+    group.shutdownGracefully(0, 2, SECONDS).awaitUninterruptibly(3, SECONDS);
+    try {
+      offload.awaitTermination(2, SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

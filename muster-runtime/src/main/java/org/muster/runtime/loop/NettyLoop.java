@@ -1,0 +1,113 @@
+package org.muster.runtime.loop;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.EventLoop;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.time.Clock;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One peer's share of an event loop. A callback that throws is logged, and the loop goes on. */
+public final class NettyLoop implements Loop, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyLoop.class);
+
+  private final EventLoop eventLoop;
+  private final Executor offload;
+  private final Clock wallClock;
+  private final RandomGenerator random = unsharedSecureRandom();
+  private final long startNanos = System.nanoTime();
+  private volatile boolean closed;
+
+  NettyLoop(EventLoop eventLoop, Executor offload, Clock wallClock) {
+    this.eventLoop = eventLoop;
+    this.offload = offload;
+    this.wallClock = wallClock;
+  }
+
+  /** For the peer's channels, so that their events need no hop between threads. */
+  public EventLoop eventLoop() {
+    return eventLoop;
+  }
+
+  @Override
+  public long now() {
+    return (System.nanoTime() - startNanos) / 1_000_000;
+  }
+
+  @Override
+  public long wallClock() {
+    return wallClock.millis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    try {
+      eventLoop.execute(() -> run(task));
+    } catch (RejectedExecutionException e) {
+      LOG.debug("A task came after the process began to stop", e);
+    }
+  }
+
+  @Override
+  public Cancellable schedule(long delayMillis, Runnable task) {
+    try {
+      Future<?> timer = eventLoop.schedule(() -> run(task), delayMillis, MILLISECONDS);
+      return () -> timer.cancel(false);
+    } catch (RejectedExecutionException e) {
+      return Cancellable.NOTHING;
+    }
+  }
+
+  @Override
+  public <T> void offload(Supplier<T> work, Consumer<T> done) {
+    offload.execute(
+        () ->
+            run(
+                () -> {
+                  T result = work.get();
+                  execute(() -> done.accept(result));
+                }));
+  }
+
+  /** Runs one of this peer's callbacks now, with the same protection as a task. */
+  public void run(Runnable callback) {
+    if (closed) {
+      return;
+    }
+    try {
+      callback.run();
+    } catch (RuntimeException | AssertionError | StackOverflowError e) {
+      LOG.error("A callback failed; this is a bug", e);
+    }
+  }
+
+  /** No further callback of this peer starts. Other peers on the event loop carry on. */
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  /** The default generator takes a lock that all threads of the process share. */
+  private static SecureRandom unsharedSecureRandom() {
+    try {
+      return SecureRandom.getInstance("DRBG");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("Every JDK has DRBG", e);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package org.muster.runtime.transport;
+
+import com.google.protobuf.ByteString;
+import java.util.Optional;
+import org.muster.core.identity.Notary;
+import org.muster.core.roster.Directory;
+import org.muster.core.roster.Member;
+import org.muster.core.roster.Roster;
+import org.muster.core.roster.SiteRecords;
+
+/**
+ * Who this peer is, and whom it lets in.
+ *
+ * <p>A site proves its name by signing, with its key in the roster, the TLS certificate that it
+ * shows. A copied proof is worthless without that certificate's private key.
+ */
+public record Credentials(Notary notary, Directory directory) {
+  private static final String PURPOSE = "link";
+
+  String site() {
+    return directory.site();
+  }
+
+  Roster roster() {
+    return directory.get();
+  }
+
+  ByteString prove(ByteString certificate) {
+    return notary.sign(PURPOSE, claim(site(), certificate));
+  }
+
+  /** The member that sent this hello from behind this certificate, if it is one. */
+  Optional<Member> identify(Hello hello, ByteString certificate) {
+    Optional<Member> member = check(hello, certificate);
+    if (member.isPresent()) {
+      return member;
+    }
+    // Its admission, return or new key may be more recent than the gossip that has come here.
+    return directory.introduced(hello.getRecords()) ? check(hello, certificate) : Optional.empty();
+  }
+
+  /**
+   * The signed records of a departed site, if this hello is really from that site, and otherwise
+   * nothing. They are how an expelled peer finds out.
+   */
+  ByteString recordsForDeparted(Hello hello, ByteString certificate) {
+    return roster()
+        .lastKeyOf(hello.getSite())
+        .filter(key -> isProved(hello, certificate, key))
+        .flatMap(_ -> roster().recordsOf(hello.getSite()))
+        .map(SiteRecords::toByteString)
+        .orElse(ByteString.EMPTY);
+  }
+
+  private Optional<Member> check(Hello hello, ByteString certificate) {
+    return roster()
+        .find(hello.getSite())
+        .filter(member -> isProved(hello, certificate, member.publicKey()));
+  }
+
+  private boolean isProved(Hello hello, ByteString certificate, ByteString key) {
+    return notary.verify(key, PURPOSE, claim(hello.getSite(), certificate), hello.getProof());
+  }
+
+  /** A certificate's encoding states its own length, so the two parts cannot be confused. */
+  private static ByteString claim(String site, ByteString certificate) {
+    return certificate.concat(ByteString.copyFromUtf8(site));
+  }
+}

@@ -1,0 +1,15 @@
+package org.muster.runtime.transport;
+
+import io.netty.channel.Channel;
+import org.muster.core.roster.Member;
+
+/**
+ * A socket whose other end has proved who it is.
+ *
+ * @param dialled by this peer
+ * @param startedAt when the socket opened, by the loop's time
+ * @param clockOriginMillis what to add to the loop's time, which never jumps, to get that end's
+ *     clock
+ */
+record Greeted(
+    Channel channel, Member member, boolean dialled, long startedAt, long clockOriginMillis) {}

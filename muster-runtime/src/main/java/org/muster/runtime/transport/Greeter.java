@@ -1,0 +1,72 @@
+package org.muster.runtime.transport;
+
+import com.google.protobuf.ByteString;
+import io.netty.channel.Channel;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.runtime.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts the {@link Greeting} of each of a peer's new sockets, and holds what they share. */
+final class Greeter {
+  private static final Logger LOG = LoggerFactory.getLogger(Greeter.class);
+  private static final long QUIET_MILLIS = 10_000;
+
+  private final Loop loop;
+  private final Tls tls;
+  private final Credentials credentials;
+  private final ByteString proof;
+  private final long patienceMillis;
+  private long quietUntil;
+
+  Greeter(Loop loop, Tls tls, Credentials credentials, long patienceMillis) {
+    this.loop = loop;
+    this.tls = tls;
+    this.credentials = credentials;
+    this.proof = credentials.prove(tls.certificate());
+    this.patienceMillis = patienceMillis;
+  }
+
+  /** If the other end fails to prove itself, the channel closes and {@code done} is not called. */
+  void greet(Channel channel, Greeting.@Nullable Dialled dialled, Consumer<Greeted> done) {
+    channel
+        .pipeline()
+        .addLast(
+            tls.newHandler(channel, dialled != null),
+            Chunks.newSplitter(),
+            new Greeting(this, dialled, done));
+  }
+
+  Hello hello() {
+    return WireVersions.CURRENT
+        .newHello()
+        .setSite(credentials.site())
+        .setProof(proof)
+        .setRecords(credentials.directory().introduction())
+        .setClockMillis(loop.wallClock())
+        .build();
+  }
+
+  /** Anyone can cause these, so most of a flood stays out of the log. */
+  void warn(String message) {
+    if (loop.now() < quietUntil) {
+      LOG.debug("{}: {}", credentials.site(), message);
+    } else {
+      quietUntil = loop.now() + QUIET_MILLIS;
+      LOG.warn("{}: {}", credentials.site(), message);
+    }
+  }
+
+  Loop loop() {
+    return loop;
+  }
+
+  Credentials credentials() {
+    return credentials;
+  }
+
+  long patienceMillis() {
+    return patienceMillis;
+  }
+}

@@ -1,0 +1,164 @@
+package org.muster.runtime.transport;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.roster.Member;
+import org.muster.core.runtime.Cancellable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The exchange of hellos on a new socket. The accepting end says nothing about itself until the
+ * dialler has proved that it is a member.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty tells the handlers of every failure.
+final class Greeting extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final Logger LOG = LoggerFactory.getLogger(Greeting.class);
+
+  /** Whom this peer dialled, if it knows, and how long an emulated handshake takes. */
+  record Dialled(@Nullable String site, long delayMillis) {}
+
+  private final Greeter greeter;
+  private final @Nullable Dialled dialled;
+  private final Consumer<Greeted> done;
+  private final long startedAt;
+  private Cancellable timeout = Cancellable.NOTHING;
+  private boolean refused;
+
+  Greeting(Greeter greeter, @Nullable Dialled dialled, Consumer<Greeted> done) {
+    this.greeter = greeter;
+    this.dialled = dialled;
+    this.done = done;
+    startedAt = greeter.loop().now();
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    timeout = greeter.loop().schedule(greeter.patienceMillis(), context::close);
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    timeout.cancel();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (dialled != null && event instanceof SslHandshakeCompletionEvent tls && tls.isSuccess()) {
+      greeter.loop().schedule(dialled.delayMillis(), () -> say(context.channel(), greeter.hello()));
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf chunk)
+      throws IOException, GeneralSecurityException {
+    Channel channel = context.channel();
+    if (refused || !channel.isActive()) {
+      return;
+    }
+    if (!chunk.isReadable() || chunk.readByte() != Chunks.HELLO) {
+      refuse(channel, "it did not begin with a hello");
+      return;
+    }
+    Hello hello = Hello.parseFrom(ByteBufUtil.getBytes(chunk));
+    if (dialled != null && !hello.getRefusal().isEmpty()) {
+      refused = true;
+      greeter.warn(
+          channel.remoteAddress() + " turned this peer away: " + printable(hello.getRefusal()));
+      greeter.credentials().directory().introduced(hello.getRecords());
+      channel.close();
+      return;
+    }
+    Optional<Member> member = admit(channel, hello);
+    if (member.isPresent()) {
+      if (dialled == null) {
+        say(channel, greeter.hello());
+      }
+      long clockOrigin = hello.getClockMillis() - greeter.loop().now();
+      context.pipeline().remove(this);
+      done.accept(new Greeted(channel, member.get(), dialled != null, startedAt, clockOrigin));
+    }
+  }
+
+  private Optional<Member> admit(Channel channel, Hello hello)
+      throws IOException, GeneralSecurityException {
+    Credentials credentials = greeter.credentials();
+    String site = hello.getSite();
+    WireVersions theirs = WireVersions.of(hello);
+    if (!WireVersions.CURRENT.workWith(theirs)) {
+      return refuse(
+          channel,
+          "%s speaks %s of the protocol, and the other end %s; upgrade the older peer"
+              .formatted(printable(site), theirs, WireVersions.CURRENT));
+    }
+    if (site.equals(credentials.site())) {
+      return refuse(channel, "both ends are " + site);
+    }
+    if (dialled != null && dialled.site() != null && !site.equals(dialled.site())) {
+      return refuse(channel, dialled.site() + " was dialled, but " + printable(site) + " answered");
+    }
+    ByteString certificate = Tls.certificateOfOtherEnd(channel);
+    Optional<Member> member = credentials.identify(hello, certificate);
+    if (member.isPresent()) {
+      return member;
+    }
+    if (credentials.roster().hasDeparted(site)) {
+      ByteString records = credentials.recordsForDeparted(hello, certificate);
+      return refuse(channel, site + " has resigned or been expelled", records);
+    }
+    return refuse(channel, printable(site) + " is not a member of this pact, or not with that key");
+  }
+
+  private Optional<Member> refuse(Channel channel, String reason) {
+    return refuse(channel, reason, ByteString.EMPTY);
+  }
+
+  private Optional<Member> refuse(Channel channel, String reason, ByteString records) {
+    refused = true;
+    greeter.warn("Turned " + channel.remoteAddress() + " away: " + reason);
+    if (dialled == null) {
+      Hello refusal =
+          Hello.newBuilder()
+              .setVersion(WireVersions.CURRENT.written())
+              .setRefusal(reason)
+              .setRecords(records)
+              .build();
+      say(channel, refusal);
+    }
+    channel.close();
+    return Optional.empty();
+  }
+
+  private static void say(Channel channel, Hello hello) {
+    channel
+        .writeAndFlush(Chunks.of(channel.alloc(), Chunks.HELLO, hello.toByteArray()))
+        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+  }
+
+  /** A stranger's words go into the log, where they must not pass for lines of their own. */
+  private static String printable(String text) {
+    return CharMatcher.inRange(' ', '~')
+        .negate()
+        .replaceFrom(Ascii.truncate(text, 200, "..."), '?');
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("The greeting of {} failed", context.channel().remoteAddress(), cause);
+    refused = true;
+    context.close();
+  }
+}

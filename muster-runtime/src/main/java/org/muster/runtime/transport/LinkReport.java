@@ -1,0 +1,8 @@
+package org.muster.runtime.transport;
+
+/**
+ * One link that is up, for operators.
+ *
+ * @param clockAheadMillis the other site's clock less this one's, give or take the network's delay
+ */
+public record LinkReport(String site, long clockAheadMillis) {}

@@ -1,0 +1,31 @@
+package org.muster.runtime.transport;
+
+import java.net.InetSocketAddress;
+
+/**
+ * How one peer's links behave.
+ *
+ * @param listen outgoing connections come from this address too, unless it is a wildcard
+ * @param uplinkMegabits the pace of all links together; 0 for none
+ * @param greetingMillis for TLS and the hellos. Long, since a busy peer is not a dead one
+ * @param idleMillis after which an unused link closes
+ */
+public record LinkSettings(
+    InetSocketAddress listen,
+    int uplinkMegabits,
+    TrafficShaper shaper,
+    long greetingMillis,
+    long idleMillis) {
+
+  public static LinkSettings listeningOn(InetSocketAddress listen) {
+    return new LinkSettings(listen, 0, TrafficShaper.NONE, 30_000, 600_000);
+  }
+
+  public LinkSettings withUplinkMegabits(int megabits) {
+    return new LinkSettings(listen, megabits, shaper, greetingMillis, idleMillis);
+  }
+
+  public LinkSettings withShaper(TrafficShaper other) {
+    return new LinkSettings(listen, uplinkMegabits, other, greetingMillis, idleMillis);
+  }
+}

@@ -1,0 +1,272 @@
+package org.muster.runtime.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.roster.Member;
+import org.muster.core.roster.Roster;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.transport.Frame;
+import org.muster.core.transport.Transport;
+import org.muster.runtime.loop.NettyLoop;
+
+/** One peer's links. Methods must be called on its loop unless they say otherwise. */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty tells the handlers of every failure.
+public final class NettyTransport implements Transport, AutoCloseable {
+  private static final long REVIEW_GAP_MILLIS = 1_000;
+
+  private final NettyLoop loop;
+  private final Credentials credentials;
+  private final LinkSettings settings;
+  private final Greeter greeter;
+  private final Uplink uplink;
+  private final Reassembler.Budget reassembly =
+      new Reassembler.Budget(
+          Math.max(Chunks.MAX_UNFINISHED_BYTES, Runtime.getRuntime().maxMemory() / 4));
+  private final Map<String, Link> links = new HashMap<>();
+  private final Link.Owner owner = new LinkEvents();
+  private final Traffic ofClosedLinks = new Traffic();
+  private final Listener listener;
+  private @Nullable Receiver receiver;
+  private boolean closed;
+  private boolean reviewIsDue;
+  private long reviewedAt = -REVIEW_GAP_MILLIS;
+  private long dialsAccepted;
+
+  private NettyTransport(NettyLoop loop, Tls tls, Credentials credentials, LinkSettings settings)
+      throws IOException {
+    this.loop = loop;
+    this.credentials = credentials;
+    this.settings = settings;
+    greeter = new Greeter(loop, tls, credentials, settings.greetingMillis());
+    uplink = new Uplink(loop, settings.uplinkMegabits());
+    listener = new Listener(loop, greeter, settings, this::accept);
+  }
+
+  /**
+   * Binds the peer's port. Blocks, so it must not be called on a loop.
+   *
+   * @throws java.net.BindException if the port is taken, or the address is not this machine's
+   */
+  public static NettyTransport listen(
+      NettyLoop loop, Tls tls, Credentials credentials, LinkSettings settings) throws IOException {
+    return new NettyTransport(loop, tls, credentials, settings);
+  }
+
+  @Override
+  public void start(Receiver events) {
+    receiver = events;
+    credentials.directory().onChange(() -> loop.execute(this::reviewLinksSoon));
+    listener.open();
+    retireIdleLinks();
+  }
+
+  @Override
+  public Cancellable send(String site, Frame frame, long order, Runnable left) {
+    if (closed) {
+      loop.execute(left);
+      return Cancellable.NOTHING;
+    }
+    Link link = linkTo(site);
+    link.want();
+    if (!uplink.offer(link, frame, order, left)) {
+      link.traffic().framesDropped++;
+      greeter.warn("No room for " + frame.getSerializedSize() + " more bytes to " + site);
+      loop.execute(left);
+    }
+    if (link.needsDial()) {
+      dial(link);
+    }
+    return () -> uplink.withdraw(link, frame);
+  }
+
+  @Override
+  public long backlogMillis() {
+    return uplink.backlogMillis();
+  }
+
+  @Override
+  public void disconnect(String site) {
+    Link link = links.get(site);
+    if (link != null && !link.keepOnlyGreeting()) {
+      remove(link);
+    }
+  }
+
+  @Override
+  public boolean isAcknowledged(String site) {
+    Link link = links.get(site);
+    return link != null && link.isAcknowledged();
+  }
+
+  @Override
+  public boolean isBackingOff(String site) {
+    Link link = links.get(site);
+    return link != null && link.isBackingOff();
+  }
+
+  @Override
+  public void greet(String address, Consumer<String> answered) {
+    Consumer<Greeted> done =
+        greeted -> {
+          adopt(greeted);
+          loop.execute(() -> answered.accept(greeted.member().site()));
+        };
+    new Dial(loop, greeter, settings, null, result -> result.ifPresent(done)).start(address);
+  }
+
+  public List<LinkReport> links() {
+    return links.values().stream().flatMap(link -> link.report(loop).stream()).toList();
+  }
+
+  /** How often another member has dialled this peer, which shows that its port is open. */
+  public long dialsAccepted() {
+    return dialsAccepted;
+  }
+
+  /** Since the peer started. */
+  public Traffic totals() {
+    Traffic totals = new Traffic().add(ofClosedLinks);
+    links.values().forEach(link -> totals.add(link.traffic()));
+    return totals;
+  }
+
+  /** From any thread. Off the loop, it waits a moment for the port to be free. */
+  @Override
+  public void close() {
+    if (loop.eventLoop().inEventLoop()) {
+      closed = true;
+      listener.close();
+      for (Link link : List.copyOf(links.values())) {
+        uplink.writeLastWords(link);
+        remove(link);
+      }
+    } else if (!loop.eventLoop().isShuttingDown()) {
+      CompletableFuture.runAsync(this::close, loop.eventLoop())
+          .completeOnTimeout(null, 2, TimeUnit.SECONDS)
+          .join();
+    }
+  }
+
+  private Link linkTo(String site) {
+    Link link = links.get(site);
+    if (link == null) {
+      link = new Link(credentials.site(), site, owner, uplink);
+      links.put(site, link);
+    }
+    return link;
+  }
+
+  private void remove(Link link) {
+    links.remove(link.site());
+    link.close();
+    ofClosedLinks.add(link.traffic());
+  }
+
+  private void dial(Link link) {
+    Consumer<Optional<Greeted>> done =
+        result ->
+            result.ifPresentOrElse(
+                greeted -> {
+                  link.dialSucceeded();
+                  adopt(greeted);
+                },
+                link::dialFailed);
+    Dial dial = new Dial(loop, greeter, settings, link.site(), done);
+    link.dialling(dial);
+    credentials
+        .roster()
+        .find(link.site())
+        .map(Member::address)
+        .ifPresentOrElse(dial::start, dial::failSoon);
+  }
+
+  private void accept(Greeted greeted) {
+    dialsAccepted++;
+    adopt(greeted);
+  }
+
+  private void adopt(Greeted greeted) {
+    if (closed) {
+      greeted.channel().close();
+      return;
+    }
+    String site = greeted.member().site();
+    Link known = links.get(site);
+    if (known != null && !known.wasProvedBy(greeted.member())) {
+      owner.finished(known, true);
+    }
+    Link link = linkTo(site);
+    Connection connection = new Connection(link, greeted, new Reassembler(reassembly), loop);
+    settings.shaper().attach(loop, greeted.channel(), site, connection);
+    greeted.channel().pipeline().addLast(connection);
+    link.add(connection);
+    loop.run(() -> requireNonNull(receiver).heard(site));
+  }
+
+  /** News of the roster comes in bursts, and each review looks at every link. */
+  private void reviewLinksSoon() {
+    if (!reviewIsDue) {
+      reviewIsDue = true;
+      loop.schedule(
+          Math.max(0, reviewedAt + REVIEW_GAP_MILLIS - loop.now()), this::closeLinksOfDeparted);
+    }
+  }
+
+  /** A replaced key counts as departed too: it may have been stolen. */
+  private void closeLinksOfDeparted() {
+    reviewIsDue = false;
+    reviewedAt = loop.now();
+    Roster roster = credentials.roster();
+    for (Link link : List.copyOf(links.values())) {
+      if (!roster.find(link.site()).map(link::wasProvedBy).orElse(false)) {
+        // A site that resigns should still get the acknowledgement of its resignation.
+        uplink.writeLastWords(link);
+        owner.finished(link, true);
+      }
+    }
+  }
+
+  private void retireIdleLinks() {
+    if (!closed) {
+      loop.schedule(settings.idleMillis() / 10, this::retireIdleLinks);
+      long time = loop.now() - settings.idleMillis();
+      List.copyOf(links.values()).forEach(link -> link.retireIfUnusedSince(time));
+    }
+  }
+
+  private final class LinkEvents implements Link.Owner {
+    @Override
+    public void read(Link link, @Nullable Frame frame) {
+      Receiver events = requireNonNull(receiver);
+      if (frame == null) {
+        loop.run(() -> events.heard(link.site()));
+      } else {
+        link.traffic().framesReceived++;
+        loop.run(() -> events.received(link.site(), frame));
+      }
+    }
+
+    @Override
+    public void finished(Link link, boolean broken) {
+      if (isCurrent(link)) {
+        remove(link);
+        if (broken) {
+          loop.run(() -> requireNonNull(receiver).broken(link.site()));
+        }
+      }
+    }
+
+    private boolean isCurrent(Link link) {
+      return links.get(link.site()) == link;
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package org.muster.runtime.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.muster.core.transport.Frame;
+
+/** The frames that wait for one site, cut into chunks as they leave, most urgent first. */
+final class Outbox {
+  /** A frame and its place among all that the peer sends. */
+  record Queued(Frame frame, long order, long turn, Runnable left) implements Comparable<Queued> {
+    private static final int BOOKKEEPING_BYTES = 256;
+
+    /** What the frame counts against the limits on queues. */
+    long weight() {
+      return (long) frame.getSerializedSize() + BOOKKEEPING_BYTES;
+    }
+
+    @Override
+    public int compareTo(Queued other) {
+      return order != other.order
+          ? Long.compare(order, other.order)
+          : Long.compare(turn, other.turn);
+    }
+  }
+
+  private static final class Unfinished {
+    final Queued queued;
+    final byte[] bytes;
+    int sent;
+
+    Unfinished(Queued queued) {
+      this.queued = queued;
+      this.bytes = queued.frame().toByteArray();
+    }
+  }
+
+  private final Queue<Queued> waiting = new PriorityQueue<>(2);
+  private final Deque<Unfinished> unfinished = new ArrayDeque<>(1);
+  private long unfinishedBytes;
+  private long weight;
+
+  void add(Queued queued) {
+    waiting.add(queued);
+    weight += queued.weight();
+  }
+
+  boolean isEmpty() {
+    return weight == 0;
+  }
+
+  long weight() {
+    return weight;
+  }
+
+  /** The frame that the next chunk will be of. */
+  Queued next() {
+    return beginsAnother() ? waiting.element() : unfinished.element().queued;
+  }
+
+  /** Takes the next chunk, and hands over its frame if the chunk is the last of it. */
+  ByteBuf take(ByteBufAllocator allocator, Consumer<Queued> finished) {
+    if (beginsAnother()) {
+      Queued queued = waiting.remove();
+      if (fitsOneChunk(queued)) {
+        finish(queued, finished);
+        return Chunks.of(allocator, Chunks.WHOLE, queued.frame().toByteArray());
+      }
+      unfinished.push(new Unfinished(queued));
+      unfinishedBytes += queued.frame().getSerializedSize();
+    }
+    Unfinished frame = unfinished.element();
+    int size = Math.min(Chunks.MAX_CONTENT_BYTES, frame.bytes.length - frame.sent);
+    ByteBuf chunk =
+        frame.sent == 0
+            ? Chunks.start(allocator, Chunks.BEGIN, 4 + size).writeInt(frame.bytes.length)
+            : Chunks.start(allocator, Chunks.MORE, size);
+    chunk.writeBytes(frame.bytes, frame.sent, size);
+    frame.sent += size;
+    if (frame.sent == frame.bytes.length) {
+      unfinished.pop();
+      unfinishedBytes -= frame.bytes.length;
+      finish(frame.queued, finished);
+    }
+    return chunk;
+  }
+
+  /** Half-sent frames start again, for another connection. */
+  void rewind() {
+    while (!unfinished.isEmpty()) {
+      waiting.add(unfinished.pop().queued);
+    }
+    unfinishedBytes = 0;
+  }
+
+  void dropAll(Consumer<Queued> dropped) {
+    rewind();
+    while (!waiting.isEmpty()) {
+      finish(waiting.remove(), dropped);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An equal frame may have been sent for another reason.
+  void dropIfWaiting(Frame frame, Consumer<Queued> dropped) {
+    for (Iterator<Queued> all = waiting.iterator(); all.hasNext(); ) {
+      Queued queued = all.next();
+      if (queued.frame() == frame) {
+        all.remove();
+        finish(queued, dropped);
+        return;
+      }
+    }
+  }
+
+  private void finish(Queued queued, Consumer<Queued> finished) {
+    weight -= queued.weight();
+    finished.accept(queued);
+  }
+
+  private boolean beginsAnother() {
+    Unfinished current = unfinished.peek();
+    if (current == null) {
+      return true;
+    }
+    Queued first = waiting.peek();
+    if (first == null || first.order() >= current.queued.order()) {
+      return false;
+    }
+    return fitsOneChunk(first)
+        || (unfinished.size() < Chunks.MAX_UNFINISHED_FRAMES
+            && unfinishedBytes + first.frame().getSerializedSize() <= Chunks.MAX_UNFINISHED_BYTES);
+  }
+
+  private static boolean fitsOneChunk(Queued queued) {
+    return queued.frame().getSerializedSize() <= Chunks.MAX_CONTENT_BYTES;
+  }
+}

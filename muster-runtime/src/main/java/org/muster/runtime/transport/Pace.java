@@ -1,0 +1,47 @@
+package org.muster.runtime.transport;
+
+/** Spaces bytes out so that they do not exceed a rate. */
+public final class Pace {
+  /** Timers fire late. Without this much catching up, the rate would never be reached. */
+  private static final long BURST_NANOS = 5_000_000;
+
+  /**
+   * How far ahead of the rate a burst may run. Waking for every chunk costs more than sending it.
+   */
+  private static final long LEAD_MILLIS = 15;
+
+  /** About what TLS, TCP and IP add to a chunk that fits one packet. */
+  private static final int OVERHEAD_BYTES = 74;
+
+  private final int megabits;
+  private long freeAtNanos = System.nanoTime() - BURST_NANOS;
+
+  /** No limit when {@code megabits} is 0. */
+  public Pace(int megabits) {
+    this.megabits = megabits;
+  }
+
+  public void charge(int bytes) {
+    if (megabits > 0) {
+      long now = System.nanoTime();
+      long startsIn = Math.max(freeAtNanos - now, -BURST_NANOS);
+      freeAtNanos = now + startsIn + (bytes + OVERHEAD_BYTES) * 8_000L / megabits;
+    }
+  }
+
+  long millisFor(long bytes) {
+    return megabits == 0 ? 0 : bytes * 8 / (megabits * 1_000L);
+  }
+
+  /** Whether a burst that began when there was no wait may go on. */
+  public boolean allowsMore() {
+    return waitMillis() <= LEAD_MILLIS;
+  }
+
+  /** Until more may go; 0 if it may go now. */
+  public long waitMillis() {
+    return megabits == 0
+        ? 0
+        : Math.max(0, Math.ceilDiv(freeAtNanos - System.nanoTime(), 1_000_000));
+  }
+}

@@ -1,0 +1,152 @@
+package org.muster.runtime.transport;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.muster.core.transport.Frame;
+import org.muster.core.transport.Transport;
+import org.muster.runtime.loop.NettyLoop;
+import org.muster.runtime.transport.Outbox.Queued;
+
+/**
+ * Decides which link writes next: the one with the most urgent frame, at the site's declared pace.
+ * A backlog then waits here, where urgent frames can pass it, and not in a router.
+ *
+ * <p>Writing happens after the callback that queued the frames, with one flush for each socket.
+ */
+final class Uplink {
+  private static final long MAX_LINK_WEIGHT = 4L * Transport.MAX_FRAME_BYTES;
+  private static final long MAX_PEER_WEIGHT = 16L * Transport.MAX_FRAME_BYTES;
+
+  /** Kept free of rows, so that a full queue does not look like a dead peer. */
+  private static final long URGENT_RESERVE = 1 << 20;
+
+  /** Then other work on the loop gets a turn. */
+  private static final int MAX_BYTES_AT_ONCE = 1 << 20;
+
+  private static final Comparator<Link> MOST_URGENT =
+      Comparator.comparing(link -> link.outbox().next());
+
+  private final NettyLoop loop;
+  private final Pace pace;
+  private final Set<Link> woken = new LinkedHashSet<>();
+  private long turns;
+  private long weight;
+  private boolean writeIsDue;
+
+  Uplink(NettyLoop loop, int megabits) {
+    this.loop = loop;
+    this.pace = new Pace(megabits);
+  }
+
+  /** False, with nothing done, if there is no room for the frame. */
+  boolean offer(Link link, Frame frame, long order, Runnable left) {
+    Queued queued = new Queued(frame, order, turns++, left);
+    long needed = queued.weight() + (order == Transport.URGENT ? 0 : URGENT_RESERVE);
+    if (frame.getSerializedSize() > Transport.MAX_FRAME_BYTES
+        || link.outbox().weight() + needed > MAX_LINK_WEIGHT
+        || weight + needed > MAX_PEER_WEIGHT) {
+      return false;
+    }
+    weight += queued.weight();
+    link.outbox().add(queued);
+    wake(link);
+    return true;
+  }
+
+  /** The link may have become able to write. */
+  void wake(Link link) {
+    if (link.canWrite()) {
+      woken.add(link);
+      writeSoon();
+    }
+  }
+
+  void dropQueued(Link link) {
+    link.outbox().dropAll(this::dropped);
+  }
+
+  void withdraw(Link link, Frame frame) {
+    link.outbox().dropIfWaiting(frame, this::dropped);
+  }
+
+  long backlogMillis() {
+    return pace.millisFor(weight);
+  }
+
+  /** For a link that is about to close: what its socket will take goes now, whatever the pace. */
+  void writeLastWords(Link link) {
+    while (link.canWrite()) {
+      writeChunk(link, loop::execute);
+    }
+  }
+
+  private void dropped(Queued queued) {
+    weight -= queued.weight();
+    loop.execute(queued.left());
+  }
+
+  private void writeSoon() {
+    if (writeIsDue) {
+      return;
+    }
+    writeIsDue = true;
+    long wait = pace.waitMillis();
+    if (wait == 0) {
+      loop.execute(this::write);
+    } else {
+      loop.schedule(wait, this::write);
+    }
+  }
+
+  private void write() {
+    writeIsDue = false;
+    List<Link> links = List.copyOf(woken);
+    woken.clear();
+    Queue<Link> ready = new PriorityQueue<>(links.size() + 1, MOST_URGENT);
+    for (Link link : links) {
+      if (link.canWrite()) {
+        ready.add(link);
+      }
+    }
+    List<Runnable> callbacks = new ArrayList<>();
+    int bytes = 0;
+    while (!ready.isEmpty() && bytes < MAX_BYTES_AT_ONCE && pace.allowsMore()) {
+      Link link = ready.remove();
+      bytes += writeChunk(link, callbacks::add);
+      if (link.canWrite()) {
+        ready.add(link);
+      }
+    }
+    for (Link link : links) {
+      link.flush();
+      wake(link);
+    }
+    // Last, since they may send or disconnect.
+    callbacks.forEach(loop::run);
+  }
+
+  private int writeChunk(Link link, Consumer<Runnable> callbacks) {
+    Connection connection = link.writer();
+    ByteBuf chunk =
+        link.outbox()
+            .take(
+                connection.channel().alloc(),
+                queued -> {
+                  weight -= queued.weight();
+                  link.traffic().framesSent++;
+                  callbacks.accept(queued.left());
+                });
+    int bytes = chunk.readableBytes();
+    link.traffic().bytesSent += bytes;
+    pace.charge(bytes);
+    connection.write(chunk);
+    return bytes;
+  }
+}

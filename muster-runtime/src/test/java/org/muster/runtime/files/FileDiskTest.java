@@ -1,0 +1,40 @@
+package org.muster.runtime.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileDiskTest {
+  @TempDir Path temporary;
+
+  @Test
+  void keepsWholeFilesAndForgetsAHalfWrittenOne() throws IOException {
+    Path folder = temporary.resolve("a/b");
+    FileDisk disk = new FileDisk(folder);
+    for (String name : List.of("two", "one", "one")) {
+      disk.write(name, ByteString.copyFromUtf8(name + disk.names().size()));
+    }
+    Path leftByCrash = Files.writeString(folder.resolve(".unfinished-1"), "half");
+
+    FileDisk reopened = new FileDisk(folder);
+    assertThat(reopened.names()).containsExactly("one", "two");
+    assertThat(reopened.read("one")).contains(ByteString.copyFromUtf8("one2"));
+    assertThat(reopened.read("three")).isEmpty();
+    assertThat(leftByCrash).doesNotExist();
+  }
+
+  @Test
+  void noNameLeadsOutOfTheFolder() throws IOException {
+    FileDisk disk = new FileDisk(temporary);
+    for (String name : List.of("", "..", "../key", "/etc/passwd")) {
+      assertThatIllegalArgumentException().isThrownBy(() -> disk.read(name));
+    }
+  }
+}

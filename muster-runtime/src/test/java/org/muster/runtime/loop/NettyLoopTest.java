@@ -1,0 +1,47 @@
+package org.muster.runtime.loop;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class NettyLoopTest {
+  private final EventLoops loops = new EventLoops(1);
+  private final NettyLoop loop = loops.newLoop();
+  private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+
+  @AfterEach
+  void stop() {
+    loops.close();
+  }
+
+  @Test
+  void goesOnAfterACallbackThrowsAndSkipsACancelledTimer() throws Exception {
+    loop.execute(
+        () -> {
+          loop.schedule(0, () -> events.add("cancelled")).cancel();
+          loop.schedule(5, () -> events.add("timer"));
+          throw new IllegalStateException("expected by the test");
+        });
+    assertThat(events.poll(60, SECONDS)).isEqualTo("timer");
+  }
+
+  @Test
+  void offloadedWorkRunsElsewhereAndEndsOnTheLoop() throws Exception {
+    loop.offload(
+        loop.eventLoop()::inEventLoop,
+        workedOnLoop -> events.add(workedOnLoop + " " + loop.eventLoop().inEventLoop()));
+    assertThat(events.poll(60, SECONDS)).isEqualTo("false true");
+  }
+
+  @Test
+  void closingOnePeerLeavesItsNeighbourRunning() throws Exception {
+    loop.close();
+    loop.execute(() -> events.add("closed"));
+    loops.newLoop().execute(() -> events.add("neighbour"));
+    assertThat(events.poll(60, SECONDS)).isEqualTo("neighbour");
+  }
+}

@@ -1,0 +1,73 @@
+package org.muster.sql.bind;
+
+import com.google.common.collect.Sets;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.muster.sql.functions.Arguments;
+import org.muster.sql.functions.Functions;
+import org.muster.sql.syntax.Rejection;
+import org.muster.sql.syntax.Syntax;
+import org.muster.sql.tree.Term;
+
+/** Binds the call of a scalar function or an operator. */
+final class FunctionCalls {
+  private FunctionCalls() {}
+
+  /** The name as it was written, where the parser has put DuckDB's in its place. */
+  static String nameOf(Syntax call) {
+    String name = call.text("function_name");
+    // The parser puts the functions that have a syntax of their own in the schema "main".
+    if (!Set.of("", "main", "pg_catalog").contains(call.text("schema"))) {
+      throw call.reject("there is no schema \"" + call.text("schema") + "\"");
+    }
+    return switch (name) {
+      case "count_star" -> "count";
+      case "quantile_cont" -> "percentile_cont";
+      case "quantile_disc" -> "percentile_disc";
+      case "date_part" -> call.is("schema", "main") ? "extract" : name;
+      default -> name;
+    };
+  }
+
+  static Term bind(Syntax call, TermBinder binder) {
+    String name = nameOf(call);
+    List<Syntax> children = call.children("children");
+    if (call.has("filter") || call.flag("distinct") || call.child("order_bys").has("orders")) {
+      throw unknown(name);
+    }
+    Optional<Term> interval = Intervals.bind(call, binder);
+    if (interval.isPresent()) {
+      return interval.get();
+    }
+    if (children.stream().anyMatch(child -> child.has("alias"))) {
+      throw new Rejection("arguments cannot be passed by name");
+    }
+
+    if (name.equals("network") && children.size() == 1) {
+      return CastBinder.network(children.getFirst(), binder);
+    }
+
+    return apply(binder.arguments(name, binder.bindAll(children)));
+  }
+
+  static Term apply(Arguments call) {
+    return Functions.apply(call).orElseThrow(() -> unknown(call.function()));
+  }
+
+  static Rejection unknown(String name) {
+    return switch (name) {
+      case "array_agg", "json_agg" ->
+          new Rejection(
+              "there are no arrays in answers; use string_agg(x::text, ',' ORDER BY x::text)");
+      case "random", "clock_timestamp" ->
+          new Rejection(name + "() is not supported: an answer must be repeatable");
+      case "row" -> new Rejection("a row of values can only be compared or counted");
+      default ->
+          Functions.names().contains(name)
+              ? new Rejection(name + " is not an aggregate or a window function")
+              : Spelling.unknown(
+                  "function", name, Sets.union(Functions.names(), AggregateBinder.NAMES));
+    };
+  }
+}

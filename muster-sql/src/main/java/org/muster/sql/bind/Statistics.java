@@ -1,0 +1,133 @@
+package org.muster.sql.bind;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import org.muster.core.plan.Call.Operator;
+import org.muster.sql.functions.Arguments;
+import org.muster.sql.syntax.Rejection;
+import org.muster.sql.tree.Aggregation.Kind;
+import org.muster.sql.tree.Apply;
+import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.SqlType;
+import org.muster.sql.tree.Term;
+import org.muster.sql.tree.Terms;
+import org.muster.sql.typing.Arithmetic;
+import org.muster.sql.typing.Comparisons;
+import org.muster.sql.typing.Conversions;
+import org.muster.sql.typing.Digits;
+
+/** Variances, covariances and regressions, as terms over the simpler aggregates of one call. */
+final class Statistics {
+  private static final Constant ZERO = Constant.bigint(0);
+  private static final Constant ONE = Constant.bigint(1);
+
+  private final AggregateBinder aggregates;
+  private final Arguments arguments;
+  private final boolean distinct;
+
+  Statistics(AggregateBinder aggregates, Arguments arguments, boolean distinct) {
+    this.aggregates = aggregates;
+    this.arguments = arguments;
+    this.distinct = distinct;
+  }
+
+  /** Variance and standard deviation. */
+  Term spread(String name) {
+    Term value = arguments.number(0);
+    Term count = aggregates.count(value);
+    Term degrees = name.endsWith("_pop") ? count : Arithmetic.subtract(count, ONE);
+    boolean root = name.startsWith("stddev");
+    if (value.type().isExact() && !distinct) {
+      return exactSpread(
+          root ? Operator.DEVIATION_DIGITS : Operator.VARIANCE_DIGITS, value, degrees);
+    }
+    Term variance = ratio(Arithmetic.multiply(covariance(value, value), count), degrees);
+    Term result = root ? Terms.compute(Operator.SQRT, variance) : variance;
+    return value.type().equals(SqlType.DOUBLE) ? result : Arithmetic.quotient(result);
+  }
+
+  /** Squares of large values would not fit 128 bits, so each value is split into two limbs. */
+  private Term exactSpread(Operator operator, Term value, Term degrees) {
+    int scale = value.type().scale();
+    Term whole =
+        scale == 0
+            ? value
+            : Terms.cast(
+                Arithmetic.multiply(value, Constant.numeric(BigDecimal.TEN.pow(scale))),
+                SqlType.WHOLE);
+    List<Term> products;
+    if (whole.type().equals(SqlType.INTEGER)) {
+      products = List.of(ZERO, ZERO, sumOfProducts(whole, whole));
+    } else {
+      Term limb = Conversions.cast(Constant.bigint(1L << 32), whole.type());
+      Term high = Terms.compute(Operator.DIVIDE, whole, limb);
+      Term low = Terms.compute(Operator.MODULO, whole, limb);
+      products =
+          List.of(sumOfProducts(high, high), sumOfProducts(high, low), sumOfProducts(low, low));
+    }
+    List<Term> moments = new ArrayList<>();
+    moments.add(aggregates.count(value));
+    moments.add(Terms.onlyIf(Comparisons.compare(Operator.GREATER, degrees, ZERO), degrees));
+    moments.add(aggregates.sum(whole));
+    moments.addAll(products);
+    moments.add(Constant.integer(scale));
+    return Digits.asQuotient(Apply.of(operator, SqlType.DIGITS, moments));
+  }
+
+  private Term sumOfProducts(Term one, Term other) {
+    return aggregates.sum(Arithmetic.multiply(Terms.cast(one, SqlType.WHOLE), other));
+  }
+
+  /** Statistics of two variables, over the rows in which both have a value. */
+  Term dependence(String name) {
+    if (distinct) {
+      throw new Rejection(name + " does not take DISTINCT");
+    }
+    Term y = Terms.onlyIf(Terms.isNotNull(arguments.number(1)), arguments.number(0));
+    Term x = Terms.onlyIf(Terms.isNotNull(arguments.number(0)), arguments.number(1));
+    Term covariance = covariance(y, x);
+    return switch (name) {
+      case "covar_samp" ->
+          ratio(
+              Arithmetic.multiply(covariance, aggregates.count(x)),
+              Arithmetic.subtract(aggregates.count(x), ONE));
+      case "regr_slope" -> ratio(covariance, covariance(x, x));
+      case "regr_intercept" ->
+          // Sums, unlike averages, have lost no digits before they are subtracted.
+          ratio(
+              Arithmetic.subtract(
+                  aggregates.sum(y),
+                  Arithmetic.multiply(ratio(covariance, covariance(x, x)), aggregates.sum(x))),
+              aggregates.count(x));
+      case "regr_r2" ->
+          Terms.onlyIf(
+              Comparisons.compare(Operator.GREATER, covariance(x, x), ZERO),
+              Terms.coalesce(
+                  ratio(
+                      Arithmetic.multiply(covariance, covariance),
+                      Arithmetic.multiply(covariance(x, x), covariance(y, y))),
+                  Constant.floating(1)));
+      case "regr_count" -> aggregates.count(x);
+      case "corr" ->
+          ratio(
+              covariance,
+              Terms.compute(
+                  Operator.SQRT, Arithmetic.multiply(covariance(x, x), covariance(y, y))));
+      default -> covariance;
+    };
+  }
+
+  private Term covariance(Term one, Term other) {
+    return aggregates.measure(
+        Kind.COVARIANCE,
+        SqlType.DOUBLE,
+        List.of(Terms.cast(one, SqlType.DOUBLE), Terms.cast(other, SqlType.DOUBLE)));
+  }
+
+  /** NULL unless the divisor is positive. */
+  private static Term ratio(Term dividend, Term divisor) {
+    return Terms.onlyIf(
+        Comparisons.compare(Operator.GREATER, divisor, ZERO), Arithmetic.divide(dividend, divisor));
+  }
+}

@@ -1,0 +1,63 @@
+package org.muster.sql.functions;
+
+import java.util.List;
+import org.muster.sql.syntax.Rejection;
+import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.Folding;
+import org.muster.sql.tree.SqlType;
+import org.muster.sql.tree.Term;
+import org.muster.sql.typing.Conversions;
+
+/**
+ * The arguments of a call, converted on request to what the function takes.
+ *
+ * @param now the statement's one instant
+ */
+public record Arguments(String function, List<Term> terms, Constant now) {
+  public int size() {
+    return terms.size();
+  }
+
+  public Term get(int index) {
+    return terms.get(index);
+  }
+
+  public Term as(int index, SqlType type) {
+    try {
+      return Conversions.coerce(get(index), type);
+    } catch (Rejection rejection) {
+      throw new Rejection(
+          "argument " + (index + 1) + " of " + function + ": " + rejection.getMessage());
+    }
+  }
+
+  public Term text(int index) {
+    return as(index, SqlType.TEXT);
+  }
+
+  Term integer(int index) {
+    return as(index, SqlType.INTEGER);
+  }
+
+  public Term number(int index) {
+    Term term = Conversions.read(get(index), SqlType.DOUBLE);
+    return term.type().isNumber() ? term : as(index, SqlType.DOUBLE);
+  }
+
+  /** An address or a network. */
+  Term address(int index) {
+    Term term = Conversions.read(get(index), SqlType.INET);
+    return term.type().isAddress() ? term : as(index, SqlType.INET);
+  }
+
+  public Constant constant(int index, SqlType type) {
+    if (Folding.fold(as(index, type)) instanceof Constant constant && !constant.isNull()) {
+      return constant;
+    }
+    throw new Rejection("argument " + (index + 1) + " of " + function + " must be a constant");
+  }
+
+  String constantText(int index) {
+    return constant(index, SqlType.TEXT).asText();
+  }
+}

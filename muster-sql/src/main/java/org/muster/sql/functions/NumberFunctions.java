@@ -1,0 +1,228 @@
+package org.muster.sql.functions;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.muster.core.plan.Call.Operator;
+import org.muster.sql.syntax.Rejection;
+import org.muster.sql.tree.Apply;
+import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.SqlType;
+import org.muster.sql.tree.Term;
+import org.muster.sql.tree.Terms;
+import org.muster.sql.typing.Arithmetic;
+import org.muster.sql.typing.Comparisons;
+import org.muster.sql.typing.Conversions;
+
+/** Arithmetic, bits and rounding. */
+final class NumberFunctions {
+  private static final double MAX_EXPONENT = 100_000;
+
+  private NumberFunctions() {}
+
+  static void addTo(Functions functions) {
+    functions.add(
+        "+",
+        1,
+        2,
+        call -> call.size() == 1 ? call.number(0) : Arithmetic.add(call.get(0), call.get(1)));
+    functions.add(
+        "-",
+        1,
+        2,
+        call -> call.size() == 1 ? negate(call) : Arithmetic.subtract(call.get(0), call.get(1)));
+    functions.add("*", 2, call -> Arithmetic.multiply(call.get(0), call.get(1)));
+    functions.add("/", 2, call -> Arithmetic.divide(call.get(0), call.get(1)));
+    functions.add("% mod", 2, call -> Arithmetic.modulo(call.get(0), call.get(1)));
+    functions.add("div", 2, NumberFunctions::wholeQuotient);
+    functions.add("&", 2, call -> bitwise(Operator.BIT_AND, call));
+    functions.add("|", 2, call -> bitwise(Operator.BIT_OR, call));
+    functions.add(
+        "#",
+        2,
+        call ->
+            Arithmetic.subtract(bitwise(Operator.BIT_OR, call), bitwise(Operator.BIT_AND, call)));
+    functions.add("abs @", 1, call -> Terms.compute(Operator.ABS, call.number(0)));
+    functions.add("sign", 1, call -> sign(integerAsDouble(call.number(0))));
+    functions.add("ceil ceiling", 1, call -> rounding(Operator.CEIL, call));
+    functions.add("floor", 1, call -> rounding(Operator.FLOOR, call));
+    functions.add("round", 1, 2, call -> rounding(Operator.ROUND, call));
+    functions.add("trunc", 1, 2, call -> rounding(Operator.TRUNC, call));
+    functions.add("sqrt", 1, call -> inexact(call, real(Operator.SQRT, call, 0)));
+    functions.add("cbrt", 1, call -> real(Operator.CBRT, call, 0));
+    functions.add("exp", 1, NumberFunctions::exponential);
+    functions.add("ln", 1, call -> inexact(call, logarithm(Operator.LN, call, 0)));
+    functions.add(
+        "log log10",
+        1,
+        2,
+        call ->
+            call.size() == 1
+                ? inexact(call, logarithm(Operator.LOG10, call, 0))
+                : Arithmetic.quotient(
+                    Arithmetic.divide(
+                        logarithm(Operator.LN, call, 1), logarithm(Operator.LN, call, 0))));
+    functions.add("power pow ^", 2, NumberFunctions::power);
+    functions.add("pi", 0, _ -> Constant.floating(Math.PI));
+    functions.add("width_bucket", 4, NumberFunctions::widthBucket);
+  }
+
+  static Term shift(Operator operator, Arguments call) {
+    return Terms.compute(operator, whole(call, 0), call.integer(1));
+  }
+
+  static Term complement(Arguments call) {
+    return Arithmetic.subtract(Constant.integer(-1), whole(call, 0));
+  }
+
+  private static Term negate(Arguments call) {
+    return Terms.compute(
+        Operator.NEGATE, call.get(0).type().isInterval() ? call.get(0) : call.number(0));
+  }
+
+  private static Term bitwise(Operator operator, Arguments call) {
+    List<Term> pair = Conversions.unify(List.of(whole(call, 0), whole(call, 1)));
+    return Apply.of(operator, pair.getFirst().type(), pair);
+  }
+
+  private static Term whole(Arguments call, int index) {
+    Term term = Conversions.read(call.get(index), SqlType.INTEGER);
+    return term.type().isInteger() ? term : call.as(index, SqlType.BIGINT);
+  }
+
+  private static Term sign(Term number) {
+    Term positive =
+        Terms.cast(
+            Comparisons.compare(Operator.GREATER, number, Constant.integer(0)), SqlType.INTEGER);
+    Term negative =
+        Terms.cast(
+            Comparisons.compare(Operator.LESS, number, Constant.integer(0)), SqlType.INTEGER);
+    return Terms.cast(
+        Arithmetic.subtract(positive, negative),
+        number.type().equals(SqlType.DOUBLE) ? SqlType.DOUBLE : SqlType.WHOLE);
+  }
+
+  private static Term rounding(Operator operator, Arguments call) {
+    Term number = call.size() == 1 ? integerAsDouble(call.number(0)) : call.number(0);
+    if (!number.type().equals(SqlType.DOUBLE)) {
+      return Arithmetic.toDigits(
+          operator,
+          number,
+          call.size() == 1 ? 0 : (int) call.constant(1, SqlType.INTEGER).asLong());
+    }
+    if (call.size() == 2) {
+      throw new Rejection(
+          call.function()
+              + " with digits takes a numeric; write "
+              + call.function()
+              + "(x::numeric, n)");
+    }
+    return Terms.compute(operator == Operator.ROUND ? Operator.ROUND_TO_EVEN : operator, number);
+  }
+
+  /** Given an integer, PostgreSQL prefers a function's double form to its numeric one. */
+  private static Term integerAsDouble(Term number) {
+    return number.type().isInteger() ? Conversions.cast(number, SqlType.DOUBLE) : number;
+  }
+
+  private static Term real(Operator operator, Arguments call, int index) {
+    return Terms.compute(operator, call.as(index, SqlType.DOUBLE));
+  }
+
+  private static Term inexact(Arguments call, Term result) {
+    List<SqlType> types =
+        IntStream.range(0, call.size()).mapToObj(i -> call.number(i).type()).toList();
+    return types.contains(SqlType.DOUBLE) || types.stream().allMatch(SqlType::isInteger)
+        ? result
+        : Arithmetic.quotient(result);
+  }
+
+  private static Term exponential(Arguments call) {
+    Term result = inexact(call, real(Operator.EXP, call, 0));
+    return result.type().equals(SqlType.DOUBLE)
+        ? Terms.failIf(
+            Terms.test(Operator.EQUAL, result, Constant.floating(0)),
+            "value out of range: underflow",
+            result)
+        : result;
+  }
+
+  /** A double keeps too few digits of a numeric's distance from 1. So near, a series will do. */
+  private static Term logarithm(Operator operator, Arguments call, int index) {
+    Term result = real(operator, call, index);
+    if (call.number(index).type().scale() < 6) {
+      return result;
+    }
+    Term distance =
+        Terms.cast(Arithmetic.subtract(call.number(index), Constant.integer(1)), SqlType.DOUBLE);
+    Term series =
+        Arithmetic.multiply(
+            distance,
+            Arithmetic.subtract(
+                Constant.integer(1), Arithmetic.divide(distance, Constant.integer(2))));
+    return Terms.choose(
+        Terms.test(Operator.LESS, Terms.compute(Operator.ABS, distance), Constant.floating(1e-5)),
+        operator == Operator.LN
+            ? series
+            : Arithmetic.divide(series, Constant.floating(Math.log(10))),
+        result);
+  }
+
+  /** The exponent multiplies the relative error of a numeric base, which is held as a double. */
+  private static Term power(Arguments call) {
+    Term exponent = call.as(1, SqlType.DOUBLE);
+    Term result =
+        inexact(call, Terms.compute(Operator.POWER, call.as(0, SqlType.DOUBLE), exponent));
+    if (!result.type().equals(SqlType.QUOTIENT)
+        || (exponent instanceof Constant constant
+            && (constant.isNull()
+                || Math.abs(constant.asDecimal().doubleValue()) <= MAX_EXPONENT))) {
+      return result;
+    }
+    return Terms.failIf(
+        Terms.test(
+            Operator.GREATER,
+            Terms.compute(Operator.ABS, exponent),
+            Constant.floating(MAX_EXPONENT)),
+        "a numeric can be raised to a power of at most 100,000; cast it to double precision",
+        result);
+  }
+
+  private static Term widthBucket(Arguments call) {
+    Constant low = call.constant(1, SqlType.DOUBLE);
+    Constant high = call.constant(2, SqlType.DOUBLE);
+    Constant count = call.constant(3, SqlType.INTEGER);
+    if (low.asDecimal().compareTo(high.asDecimal()) >= 0 || count.asLong() <= 0) {
+      throw new Rejection(
+          "width_bucket needs a low bound below the high one, and at least one bucket");
+    }
+    // As in PostgreSQL, a numeric keeps the work in decimal, where 0.3 is a third of 0.9.
+    List<Term> numbers = Conversions.unify(List.of(call.number(0), call.number(1), call.number(2)));
+    return bucket(
+        integerAsDouble(numbers.get(0)),
+        integerAsDouble(numbers.get(1)),
+        integerAsDouble(numbers.get(2)),
+        count);
+  }
+
+  private static Term bucket(Term value, Term low, Term high, Constant count) {
+    Term place =
+        Arithmetic.divide(
+            Arithmetic.multiply(count, Arithmetic.subtract(value, low)),
+            Arithmetic.subtract(high, low));
+    return Apply.of(
+        Operator.CASE,
+        SqlType.INTEGER,
+        Terms.test(Operator.LESS, value, low),
+        Constant.integer(0),
+        Terms.test(Operator.GREATER_OR_EQUAL, value, high),
+        Arithmetic.add(count, Constant.integer(1)),
+        Arithmetic.add(Apply.of(Operator.FLOOR, SqlType.INTEGER, place), Constant.integer(1)));
+  }
+
+  private static Term wholeQuotient(Arguments call) {
+    if (call.number(0).type().scale() > 0 || call.number(1).type().scale() > 0) {
+      throw new Rejection("div takes whole numbers; use trunc(a / b)");
+    }
+    return Terms.compute(Operator.DIVIDE, call.as(0, SqlType.WHOLE), call.as(1, SqlType.WHOLE));
+  }
+}

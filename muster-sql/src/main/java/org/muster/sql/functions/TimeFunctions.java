@@ -1,0 +1,192 @@
+package org.muster.sql.functions;
+
+import com.google.common.collect.ImmutableMap;
+import java.math.BigDecimal;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.muster.core.plan.Call.Operator;
+import org.muster.core.schema.IntervalText;
+import org.muster.sql.syntax.Rejection;
+import org.muster.sql.tree.Apply;
+import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.SqlType;
+import org.muster.sql.tree.Term;
+import org.muster.sql.tree.Terms;
+import org.muster.sql.tree.ValueText;
+import org.muster.sql.typing.Arithmetic;
+import org.muster.sql.typing.Conversions;
+import org.muster.sql.typing.ExplicitCasts;
+import org.muster.sql.typing.IntervalParts;
+
+/** Functions on timestamps and intervals. */
+final class TimeFunctions {
+  private static final Constant EPOCH = new Constant(SqlType.TIMESTAMP, 0L);
+  private static final long YEAR_2000 = 946_684_800;
+  private static final Constant FIRST_MONDAY =
+      new Constant(SqlType.TIMESTAMP, 4 * IntervalText.DAY);
+  private static final Pattern FORMAT_PART =
+      Pattern.compile(
+          "\\G(?:YYYY|HH24|HH12|MM|DD(?!D)|MI|SS(?!S)|MS|US|Dy|Mon(?!th)|\"[^\"%\\\\]*\"|[-:/., ])");
+  private static final Map<String, String> FORMATS =
+      ImmutableMap.<String, String>builder()
+          .put("YYYY", "%Y")
+          .put("MM", "%m")
+          .put("DD", "%d")
+          .put("HH24", "%H")
+          .put("HH12", "%I")
+          .put("MI", "%M")
+          .put("SS", "%S")
+          .put("MS", "%g")
+          .put("US", "%f")
+          .put("Dy", "%a")
+          .put("Mon", "%b")
+          .buildOrThrow();
+
+  private TimeFunctions() {}
+
+  static void addTo(Functions functions) {
+    functions.add("now transaction_timestamp statement_timestamp", 0, Arguments::now);
+    functions.add(
+        "time_bucket",
+        2,
+        call -> bucket(call.as(0, SqlType.INTERVAL), call.as(1, SqlType.TIMESTAMP)));
+    functions.add(
+        "date_bin",
+        3,
+        call ->
+            bucket(
+                call.as(0, SqlType.INTERVAL),
+                call.as(1, SqlType.TIMESTAMP),
+                call.as(2, SqlType.TIMESTAMP)));
+    functions.add("date_trunc", 2, TimeFunctions::truncate);
+    functions.add("date", 1, call -> ExplicitCasts.cast(call.get(0), SqlType.DATE));
+    functions.add("extract", 2, TimeFunctions::extract);
+    functions.add("date_part", 2, call -> Terms.cast(extract(call), SqlType.DOUBLE));
+    functions.add("to_timestamp", 1, TimeFunctions::fromEpoch);
+    functions.add(
+        "justify_hours",
+        1,
+        call -> Conversions.cast(call.as(0, SqlType.INTERVAL), SqlType.JUSTIFIED));
+    functions.add("to_char", 2, TimeFunctions::format);
+    functions.add(
+        "timezone",
+        2,
+        call -> {
+          if (!call.constantText(0).equalsIgnoreCase("UTC")) {
+            throw new Rejection("the only time zone is UTC; add an interval instead");
+          }
+          return call.as(1, SqlType.TIMESTAMP);
+        });
+  }
+
+  /** PostgreSQL counts from the year 2000, which decides how a fraction is rounded. */
+  private static Term fromEpoch(Arguments call) {
+    Term number = call.number(0);
+    Term seconds =
+        Arithmetic.subtract(
+            number.type().isInteger() ? number : call.as(0, SqlType.DOUBLE),
+            Constant.bigint(YEAR_2000));
+    return Arithmetic.add(
+        new Constant(SqlType.TIMESTAMP, YEAR_2000 * IntervalText.SECOND),
+        Arithmetic.multiply(interval(IntervalText.SECOND), seconds));
+  }
+
+  private static Term truncate(Arguments call) {
+    String unit = call.constantText(0).toLowerCase(Locale.ROOT);
+    if (call.get(1).type().isInterval()) {
+      if (ValueText.unit(unit) > IntervalText.DAY) {
+        throw new Rejection("an interval has no " + unit);
+      }
+      return IntervalParts.truncate(call.get(1), ValueText.unit(unit));
+    }
+    Term time = call.as(1, SqlType.TIMESTAMP);
+    return switch (unit) {
+      case "month", "quarter", "year" ->
+          Apply.of(Operator.DATE_TRUNC, SqlType.TIMESTAMP, Constant.text(unit), time);
+      case "w", "week", "weeks" -> bucket(interval(ValueText.unit(unit)), time, FIRST_MONDAY);
+      default -> bucket(interval(ValueText.unit(unit)), time);
+    };
+  }
+
+  private static Term extract(Arguments call) {
+    String field = call.constantText(0).toLowerCase(Locale.ROOT).replaceFirst("s$", "");
+    boolean ofInterval = call.get(1).type().isInterval();
+    Term time = ofInterval ? call.get(1) : call.as(1, SqlType.TIMESTAMP);
+    Term total = Arithmetic.microseconds(ofInterval ? time : Arithmetic.subtract(time, EPOCH));
+    if (field.equals("epoch")) {
+      return scaled(total, 6);
+    }
+    Term ofDay =
+        ofInterval
+            ? IntervalParts.time(time)
+            : Arithmetic.microseconds(
+                Arithmetic.subtract(time, bucket(interval(IntervalText.DAY), time)));
+    return switch (field) {
+      case "microsecond" -> scaled(within(ofDay, IntervalText.MINUTE, 1), 0);
+      case "millisecond" -> scaled(within(ofDay, IntervalText.MINUTE, 1), 3);
+      case "second" -> scaled(within(ofDay, IntervalText.MINUTE, 1), 6);
+      case "minute" -> scaled(within(ofDay, IntervalText.HOUR, IntervalText.MINUTE), 0);
+      case "hour" -> scaled(Arithmetic.divide(ofDay, Constant.bigint(IntervalText.HOUR)), 0);
+      case "day", "dow", "isodow", "doy", "week", "month", "quarter", "year", "isoyear" -> {
+        if (ofInterval && !field.equals("day")) {
+          throw new Rejection("an interval has no " + field);
+        }
+        yield ofInterval
+            ? scaled(days(time), 0)
+            : Apply.of(Operator.DATE_PART, SqlType.WHOLE, Constant.text(field), time);
+      }
+      default -> throw new Rejection("the field \"" + field + "\" is not supported");
+    };
+  }
+
+  private static Term format(Arguments call) {
+    String written = call.constantText(1);
+    StringBuilder format = new StringBuilder();
+    Matcher part = FORMAT_PART.matcher(written);
+    int end = 0;
+    while (part.find()) {
+      format.append(FORMATS.getOrDefault(part.group(), part.group().replace("\"", "")));
+      end = part.end();
+    }
+    if (end < written.length()) {
+      throw new Rejection(
+          "to_char supports timestamps, with " + String.join(", ", FORMATS.keySet()));
+    }
+    return Apply.of(
+        Operator.FORMAT_TIME,
+        SqlType.TEXT,
+        call.as(0, SqlType.TIMESTAMP),
+        Constant.text(format.toString()));
+  }
+
+  /** NULL where the interval is, although its days may be known without reading it. */
+  private static Term days(Term interval) {
+    return Terms.onlyIf(Terms.isNotNull(interval), IntervalParts.days(interval));
+  }
+
+  private static Term within(Term microseconds, long period, long unit) {
+    return Arithmetic.divide(
+        Arithmetic.modulo(microseconds, Constant.bigint(period)), Constant.bigint(unit));
+  }
+
+  private static Term scaled(Term whole, int scale) {
+    return scale == 0
+        ? Terms.cast(whole, SqlType.WHOLE)
+        : Arithmetic.multiply(whole, Constant.numeric(BigDecimal.ONE.movePointLeft(scale)));
+  }
+
+  private static Term bucket(Term width, Term time) {
+    return Apply.of(Operator.TIME_BUCKET, SqlType.TIMESTAMP, width, time);
+  }
+
+  private static Term bucket(Term width, Term time, Term origin) {
+    Term shift = Arithmetic.subtract(origin, EPOCH);
+    return Arithmetic.add(bucket(width, Arithmetic.subtract(time, shift)), shift);
+  }
+
+  private static Constant interval(long microseconds) {
+    return new Constant(SqlType.INTERVAL, microseconds);
+  }
+}

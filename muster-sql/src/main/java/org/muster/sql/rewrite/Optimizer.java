@@ -1,0 +1,76 @@
+package org.muster.sql.rewrite;
+
+import com.google.common.collect.ImmutableList;
+import java.util.List;
+import org.muster.sql.tree.Node;
+import org.muster.sql.tree.QueryTree;
+
+/** Applies the rules, in phases. */
+public final class Optimizer {
+  /** Every step leaves a correct plan, so it is safe to stop early if the rules ever disagree. */
+  private static final int MAX_ROUNDS = 40;
+
+  private static final List<Rule> TIDYING =
+      List.of(new SimplifyTerms(), new MergeProjects(), new RemoveRedundantAggregate());
+
+  private static final List<Rule> FILTERING =
+      ImmutableList.<Rule>builder()
+          .addAll(TIDYING)
+          .add(
+              new PushFilter(),
+              new PushFilterIntoJoin(),
+              new PushJoinConditions(),
+              new JoinAtHomeFirst())
+          .build();
+
+  private Optimizer() {}
+
+  public static QueryTree optimize(QueryTree query) {
+    Node node = RefineInexactNumerics.refine(query.root());
+    for (int pass = 0; pass < 2; pass++) {
+      node = PruneColumns.prune(repeat(node, FILTERING), query.columns());
+    }
+    node = once(node, new CompareWithExtremes());
+    node = once(node, new RestrictToListedRows());
+    node = repeat(node, List.of(new PushListTestThroughAggregate(), new MergeProjects()));
+    node = CentreCovariances.centre(node);
+    node = once(node, new ExpandOrderStatistics());
+    node = once(node, new SplitDistinctAggregates());
+    node = once(node, new TestGroupsRatherThanRows());
+    node = once(node, new PushAggregateThroughJoin());
+    return query.withRoot(
+        PruneColumns.prune(
+            repeat(node, List.of(new SimplifyTerms(), new MergeProjects())), query.columns()));
+  }
+
+  /** Tidies a tree that will run in one place, and gives the same columns. */
+  public static Node tidy(Node node) {
+    return PruneColumns.prune(repeat(node, TIDYING), node.outputs());
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static Node repeat(Node root, List<Rule> rules) {
+    Node node = root;
+    for (int round = 0; round < MAX_ROUNDS; round++) {
+      Node before = node;
+      node = once(node, top -> applyAll(top, rules));
+      if (node == before) {
+        break;
+      }
+    }
+    return node;
+  }
+
+  private static Node applyAll(Node top, List<Rule> rules) {
+    Node node = top;
+    for (Rule rule : rules) {
+      node = rule.apply(node);
+    }
+    return node;
+  }
+
+  /** From the top down, so the rule also sees what it has just put below a node. */
+  private static Node once(Node node, Rule rule) {
+    return rule.apply(node).mapInputs(input -> once(input, rule));
+  }
+}

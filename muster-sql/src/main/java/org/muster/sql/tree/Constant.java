@@ -1,0 +1,72 @@
+package org.muster.sql.tree;
+
+import static java.util.Objects.requireNonNull;
+
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+import org.muster.sql.syntax.Rejection;
+
+/**
+ * A value: a Boolean, Long (integers, microseconds, days), BigDecimal, Double, String, IpAddress or
+ * IpNetwork, as the type requires.
+ */
+public record Constant(SqlType type, @Nullable Object value) implements Term {
+  public static final Constant TRUE = new Constant(SqlType.BOOLEAN, true);
+  public static final Constant FALSE = new Constant(SqlType.BOOLEAN, false);
+
+  public static Constant nullOf(SqlType type) {
+    return new Constant(type, null);
+  }
+
+  public static Constant of(boolean value) {
+    return value ? TRUE : FALSE;
+  }
+
+  public static Constant integer(long value) {
+    return new Constant(SqlType.INTEGER, value);
+  }
+
+  public static Constant bigint(long value) {
+    return new Constant(SqlType.BIGINT, value);
+  }
+
+  public static Constant floating(double value) {
+    return new Constant(SqlType.DOUBLE, value);
+  }
+
+  public static Constant text(String value) {
+    return new Constant(SqlType.TEXT, value);
+  }
+
+  /**
+   * An exact numeric if it fits in one. A tiny fraction is an inexact one, if that loses no digit.
+   */
+  public static Constant numeric(BigDecimal value) {
+    int scale = Math.max(0, value.scale());
+    if (scale <= SqlType.MAX_SCALE
+        && value.precision() - value.scale() + scale <= SqlType.MAX_DIGITS) {
+      return new Constant(SqlType.numeric(scale), value.setScale(scale));
+    }
+    if (scale == 0 || value.stripTrailingZeros().precision() > SqlType.INEXACT_DIGITS) {
+      throw new Rejection(
+          "a numeric has at most 38 digits, 18 of them after the point; round this one, or cast it to double precision");
+    }
+    return new Constant(SqlType.QUOTIENT, value.doubleValue());
+  }
+
+  public boolean isNull() {
+    return value == null;
+  }
+
+  public long asLong() {
+    return (Long) requireNonNull(value);
+  }
+
+  public String asText() {
+    return (String) requireNonNull(value);
+  }
+
+  public BigDecimal asDecimal() {
+    return new BigDecimal(requireNonNull(value).toString());
+  }
+}

@@ -1,0 +1,83 @@
+package org.muster.sql.typing;
+
+import java.math.BigDecimal;
+import java.util.Set;
+import org.muster.core.plan.Call.Operator;
+import org.muster.sql.syntax.Rejection;
+import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.SqlType;
+import org.muster.sql.tree.Term;
+import org.muster.sql.tree.Terms;
+
+/** The casts that a query may ask for, which are more than {@link Conversions} makes unasked. */
+public final class ExplicitCasts {
+  private static final Constant OVER_15_DIGITS =
+      Constant.text("^[^eE]*[1-9](\\.?[0-9]){14,}\\.?[1-9]");
+
+  private ExplicitCasts() {}
+
+  public static Term cast(Term written, SqlType to) {
+    Term term = Conversions.read(written, to);
+    SqlType from = term.type();
+    if (from.equals(to) || (from.isInterval() && to.isInterval())) {
+      return term;
+    }
+    if (from.isInterval() && to.equals(SqlType.TEXT)) {
+      return IntervalParts.text(term, to).orElse(Terms.cast(term, to));
+    }
+    if (to.equals(SqlType.INET) && (from.isAddress() || from.equals(SqlType.TEXT))) {
+      return Conversions.cast(term, SqlType.PREFIXED);
+    }
+    if (from.equals(SqlType.QUOTIENT) && to.equals(SqlType.TEXT)) {
+      throw new Rejection("a quotient has no fixed number of digits; write round(x, 2)::text");
+    }
+    if (from.equals(SqlType.QUOTIENT) && to.isInteger()) {
+      return Conversions.cast(Arithmetic.toDigits(Operator.ROUND, term, 0), to);
+    }
+    Set<SqlType> both = Set.of(from, to);
+    if ((from.isNumber() && to.isNumber())
+        || both.contains(SqlType.TEXT)
+        || both.equals(Set.of(SqlType.BOOLEAN, SqlType.INTEGER))
+        || both.equals(Set.of(SqlType.DATE, SqlType.TIMESTAMP))
+        || (from.isAddress() && to.isAddress())) {
+      return Conversions.cast(term, to);
+    }
+    throw new Rejection(from + " cannot be cast to " + to);
+  }
+
+  /** A cast to numeric(precision, scale), which fails for a number with too many digits. */
+  public static Term toNumeric(Term term, int precision, int scale) {
+    Term rounded = Arithmetic.toDigits(Operator.ROUND, toNumeric(term), scale);
+    if (precision - scale >= SqlType.MAX_DIGITS - rounded.type().scale()) {
+      return rounded;
+    }
+    BigDecimal limit = BigDecimal.ONE.scaleByPowerOfTen(precision - scale);
+    if (rounded instanceof Constant constant
+        && (constant.isNull() || constant.asDecimal().abs().compareTo(limit) < 0)) {
+      return rounded;
+    }
+    return Terms.failIf(
+        Comparisons.compare(
+            Operator.GREATER_OR_EQUAL,
+            Terms.compute(Operator.ABS, rounded),
+            Constant.numeric(limit)),
+        "numeric field overflow",
+        rounded);
+  }
+
+  public static Term toNumeric(Term written) {
+    Term term = Conversions.read(written, SqlType.WHOLE);
+    return switch (term.type().kind()) {
+      case INTEGER, BIGINT -> Conversions.cast(term, SqlType.WHOLE);
+      case NUMERIC, QUOTIENT -> term;
+      case DOUBLE -> Digits.ofDouble(term);
+      case TEXT ->
+          Digits.ofDouble(
+              Terms.failIf(
+                  Terms.test(Operator.REGEX_MATCH, term, OVER_15_DIGITS),
+                  "computed text is read as a numeric only up to 15 digits; cast it to bigint or double precision",
+                  Conversions.cast(term, SqlType.DOUBLE)));
+      default -> throw new Rejection(term.type() + " cannot be cast to numeric");
+    };
+  }
+}

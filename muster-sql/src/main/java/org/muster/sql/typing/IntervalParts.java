@@ -1,0 +1,152 @@
+package org.muster.sql.typing;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.muster.core.plan.Call.Operator;
+import org.muster.core.schema.IntervalText;
+import org.muster.sql.syntax.Rejection;
+import org.muster.sql.tree.Apply;
+import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.SqlType;
+import org.muster.sql.tree.Term;
+import org.muster.sql.tree.Terms;
+
+/**
+ * The days of an interval, and the rest of it. PostgreSQL holds the two apart: {@code extract(hour
+ * ...)} is 25 for '25 hours' and 1 for '1 day 1 hour', although they are equal.
+ *
+ * <p>Muster holds only the length, which is all that comparing, grouping and adding to a timestamp
+ * need. The days are derived from the interval's type, or from the arithmetic that made it. Where
+ * neither tells, whatever depends on them is rejected.
+ */
+public final class IntervalParts {
+  private static final Constant DAY = Constant.bigint(IntervalText.DAY);
+  private static final Constant ZERO = Constant.bigint(0);
+
+  private IntervalParts() {}
+
+  public static Term days(Term interval) {
+    return knownDays(interval)
+        .orElseThrow(
+            () ->
+                new Rejection(
+                    "this depends on how the interval divides into days and hours, which is not known here;"
+                        + " write justify_hours(x) in its place, or use extract(epoch FROM x)"));
+  }
+
+  /** The microseconds that are not part of the days. */
+  public static Term time(Term interval) {
+    return Arithmetic.subtract(
+        Arithmetic.microseconds(interval), Arithmetic.multiply(days(interval), DAY));
+  }
+
+  /** Drops what is finer than the unit, which is at most a day. */
+  public static Term truncate(Term interval, long unit) {
+    Term time = time(interval);
+    Term dropped = unit >= IntervalText.DAY ? time : Arithmetic.modulo(time, Constant.bigint(unit));
+    return Apply.of(
+        Operator.SUBTRACT, interval.type(), interval, Terms.cast(dropped, SqlType.DAYLESS));
+  }
+
+  /** Rounds to a number of microseconds, with halves away from zero. */
+  public static Term round(Term interval, long unit) {
+    Term negative = Terms.test(Operator.LESS, time(interval), ZERO);
+    Term half =
+        Terms.choose(
+            negative,
+            new Constant(SqlType.DAYLESS, -unit / 2),
+            new Constant(SqlType.DAYLESS, unit / 2));
+    return truncate(Arithmetic.add(interval, half), unit);
+  }
+
+  /** The sum of intervals. The days are added up separately, so that they stay known. */
+  public static Term sum(Term interval, UnaryOperator<Term> sumOf) {
+    if (interval.type().equals(SqlType.DAYLESS) || knownDays(interval).isEmpty()) {
+      return sumOf.apply(interval);
+    }
+    return Arithmetic.add(
+        sumOf.apply(Terms.cast(Arithmetic.multiply(days(interval), DAY), SqlType.JUSTIFIED)),
+        sumOf.apply(Terms.cast(time(interval), SqlType.DAYLESS)));
+  }
+
+  /** The interval as PostgreSQL spells it; empty if the default spelling, as justified, must do. */
+  public static Optional<Term> text(Term interval, SqlType type) {
+    return interval.type().equals(SqlType.JUSTIFIED)
+        ? Optional.empty()
+        : knownDays(interval).map(days -> Apply.of(Operator.INTERVAL_TEXT, type, interval, days));
+  }
+
+  /** Whether the term is a constant that is both without days and justified, or is NULL. */
+  static boolean isShortConstant(Term term) {
+    return term instanceof Constant constant
+        && constant.type().equals(SqlType.DAYLESS)
+        && (constant.isNull() || constant.asLong() / IntervalText.DAY == 0);
+  }
+
+  private static Optional<Term> knownDays(Term interval) {
+    if (interval.type().equals(SqlType.DAYLESS)
+        || interval.equals(Constant.nullOf(SqlType.INTERVAL))) {
+      return Optional.of(ZERO);
+    }
+    if (interval.type().equals(SqlType.JUSTIFIED)) {
+      return Optional.of(Arithmetic.divide(Arithmetic.microseconds(interval), DAY));
+    }
+    if (!interval.type().isInterval() || !(interval instanceof Apply call)) {
+      return Optional.empty();
+    }
+    if (call.is(Operator.CASE)) {
+      return daysOfBranches(call);
+    }
+    Optional<Term> first = knownDays(call.argument(0));
+    return switch (call.operator()) {
+      case CAST -> first.or(() -> scaledDays(uncast(call.argument(0))));
+      case NEGATE -> first.map(days -> Arithmetic.subtract(ZERO, days));
+      case ADD ->
+          first.flatMap(
+              days -> knownDays(call.argument(1)).map(more -> Arithmetic.add(days, more)));
+      case SUBTRACT ->
+          first.flatMap(
+              days -> knownDays(call.argument(1)).map(less -> Arithmetic.subtract(days, less)));
+      default -> Optional.empty();
+    };
+  }
+
+  private static Optional<Term> daysOfBranches(Apply choice) {
+    List<Term> arguments = new ArrayList<>();
+    for (Term argument : choice.arguments()) {
+      Optional<Term> days =
+          argument.type().isInterval() ? knownDays(argument) : Optional.of(argument);
+      if (days.isEmpty()) {
+        return Optional.empty();
+      }
+      arguments.add(days.orElseThrow());
+    }
+    return Optional.of(Apply.of(Operator.CASE, SqlType.BIGINT, arguments));
+  }
+
+  /**
+   * The days of a product or a quotient, which is computed in microseconds. A fraction of a day
+   * goes to the hours, unless it is a whole day to within a microsecond.
+   */
+  private static Optional<Term> scaledDays(Term microseconds) {
+    if (!(microseconds instanceof Apply call
+        && (call.is(Operator.MULTIPLY) || call.is(Operator.DIVIDE)))) {
+      return Optional.empty();
+    }
+    Term factor = Terms.cast(call.argument(1), SqlType.DOUBLE);
+    return knownDays(uncast(call.argument(0)))
+        .map(days -> Terms.compute(call.operator(), Terms.cast(days, SqlType.DOUBLE), factor))
+        .map(
+            days ->
+                Arithmetic.divide(Terms.cast(Arithmetic.multiply(days, DAY), SqlType.BIGINT), DAY));
+  }
+
+  /** The term without any casts to numbers. */
+  private static Term uncast(Term term) {
+    return term.is(Operator.CAST) && term.type().isNumber()
+        ? uncast(term.argumentsOf(Operator.CAST).getFirst())
+        : term;
+  }
+}

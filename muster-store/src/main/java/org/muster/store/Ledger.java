@@ -1,0 +1,169 @@
+package org.muster.store;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Optional;
+import java.util.UUID;
+import org.duckdb.DuckDBAppender;
+import org.duckdb.DuckDBConnection;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.schema.Row;
+import org.muster.core.schema.Schema;
+import org.muster.core.schema.SiteNetworks;
+
+/**
+ * Commits batches, each with a line that holds the {@link Head} after it, and answers questions
+ * about earlier ones. Lines are only ever added, until retention trims the old end.
+ */
+final class Ledger {
+  /** A line with no row count records a move of the retention mark, not a batch. */
+  static final String DEFINITION =
+      """
+      CREATE TABLE ledger (
+        sequence BIGINT, chain BLOB, blocklist_sequence BIGINT, newest_record BIGINT,
+        retained_from BIGINT, committed_at BIGINT, row_count BIGINT, key_hash UUID,
+        source TEXT, position TEXT)""";
+
+  private static final String SELECT_HEAD =
+      "SELECT sequence, chain, blocklist_sequence, newest_record, retained_from, row_count"
+          + " FROM ledger ";
+
+  private final Database database;
+  private final DuckDBConnection connection;
+  private final PreparedStatement findKey;
+
+  Ledger(Database database) throws SQLException {
+    this.database = database;
+    connection = database.writer();
+    findKey = connection.prepareStatement(SELECT_HEAD + "WHERE key_hash = ?");
+  }
+
+  Optional<Receipt> receiptFor(String key) throws SQLException {
+    findKey.setObject(1, hash(key));
+    try (ResultSet line = findKey.executeQuery()) {
+      if (!line.next()) {
+        return Optional.empty();
+      }
+      Head head = head(line);
+      return Optional.of(new Receipt(line.getLong(6), head.sequence(), head.snapshot()));
+    }
+  }
+
+  Optional<Head> lastHead() throws SQLException {
+    return firstHead("ORDER BY sequence DESC, retained_from DESC LIMIT 1");
+  }
+
+  /** Empty if there is no such batch, or its line has been trimmed. */
+  Optional<Head> headAt(long sequence) throws SQLException {
+    return firstHead("WHERE sequence = " + sequence);
+  }
+
+  /** The batch of the oldest among the last so many blocklists. */
+  long oldestBlocklist(int last) throws SQLException {
+    String newest =
+        "SELECT DISTINCT blocklist_sequence AS batch FROM ledger ORDER BY 1 DESC LIMIT " + last;
+    return Database.number(connection, "SELECT min(batch) FROM (" + newest + ")").orElse(0);
+  }
+
+  Optional<String> position(String source) throws SQLException {
+    String sql = "SELECT arg_max(position, sequence) FROM ledger WHERE source = ?";
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      statement.setString(1, source);
+      try (ResultSet line = statement.executeQuery()) {
+        line.next();
+        return Optional.ofNullable(line.getString(1));
+      }
+    }
+  }
+
+  /** What one commit did. */
+  record Commit(Head head, long rows, HeldBatch held) {}
+
+  /** After a {@link SQLException} the batch's fate is unknown until the database is opened anew. */
+  Commit commit(Head before, LogBatch batch, SiteNetworks networks, long nowMillis)
+      throws SQLException {
+    database.execute("BEGIN");
+    Commit commit;
+    try (DuckDBAppender appender = connection.createAppender(Schema.name(batch.table()))) {
+      HeldBatch held = new HeldBatch(batch.table(), before.sequence() + 1);
+      RowWriter writer = new RowWriter(appender, held, networks);
+      for (Row row : batch.rows()) {
+        checkArgument(row.table() == batch.table(), "a row of another table");
+        writer.write(row);
+      }
+      // Closing flushes too, but would hide a failure.
+      appender.flush();
+      Head after = before.after(batch.table(), writer.contentHash(), writer.newestMillis());
+      commit = new Commit(after, writer.rows(), held);
+    } catch (RuntimeException | Error e) {
+      database.execute("ROLLBACK");
+      throw e;
+    }
+    addLine(commit.head(), nowMillis, commit.rows(), batch);
+    database.execute("COMMIT");
+    return commit;
+  }
+
+  void recordRetention(Head head, long nowMillis) throws SQLException {
+    addLine(head, nowMillis, null, null);
+  }
+
+  /** Forgets older batches and their keys, but never the head or a source's last bookmark. */
+  int trim(Head head, long beforeMillis) throws SQLException {
+    return database.execute(
+        """
+        DELETE FROM ledger WHERE committed_at < %d AND sequence < %d AND sequence NOT IN
+          (SELECT max(sequence) FROM ledger WHERE source IS NOT NULL GROUP BY source)"""
+            .formatted(beforeMillis, head.sequence()));
+  }
+
+  private Optional<Head> firstHead(String clauses) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(SELECT_HEAD + clauses);
+        ResultSet line = statement.executeQuery()) {
+      return line.next() ? Optional.of(head(line)) : Optional.empty();
+    }
+  }
+
+  private void addLine(Head head, long nowMillis, @Nullable Long rows, @Nullable LogBatch batch)
+      throws SQLException {
+    String key = batch == null ? null : batch.key();
+    Bookmark bookmark = batch == null ? null : batch.bookmark();
+    try (DuckDBAppender line = connection.createAppender("ledger")) {
+      line.beginRow()
+          .append(head.sequence())
+          .append(head.chain().toByteArray())
+          .append(head.blocklistSequence())
+          .append(head.newestRecordMillis())
+          .append(head.retainedFromMillis())
+          .append(nowMillis)
+          .append(rows)
+          .append(key == null ? null : hash(key))
+          .append(bookmark == null ? null : bookmark.source())
+          .append(bookmark == null ? null : bookmark.position())
+          .endRow()
+          .flush();
+    }
+  }
+
+  private static Head head(ResultSet line) throws SQLException {
+    return new Head(
+        line.getLong(1),
+        ByteString.copyFrom(line.getBytes(2)),
+        line.getLong(3),
+        line.getLong(4),
+        line.getLong(5));
+  }
+
+  /** A client chooses how long its keys are; their hashes are small, and quick to scan. */
+  private static UUID hash(String key) {
+    ByteBuffer hash = ByteBuffer.wrap(Hashing.sha256().hashString(key, UTF_8).asBytes());
+    return new UUID(hash.getLong(), hash.getLong());
+  }
+}

@@ -1,0 +1,137 @@
+package org.muster.store;
+
+import static java.util.stream.Collectors.joining;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.OptionalLong;
+import org.duckdb.DuckDBConnection;
+import org.muster.core.plan.Table;
+import org.muster.core.schema.Schema;
+
+/**
+ * Drops a store's oldest log records, by their age and by the room that they take.
+ *
+ * <p>It only moves a mark, which new snapshots carry as {@code retained_from} and in their IDs. The
+ * records are deleted once no open snapshot has an older mark. Blocklists stay.
+ */
+public final class Retention {
+  public static final Duration DEFAULT_AGE = Duration.ofDays(7);
+
+  /** The mark moves in steps, since each move gives the same batches a new snapshot ID. */
+  private static final long STEP_MILLIS = Duration.ofHours(1).toMillis();
+
+  /** However small the limit on size, the site must still be able to answer about the present. */
+  private static final long ALWAYS_KEPT_MILLIS = Duration.ofMinutes(1).toMillis();
+
+  private static final double FILL_AFTER_DROPPING = 0.8;
+
+  private final SiteStore store;
+  private final Duration maxAge;
+  private final OptionalLong maxBytes;
+  private long checkedCutoff = Head.NEVER;
+
+  public Retention(SiteStore store, Duration maxAge, OptionalLong maxBytes) {
+    this.store = store;
+    this.maxAge = maxAge;
+    this.maxBytes = maxBytes;
+  }
+
+  /**
+   * To be called about once a minute, by one thread at a time. Mostly it finds nothing to do.
+   *
+   * @param nowMillis must not be ahead: what it makes look old is gone for good
+   */
+  public void apply(long nowMillis) throws StoreException {
+    long cutoff = Math.floorDiv(nowMillis - maxAge.toMillis(), STEP_MILLIS) * STEP_MILLIS;
+    // A younger store holds old records only if someone has imported them, to look at them.
+    if (cutoff != checkedCutoff && store.createdAtMillis() <= nowMillis - maxAge.toMillis()) {
+      try {
+        dropBefore(cutoff);
+      } catch (SQLException e) {
+        throw failure(e);
+      }
+      store.forgetBatchesBefore(Math.min(cutoff, nowMillis - DEFAULT_AGE.toMillis()));
+      checkedCutoff = cutoff;
+    }
+    applySizeLimit(nowMillis);
+  }
+
+  /** The part that is safe under a clock that may be wrong. */
+  public void applySizeLimit(long nowMillis) throws StoreException {
+    try {
+      if (store.deleteHiddenRecords() && maxBytes.isPresent()) {
+        fit(maxBytes.getAsLong(), nowMillis);
+      }
+    } catch (SQLException e) {
+      throw failure(e);
+    }
+  }
+
+  private static StoreException failure(SQLException cause) {
+    return new StoreException("Cannot apply retention: " + cause.getMessage(), cause);
+  }
+
+  private void fit(long limit, long nowMillis) throws SQLException, StoreException {
+    OptionalLong cutoff = OptionalLong.empty();
+    try (Snapshot snapshot = store.pin()) {
+      long used = usedBytes(snapshot.connection());
+      if (used > limit) {
+        used = (long) (used * liveShare(snapshot));
+      }
+      if (used > limit) {
+        double share = 1 - FILL_AFTER_DROPPING * limit / used;
+        cutoff = overLogs(snapshot, "approx_quantile(epoch_ms(ts), " + share + "::FLOAT)", "true");
+      }
+    }
+    if (cutoff.isPresent()) {
+      dropBefore(Math.min(cutoff.getAsLong(), nowMillis - ALWAYS_KEPT_MILLIS));
+      store.deleteHiddenRecords();
+    }
+  }
+
+  /**
+   * Deleted rows keep their room until a checkpoint finds no older statement running. Counting that
+   * room would drop more rows every minute, for as long as queries overlap.
+   */
+  private static double liveShare(Snapshot snapshot) throws SQLException {
+    long stored = 0;
+    for (Table table : StoredTables.LOGS) {
+      String sql =
+          "SELECT sum(count) FROM pragma_storage_info('%s') WHERE segment_type = 'TIMESTAMP'"
+              .formatted(Schema.name(table));
+      stored += Database.number(snapshot.connection(), sql).orElse(0);
+    }
+    return overLogs(snapshot, "count(*)", "true").orElse(0) / (double) Math.max(1, stored);
+  }
+
+  /** A snapshot keeps its ID unless something really is dropped. */
+  private void dropBefore(long millis) throws SQLException, StoreException {
+    boolean any;
+    try (Snapshot snapshot = store.pin()) {
+      any =
+          overLogs(snapshot, "1", "ts < " + StoredTables.timestamp(millis) + " LIMIT 1")
+              .isPresent();
+    }
+    if (any) {
+      store.retainFrom(millis);
+    }
+  }
+
+  private static OptionalLong overLogs(Snapshot snapshot, String value, String condition)
+      throws SQLException {
+    String logs =
+        StoredTables.LOGS.stream()
+            .map(table -> "SELECT ts FROM " + snapshot.relation(table))
+            .collect(joining(" UNION ALL "));
+    return Database.number(
+        snapshot.connection(), "SELECT " + value + " FROM (" + logs + ") WHERE " + condition);
+  }
+
+  /** The file itself seldom shrinks: freed blocks are used again. */
+  static long usedBytes(DuckDBConnection connection) throws SQLException {
+    return Database.number(
+            connection, "SELECT used_blocks * block_size FROM pragma_database_size()")
+        .orElse(0);
+  }
+}

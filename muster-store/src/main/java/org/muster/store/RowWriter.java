@@ -1,0 +1,210 @@
+package org.muster.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import org.duckdb.DuckDBAppender;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.schema.BlockedNetwork;
+import org.muster.core.schema.Direction;
+import org.muster.core.schema.FirewallEvent;
+import org.muster.core.schema.Flow;
+import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.Row;
+import org.muster.core.schema.SiteNetworks;
+
+/** Appends one batch's rows, and hashes each value as it goes, so that none can be left out. */
+final class RowWriter {
+  /** Stands for NULL in the hash. No integer column, time or length can have this value. */
+  private static final long NULL = Long.MIN_VALUE;
+
+  /** Precedes the hashed values of the columns of format 2. No row can start with this value. */
+  private static final long MORE_COLUMNS = NULL + 1;
+
+  private final DuckDBAppender appender;
+  private final long sequence;
+  private final HeldBatch held;
+  private final SiteNetworks networks;
+  private final Hasher hasher = Hashing.sha256().newHasher();
+  private final ByteBuffer unhashed = ByteBuffer.allocate(1024);
+  private boolean hashingNulls;
+  private long rows;
+  private long newestMillis = Head.NEVER;
+
+  RowWriter(DuckDBAppender appender, HeldBatch held, SiteNetworks networks) {
+    this.appender = appender;
+    this.sequence = held.sequence();
+    this.held = held;
+    this.networks = networks;
+  }
+
+  void write(Row row) throws SQLException {
+    appender.beginRow();
+    hashingNulls = true;
+    switch (row) {
+      case Flow flow -> {
+        recordTime(flow.timeMillis());
+        integer(flow.durationMillis());
+        address(flow.source());
+        address(flow.destination());
+        integer(flow.sourcePort());
+        integer(flow.destinationPort());
+        integer(flow.protocol());
+        bigint(flow.packets());
+        bigint(flow.bytes());
+        integer(flow.tcpFlags());
+        appender.append(sequence);
+        Direction direction = orWorkedOut(flow.direction(), flow.source(), flow.destination());
+        beginAddedColumns(direction != null || flow.reply() != null || flow.sampling() != null);
+        text(direction == null ? null : direction.toString());
+        bool(flow.reply());
+        integer(flow.sampling());
+      }
+      case FirewallEvent event -> {
+        recordTime(event.timeMillis());
+        address(event.source());
+        address(event.destination());
+        integer(event.sourcePort());
+        integer(event.destinationPort());
+        integer(event.protocol());
+        text(event.action());
+        text(event.rule());
+        appender.append(sequence);
+        Direction direction = orWorkedOut(event.direction(), event.source(), event.destination());
+        beginAddedColumns(direction != null);
+        text(direction == null ? null : direction.toString());
+      }
+      case BlockedNetwork blocked -> {
+        address(blocked.network().address());
+        tinyint(blocked.network().bits());
+        text(blocked.reason());
+        if (blocked.addedAtMillis() == null) {
+          absent();
+        } else {
+          time(blocked.addedAtMillis());
+        }
+        appender.append(sequence);
+      }
+    }
+    appender.endRow();
+    held.endRow();
+    rows++;
+  }
+
+  long rows() {
+    return rows;
+  }
+
+  long newestMillis() {
+    return newestMillis;
+  }
+
+  /** Ends the writer's work. */
+  HashCode contentHash() {
+    drain();
+    return hasher.hash();
+  }
+
+  /**
+   * The direction is stored and hashed like any other value, so a snapshot keeps its content when
+   * the site's networks change.
+   */
+  private @Nullable Direction orWorkedOut(
+      @Nullable Direction logged, IpAddress source, IpAddress destination) {
+    return logged != null ? logged : networks.direction(source, destination);
+  }
+
+  /** A row that has only NULLs in the columns of format 2 has the hash that it had in format 1. */
+  private void beginAddedColumns(boolean anyValue) {
+    hashingNulls = anyValue;
+    if (anyValue) {
+      hash(MORE_COLUMNS);
+    }
+  }
+
+  private void bool(@Nullable Boolean value) throws SQLException {
+    if (value == null) {
+      absent();
+    } else {
+      appender.append(value.booleanValue());
+      held.addNumber(value ? 1 : 0);
+      hash(value ? 1 : 0);
+    }
+  }
+
+  private void recordTime(long millis) throws SQLException {
+    newestMillis = Math.max(newestMillis, millis);
+    time(millis);
+  }
+
+  private void time(long millis) throws SQLException {
+    appender.appendEpochMicros(millis * 1000);
+    held.addNumber(millis * 1000);
+    hash(millis);
+  }
+
+  private void address(IpAddress address) throws SQLException {
+    tinyint(address.family());
+    bigint(address.high());
+    bigint(address.low());
+  }
+
+  private void tinyint(int value) throws SQLException {
+    appender.append((byte) value);
+    held.addNumber(value);
+    hash(value);
+  }
+
+  private void integer(@Nullable Integer value) throws SQLException {
+    if (value == null) {
+      absent();
+    } else {
+      appender.append(value.intValue());
+      held.addNumber(value);
+      hash(value);
+    }
+  }
+
+  private void bigint(long value) throws SQLException {
+    appender.append(value);
+    held.addNumber(value);
+    hash(value);
+  }
+
+  private void text(@Nullable String value) throws SQLException {
+    if (value == null) {
+      absent();
+      return;
+    }
+    byte[] bytes = value.getBytes(UTF_8);
+    appender.append(value);
+    held.addText(value);
+    hash(bytes.length);
+    drain();
+    hasher.putBytes(bytes);
+  }
+
+  private void absent() throws SQLException {
+    appender.appendNull();
+    held.addNull();
+    if (hashingNulls) {
+      hash(NULL);
+    }
+  }
+
+  private void hash(long value) {
+    if (!unhashed.hasRemaining()) {
+      drain();
+    }
+    unhashed.putLong(value);
+  }
+
+  private void drain() {
+    hasher.putBytes(unhashed.flip());
+    unhashed.clear();
+  }
+}

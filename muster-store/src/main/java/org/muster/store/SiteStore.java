@@ -1,0 +1,254 @@
+package org.muster.store;
+
+import com.google.protobuf.ByteString;
+import java.io.Closeable;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.duckdb.DuckDBConnection;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Table;
+import org.muster.core.query.CoveredSite;
+import org.muster.core.schema.IpNetwork;
+import org.muster.core.schema.Row;
+import org.muster.core.schema.Schema;
+import org.muster.core.schema.SiteNetworks;
+import org.muster.store.ReopeningDatabase.Open;
+
+/**
+ * One site's logs and blocklist. Thread-safe. {@link #pin} and {@link #head} return at once; the
+ * other methods take turns, and wait for the disk.
+ */
+public final class SiteStore implements Closeable {
+  /** Replaced blocklists stay for a while, so that the site can replay its contributions. */
+  static final int KEPT_BLOCKLISTS = 24;
+
+  private final StoreFolder folder;
+  private final String site;
+  private final StoreLimits limits;
+  private final SiteNetworks networks;
+  private final Pins pins;
+  private final ReopeningDatabase storage;
+
+  private volatile long memoryBytes;
+
+  private long blocklistsDeletedBefore;
+  private long recordsDeletedBefore = Head.NEVER;
+
+  private SiteStore(StoreFolder folder, String site, StoreLimits limits, SiteNetworks networks) {
+    this.folder = folder;
+    this.site = site;
+    this.limits = limits;
+    this.networks = networks;
+    pins = new Pins(Head.empty(site));
+    storage = new ReopeningDatabase(folder, site, limits, pins::publish);
+  }
+
+  public static SiteStore open(Path folder, String site) throws StoreException {
+    return open(folder, site, StoreLimits.DEFAULT, List.of());
+  }
+
+  /**
+   * Makes the folder if there is none, and locks it.
+   *
+   * @param networks the site's own, from which new rows get a direction if they come without one
+   */
+  public static SiteStore open(
+      Path folder, String site, StoreLimits limits, List<IpNetwork> networks)
+      throws StoreException {
+    SiteStore store =
+        new SiteStore(StoreFolder.lock(folder), site, limits, new SiteNetworks(networks));
+    try {
+      store.storage.current();
+      return store;
+    } catch (StoreException e) {
+      store.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Appends log records, or replaces the blocklist. On return the batch is on disk, and in every
+   * snapshot opened from then on. After a {@link StoreException} the batch is stored whole or not
+   * at all; sending it again under the same key is safe.
+   */
+  public Receipt append(LogBatch batch) throws StoreException {
+    return storage.exclusively(
+        open -> {
+          Optional<Receipt> earlier =
+              batch.key() == null ? Optional.empty() : open.ledger().receiptFor(batch.key());
+          if (earlier.isPresent()) {
+            return earlier.get();
+          }
+          checkRoom();
+          boolean logIsNew = !Files.exists(folder.writeAheadLog());
+          deleteReplacedBlocklists(open);
+          Ledger.Commit commit =
+              open.ledger().commit(head(), batch, networks, System.currentTimeMillis());
+          if (logIsNew) {
+            folder.syncNames();
+          }
+          open.latest().add(commit.held());
+          pins.publish(commit.head());
+          return new Receipt(commit.rows(), commit.head().sequence(), commit.head().snapshot());
+        });
+  }
+
+  /**
+   * Appends RFC 4180 text with a header line. Other batches wait while the stream is read, so it
+   * must not depend on a client.
+   *
+   * @throws BadRowException naming the first bad line; nothing has been stored
+   */
+  public Receipt appendCsv(Table table, InputStream csv, @Nullable String key)
+      throws StoreException {
+    Iterable<Row> rows = () -> CsvRows.strict(table, csv);
+    return append(LogBatch.of(table, rows).withKey(key));
+  }
+
+  /** Opens the newest snapshot, without running a statement. The caller must close it. */
+  public Snapshot pin() throws StoreException {
+    return snapshot(pins::pin);
+  }
+
+  /**
+   * Opens a snapshot that a manifest lists, less whatever retention has dropped since. Empty if
+   * this store never had it, or has forgotten it or its blocklist.
+   */
+  public Optional<Snapshot> pin(CoveredSite listed) throws StoreException {
+    long mark = listed.hasRetainedFromMillis() ? listed.getRetainedFromMillis() : Head.NEVER;
+    Optional<Head> pinned =
+        storage.exclusively(
+            open -> {
+              long oldestBlocklist = open.ledger().oldestBlocklist(KEPT_BLOCKLISTS);
+              Optional<Head> found =
+                  listed.getSequence() == 0
+                      ? Optional.of(Head.empty(site))
+                      : open.ledger().headAt(listed.getSequence());
+              return found
+                  .filter(head -> head.retainingFrom(mark).snapshot().equals(listed.getSnapshot()))
+                  .filter(
+                      head ->
+                          head.blocklistSequence() == 0
+                              || head.blocklistSequence() >= oldestBlocklist)
+                  .map(head -> pins.pin(head.retainingFrom(head().retainedFromMillis())));
+            });
+    return pinned.isPresent() ? Optional.of(snapshot(pinned::get)) : Optional.empty();
+  }
+
+  private Snapshot snapshot(Supplier<Head> pin) throws StoreException {
+    Open current = storage.current();
+    Database database = current.database();
+    DuckDBConnection connection;
+    try {
+      connection = database.borrow();
+    } catch (SQLException e) {
+      throw storage.failure(e);
+    }
+    Head head = pin.get();
+    return new Snapshot(
+        site,
+        head,
+        connection,
+        current.latest(),
+        () -> {
+          database.giveBack(connection);
+          pins.release(head);
+        });
+  }
+
+  public Head head() {
+    return pins.newest();
+  }
+
+  /** {@link Head#chain} as it was after an earlier batch; empty once retention has forgotten it. */
+  public Optional<ByteString> chainAt(long sequence) throws StoreException {
+    return storage.exclusively(open -> open.ledger().headAt(sequence).map(Head::chain));
+  }
+
+  /** The position in the last {@link Bookmark} that was committed for the source. */
+  public Optional<String> position(String source) throws StoreException {
+    return storage.exclusively(open -> open.ledger().position(source));
+  }
+
+  /** To be called about once a minute. The system's own cache keeps what this lets go of. */
+  public void releaseMemory() throws StoreException {
+    memoryBytes = storage.exclusively(open -> open.database().releaseCachedBlocks());
+  }
+
+  /** As of the last {@link #releaseMemory}. Returns at once. */
+  public long memoryBytes() {
+    return memoryBytes;
+  }
+
+  /** Hides older log records from snapshots that are opened from now on. */
+  void retainFrom(long millis) throws StoreException {
+    storage.exclusively(
+        open -> {
+          if (millis > head().retainedFromMillis()) {
+            Head head = head().retainingFrom(millis);
+            open.ledger().recordRetention(head, System.currentTimeMillis());
+            pins.publish(head);
+          }
+          return millis;
+        });
+  }
+
+  /** Frees the room of records that retention has hidden. False if a snapshot still reads some. */
+  boolean deleteHiddenRecords() throws StoreException {
+    return storage.exclusively(
+        open -> {
+          long mark = pins.least(Head::retainedFromMillis);
+          if (mark > recordsDeletedBefore) {
+            for (Table table : StoredTables.LOGS) {
+              open.database()
+                  .execute(
+                      "DELETE FROM "
+                          + Schema.name(table)
+                          + " WHERE ts < "
+                          + StoredTables.timestamp(mark));
+            }
+            open.database().execute("CHECKPOINT");
+            recordsDeletedBefore = mark;
+          }
+          return mark == head().retainedFromMillis();
+        });
+  }
+
+  /** Their idempotency keys go with them. */
+  void forgetBatchesBefore(long millis) throws StoreException {
+    storage.exclusively(open -> open.ledger().trim(head(), millis));
+  }
+
+  long createdAtMillis() throws StoreException {
+    return storage.current().database().createdAtMillis();
+  }
+
+  @Override
+  public void close() {
+    storage.close();
+  }
+
+  private void checkRoom() throws StoreException {
+    long free = folder.freeBytes();
+    if (free < limits.reservedDiskBytes()) {
+      throw new StoreException(
+          "The disk of %s is full (%d MB free): make room, or keep fewer logs."
+              .formatted(folder.database(), free >> 20),
+          null);
+    }
+  }
+
+  private void deleteReplacedBlocklists(Open current) throws SQLException {
+    long oldestInUse = pins.least(Head::blocklistSequence);
+    if (oldestInUse > blocklistsDeletedBefore) {
+      long oldestKept = Math.min(oldestInUse, current.ledger().oldestBlocklist(KEPT_BLOCKLISTS));
+      current.database().execute("DELETE FROM blocklist WHERE batch < " + oldestKept);
+      blocklistsDeletedBefore = oldestInUse;
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package org.muster.store;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Optional;
+import org.duckdb.DuckDBConnection;
+import org.muster.core.plan.Table;
+import org.muster.core.query.CoveredSite;
+import org.muster.core.schema.Schema;
+
+/**
+ * One fixed, durable state of a site's tables, and a connection to read it with. Any number of
+ * statements see the same rows until it is closed. For one thread at a time.
+ */
+public final class Snapshot implements AutoCloseable {
+  /** Statements that only read. */
+  public interface Reading {
+    void run(DuckDBConnection connection) throws SQLException;
+  }
+
+  private final String site;
+  private final Head head;
+  private final DuckDBConnection connection;
+  private final LatestBatches latest;
+  private final Runnable release;
+  private boolean closed;
+
+  Snapshot(
+      String site, Head head, DuckDBConnection connection, LatestBatches latest, Runnable release) {
+    this.latest = latest;
+    this.site = site;
+    this.head = head;
+    this.connection = connection;
+    this.release = release;
+  }
+
+  /** The snapshot's line in a manifest. */
+  public CoveredSite covered() {
+    return head.describe(site);
+  }
+
+  public Head head() {
+    return head;
+  }
+
+  /**
+   * Runs statements over this snapshot's rows, in one transaction.
+   *
+   * <p>DuckDB drops a filter that its statistics show to pass every row, when it prepares a
+   * statement. Without a transaction it then runs the statement in a later one, and a batch that
+   * was committed in between gets past the condition of {@link #relation}.
+   */
+  public void read(Reading reading) throws SQLException {
+    execute("BEGIN");
+    try {
+      reading.run(connection);
+    } finally {
+      execute("ROLLBACK");
+    }
+  }
+
+  /**
+   * For what need not be exact: see {@link #read}. Lent from a pool: do not close it, and leave no
+   * transaction or temporary table behind.
+   */
+  public DuckDBConnection connection() {
+    return connection;
+  }
+
+  /**
+   * This snapshot's batches of log records after an earlier one, if all are still in memory. They
+   * include any records that retention hides.
+   */
+  public Optional<List<HeldBatch>> batchesAfter(Table table, long sequence) {
+    return latest.between(table, sequence, head.sequence());
+  }
+
+  /**
+   * A subquery in parentheses with this snapshot's rows. It has the table's stored columns in the
+   * order of the schema, and then {@code batch}.
+   */
+  public String relation(Table table) {
+    checkArgument(StoredTables.STORED.contains(table), "%s is not stored", table);
+    return "(SELECT %s FROM %s WHERE %s)"
+        .formatted(StoredTables.columns(table), Schema.name(table), head.condition(table));
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      closed = true;
+      release.run();
+    }
+  }
+
+  private void execute(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package org.muster.store;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.muster.core.plan.Column;
+import org.muster.core.plan.Table;
+import org.muster.core.schema.Schema;
+
+/**
+ * How the common schema lies in DuckDB. There is no {@code site} column, each row has the number of
+ * its {@code batch}, and an address {@code x} is three columns: {@code x_family}, {@code x_high}
+ * and {@code x_low}. A network also has {@code x_bits}.
+ *
+ * <p>The columns that format 2 added come after {@code batch}, in new stores as in upgraded ones.
+ * So {@code SELECT *} does not give the order of the schema: use {@link #columns}.
+ */
+final class StoredTables {
+  static final ImmutableList<Table> LOGS = ImmutableList.of(Table.FLOWS, Table.FIREWALL);
+  static final ImmutableList<Table> STORED =
+      ImmutableList.of(Table.FLOWS, Table.FIREWALL, Table.BLOCKLIST);
+
+  private static final ImmutableSet<String> ADDED_IN_FORMAT_2 =
+      ImmutableSet.of("direction", "reply", "sampling");
+
+  private record StoredField(String name, String type) {
+    String definition() {
+      return name + " " + type;
+    }
+
+    boolean isAddedInFormat2() {
+      return ADDED_IN_FORMAT_2.contains(name);
+    }
+  }
+
+  private StoredTables() {}
+
+  static String definition(Table table) {
+    return fields(table).stream()
+        .sorted(Comparator.comparing(StoredField::isAddedInFormat2))
+        .map(StoredField::definition)
+        .collect(joining(", ", "CREATE TABLE " + Schema.name(table) + " (", ")"));
+  }
+
+  /** The statements that bring a table from format 1 to format 2. Its rows get NULLs. */
+  static List<String> upgradeToFormat2(Table table) {
+    return fields(table).stream()
+        .filter(StoredField::isAddedInFormat2)
+        .map(field -> "ALTER TABLE " + Schema.name(table) + " ADD COLUMN " + field.definition())
+        .toList();
+  }
+
+  /** A select list of the stored columns in the order of the schema, and then {@code batch}. */
+  static String columns(Table table) {
+    return fields(table).stream().map(StoredField::name).collect(joining(", "));
+  }
+
+  static String timestamp(long millis) {
+    return "epoch_ms(" + millis + "::BIGINT)";
+  }
+
+  private static List<StoredField> fields(Table table) {
+    return Stream.concat(
+            Schema.ingestedColumns(table).stream().flatMap(StoredTables::fields),
+            Stream.of(new StoredField("batch", "BIGINT")))
+        .toList();
+  }
+
+  private static Stream<StoredField> fields(Column column) {
+    String name = column.getName();
+    Stream<StoredField> address =
+        Stream.of(
+            new StoredField(name + "_family", "UTINYINT"),
+            new StoredField(name + "_high", "UBIGINT"),
+            new StoredField(name + "_low", "UBIGINT"));
+    return switch (column.getType().getKind()) {
+      case INET -> address;
+      case CIDR -> Stream.concat(address, Stream.of(new StoredField(name + "_bits", "UTINYINT")));
+      default -> Stream.of(new StoredField(name, column.getTypeName()));
+    };
+  }
+}

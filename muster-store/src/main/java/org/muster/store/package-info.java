@@ -1,0 +1,10 @@
+/**
+ * One site's own logs, in a DuckDB database.
+ *
+ * <p>{@link org.muster.store.SiteStore} commits numbered batches one at a time, each in one
+ * transaction with its line in the ledger. Every row carries its batch's number, so a {@link
+ * org.muster.store.Snapshot} is only a condition on rows, and costs nothing to open; each reading
+ * of it is one transaction. Rows that a new blocklist or retention has hidden are deleted once no
+ * open snapshot can see them.
+ */
+package org.muster.store;

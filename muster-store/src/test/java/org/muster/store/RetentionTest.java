@@ -1,0 +1,131 @@
+package org.muster.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.muster.store.SampleRows.blocklist;
+import static org.muster.store.SampleRows.count;
+import static org.muster.store.SampleRows.flows;
+
+import java.nio.file.Path;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.muster.core.plan.Table;
+
+class RetentionTest {
+  private static final long DAY = Duration.ofDays(1).toMillis();
+
+  @TempDir Path folder;
+
+  @Test
+  void dropsByAgeAndChangesTheIdOnlyThen() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      long now = System.currentTimeMillis();
+      Retention retention = new Retention(store, Retention.DEFAULT_AGE, OptionalLong.empty());
+      store.append(flows(now - 100 * DAY, 10).withBookmark(new Bookmark("file", "here")));
+      store.append(blocklist("10.0.0.0/8"));
+      Receipt last = store.append(flows(now + 5 * DAY, 5));
+
+      retention.apply(now + DAY);
+      assertThat(store.head().snapshot())
+          .as("an import into a young store")
+          .isEqualTo(last.snapshot());
+
+      retention.apply(now + 8 * DAY);
+      Head dropped = store.head();
+      assertThat(dropped.snapshot()).isNotEqualTo(last.snapshot());
+      assertThat(dropped.sequence()).isEqualTo(3);
+      assertThat(count(store, Table.FLOWS)).isEqualTo(5);
+
+      retention.apply(now + 9 * DAY);
+      assertThat(store.head()).isEqualTo(dropped);
+
+      retention.apply(now + 20 * DAY);
+      assertThat(count(store, Table.FLOWS)).isZero();
+      assertThat(store.head().newestRecord()).isEmpty();
+    }
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      assertThat(store.head().sequence()).isEqualTo(3);
+      assertThat(store.position("file")).contains("here");
+      assertThat(count(store, Table.BLOCKLIST)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void oldLogsLeaveMemoryButNotWhileAQueryRuns() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      for (int batch = 0; batch < 16; batch++) {
+        store.append(flows(batch * 250_000L, 250_000));
+      }
+      try (Snapshot running = store.pin()) {
+        store.releaseMemory();
+        assertThat(store.memoryBytes()).isGreaterThan(32 << 20);
+      }
+      store.releaseMemory();
+      assertThat(store.memoryBytes()).isLessThan(24 << 20);
+      try (Snapshot after = store.pin()) {
+        String needsMemory = "SELECT count(DISTINCT ts) FROM " + after.relation(Table.FLOWS);
+        assertThat(Database.number(after.connection(), needsMemory)).hasValue(4_000_000);
+      }
+    }
+  }
+
+  /** DuckDB frees no blocks while a statement that began before the deletion is running. */
+  @Test
+  void roomThatALongStatementHoldsCostsNoMoreRows() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      for (int batch = 0; batch < 4; batch++) {
+        store.append(flows(batch * 250_000L, 250_000));
+      }
+      Retention retention = new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(6 << 20));
+      try (Snapshot running = store.pin()) {
+        retention.apply(DAY);
+        assertThat(running.covered().hasRetainedFromMillis()).isFalse();
+      }
+      Head once = store.head();
+      try (Snapshot running = store.pin();
+          Statement statement = running.connection().createStatement()) {
+        statement.execute("BEGIN; SELECT count(*) FROM flows");
+        retention.apply(DAY);
+        retention.apply(DAY);
+        statement.execute("COMMIT");
+      }
+      retention.apply(DAY);
+      assertThat(store.head()).isEqualTo(once);
+      store.append(flows(DAY, 1));
+    }
+    try (SiteStore store = SiteStore.open(folder, "site");
+        Snapshot after = store.pin()) {
+      assertThat(Retention.usedBytes(after.connection())).isLessThanOrEqualTo(6 << 20);
+    }
+  }
+
+  @Test
+  void dropsTheOldestBySizeButNotFromUnderAQuery() throws Exception {
+    long limit = 8 << 20;
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      for (int batch = 0; batch < 6; batch++) {
+        store.append(flows(batch * 250_000L, 250_000));
+      }
+      Retention retention = new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(limit));
+      try (Snapshot running = store.pin()) {
+        assertThat(Retention.usedBytes(running.connection())).isGreaterThan(limit);
+        retention.apply(DAY);
+        Head once = store.head();
+        retention.apply(DAY);
+        assertThat(store.head())
+            .as("room that is not freed yet costs no more rows")
+            .isEqualTo(once);
+        assertThat(count(running, Table.FLOWS)).isEqualTo(1_500_000);
+      }
+      retention.apply(DAY);
+      try (Snapshot after = store.pin()) {
+        assertThat(Retention.usedBytes(after.connection())).isLessThanOrEqualTo(limit);
+        assertThat(count(after, Table.FLOWS))
+            .isGreaterThan(300_000)
+            .isEqualTo(1_500_000 - after.covered().getRetainedFromMillis());
+      }
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package org.muster.store;
+
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.muster.core.plan.Table;
+import org.muster.core.schema.BlockedNetwork;
+import org.muster.core.schema.Flow;
+import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.IpNetwork;
+
+/** Batches for tests of a store, and ways to read them back. */
+public final class SampleRows {
+  private SampleRows() {}
+
+  /** One flow for each millisecond from the given time, each with one packet. */
+  public static LogBatch flows(long fromMillis, int count) {
+    Random random = new Random(fromMillis);
+    List<Flow> flows = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      IpAddress source = IpAddress.ipv4(random.nextInt());
+      IpAddress destination = IpAddress.ipv4(0xc0000200 + random.nextInt(256));
+      int port = random.nextInt(65_536);
+      flows.add(new Flow(fromMillis + i, 5, source, destination, port, 443, 6, 1, port, null));
+    }
+    return LogBatch.of(Table.FLOWS, flows);
+  }
+
+  public static LogBatch blocklist(String... networks) {
+    return LogBatch.of(
+        Table.BLOCKLIST,
+        Stream.of(networks)
+            .map(text -> new BlockedNetwork(IpNetwork.parse(text), null, null))
+            .toList());
+  }
+
+  public static long count(SiteStore store, Table table) throws StoreException, SQLException {
+    try (Snapshot snapshot = store.pin()) {
+      return count(snapshot, table);
+    }
+  }
+
+  public static long count(Snapshot snapshot, Table table) throws SQLException {
+    return Long.parseLong(select(snapshot, "count(*)", table).getFirst());
+  }
+
+  /** Each row's values, joined by spaces. */
+  public static List<String> select(Snapshot snapshot, String columns, Table table)
+      throws SQLException {
+    List<String> rows = new ArrayList<>();
+    snapshot.read(
+        connection -> {
+          try (PreparedStatement statement =
+                  connection.prepareStatement(
+                      "SELECT " + columns + " FROM " + snapshot.relation(table));
+              ResultSet result = statement.executeQuery()) {
+            while (result.next()) {
+              List<String> values = new ArrayList<>();
+              for (int i = 1; i <= result.getMetaData().getColumnCount(); i++) {
+                values.add(String.valueOf(result.getString(i)));
+              }
+              rows.add(String.join(" ", values));
+            }
+          }
+        });
+    return rows;
+  }
+}

@@ -1,0 +1,40 @@
+package org.muster.testkit.synthetic;
+
+import org.muster.core.plan.Table;
+
+/**
+ * What a site's batch with some sequence holds: a table's rows in a run of ten-second slices. Slice
+ * 0 is the first after the history.
+ *
+ * <p>Batch 1 is the blocklist. Then comes the history, five minutes at a time. After that, each
+ * minute brings six batches of flows and one of firewall rows.
+ */
+public record Batch(Table table, long firstSlice, long endSlice) {
+  static final int SLICE_MILLIS = 10_000;
+
+  private static final int SLICES_PER_MINUTE = 60_000 / SLICE_MILLIS;
+  private static final int HISTORY_STEP_MINUTES = 5;
+
+  static Batch numbered(long sequence, LogDesign scenario) {
+    if (sequence == 1) {
+      return new Batch(Table.BLOCKLIST, 0, 0);
+    }
+    long live = sequence - lastOfHistory(scenario) - 1;
+    if (live < 0) {
+      long step = (sequence - 2) / 2 * HISTORY_STEP_MINUTES;
+      long first = (step - scenario.historyMinutes()) * SLICES_PER_MINUTE;
+      long end = Math.min(0, first + HISTORY_STEP_MINUTES * SLICES_PER_MINUTE);
+      return new Batch(sequence % 2 == 0 ? Table.FLOWS : Table.FIREWALL, first, end);
+    }
+    long minuteStart = live / (SLICES_PER_MINUTE + 1) * SLICES_PER_MINUTE;
+    long place = live % (SLICES_PER_MINUTE + 1);
+    return place < SLICES_PER_MINUTE
+        ? new Batch(Table.FLOWS, minuteStart + place, minuteStart + place + 1)
+        : new Batch(Table.FIREWALL, minuteStart, minuteStart + SLICES_PER_MINUTE);
+  }
+
+  /** The sequence of a site that has loaded its history and nothing more. */
+  public static long lastOfHistory(LogDesign scenario) {
+    return 1 + 2L * Math.ceilDiv(scenario.historyMinutes(), HISTORY_STEP_MINUTES);
+  }
+}

@@ -1,0 +1,98 @@
+package org.muster.testkit.synthetic;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.muster.core.plan.Table;
+import org.muster.core.schema.IpNetwork;
+
+/** The logs of one synthetic site: its batches, its blocklist, and the rows of its traffic. */
+public final class SiteLogs {
+  private final LogDesign scenario;
+  private final int number;
+  private final Population population;
+  private final long key;
+  private final TrafficModel traffic;
+  private final long sliceZeroMillis;
+
+  SiteLogs(LogDesign scenario, int number) {
+    this.scenario = scenario;
+    this.number = number;
+    population = new Population(scenario);
+    key = Dice.roll(scenario.seed(), number);
+    traffic =
+        scenario.twoWay() == null
+            ? new OneWayTraffic(scenario, number, key, population)
+            : new TwoWayTraffic(
+                scenario, scenario.twoWay().floodAt(number), number, key, population);
+    // Sites' slices are staggered, or the whole pact would write to its disks at one instant.
+    sliceZeroMillis = scenario.originMillis() - Dice.below(key, Batch.SLICE_MILLIS);
+  }
+
+  /**
+   * A site's traffic against the median site's, from a fifth to five times. Steps of the golden
+   * ratio spread even a handful of sites over that range.
+   */
+  public static double size(int number) {
+    return StrictMath.pow(25, (number * 0.6180339887498949 + 0.5) % 1 - 0.5);
+  }
+
+  public int number() {
+    return number;
+  }
+
+  public Batch batch(long sequence) {
+    return Batch.numbered(sequence, scenario);
+  }
+
+  /** When the last of a batch's rows has happened, so that it can be ingested. */
+  public long dueMillis(Batch batch) {
+    return startOf(batch.endSlice());
+  }
+
+  public List<Listing> blocklist() {
+    return new Blocklists(scenario, population).of(traffic, key);
+  }
+
+  /** The site's own networks, for its configuration. */
+  public List<IpNetwork> networks() {
+    return traffic.networks().stream().map(AddressBlock::real).toList();
+  }
+
+  boolean isTwoWay() {
+    return scenario.twoWay() != null;
+  }
+
+  /** Visits a batch of flows or firewall rows, one slice after another. */
+  void scan(Batch batch, Consumer<Event> visitor) {
+    scan(batch, Long.MIN_VALUE, visitor);
+  }
+
+  /** Visits a table's rows from some time on, in the snapshot that has this sequence. */
+  public void scan(Table table, long sequence, long fromMillis, Consumer<Event> visitor) {
+    for (long earlier = 1; earlier <= sequence; earlier++) {
+      Batch batch = batch(earlier);
+      if (batch.table() == table && dueMillis(batch) > fromMillis) {
+        scan(batch, fromMillis, visitor);
+      }
+    }
+  }
+
+  private void scan(Batch batch, long fromMillis, Consumer<Event> visitor) {
+    Consumer<Event> lateEnough =
+        row -> {
+          if (row.millis() >= fromMillis) {
+            visitor.accept(row);
+          }
+        };
+    for (long slice = batch.firstSlice(); slice < batch.endSlice(); slice++) {
+      long start = startOf(slice);
+      if (start + Batch.SLICE_MILLIS > fromMillis) {
+        traffic.scan(batch.table(), slice, start, start >= fromMillis ? visitor : lateEnough);
+      }
+    }
+  }
+
+  private long startOf(long slice) {
+    return sliceZeroMillis + slice * Batch.SLICE_MILLIS;
+  }
+}

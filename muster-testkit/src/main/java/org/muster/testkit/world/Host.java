@@ -1,0 +1,107 @@
+package org.muster.testkit.world;
+
+import java.util.SplittableRandom;
+
+/** One site's machine: a disk and a line that last, and a process that comes and goes. */
+public final class Host {
+  private final String site;
+  private final EventQueue events;
+  private final Network network;
+  private final SplittableRandom random;
+  private final SimulatedDisk disk;
+  final Line upward;
+  final Line downward;
+  private SimulatedLoop loop;
+  private SimulatedTransport transport;
+  private boolean powered = true;
+  private long clockErrorMillis;
+
+  Host(String site, int megabits, EventQueue events, Network network, SplittableRandom random) {
+    this.site = site;
+    this.events = events;
+    this.network = network;
+    this.random = random;
+    disk = new SimulatedDisk(random.split());
+    upward = new Line(megabits);
+    downward = new Line(megabits);
+    loop = new SimulatedLoop(this, events, random.split());
+    transport = new SimulatedTransport(this, loop, network);
+  }
+
+  public String site() {
+    return site;
+  }
+
+  /** Of the present process, or the last one. */
+  public SimulatedLoop loop() {
+    return loop;
+  }
+
+  /** Of the present process, or the last one. */
+  public SimulatedTransport transport() {
+    return transport;
+  }
+
+  public SimulatedDisk disk() {
+    return disk;
+  }
+
+  /** Whether there is a process, paused or not. */
+  public boolean isUp() {
+    return !loop.isStopped();
+  }
+
+  public boolean isPaused() {
+    return loop.isPaused();
+  }
+
+  /** The process dies. Its links are reset, and new ones are refused. */
+  public void crash() {
+    loop.stop();
+    transport.close(powered);
+  }
+
+  /** The machine falls silent, and writes that were under way are lost. */
+  public void losePower() {
+    powered = false;
+    crash();
+  }
+
+  /** Crashes the process if there is one, and gives a new loop and transport for the next. */
+  public void restart() {
+    crash();
+    powered = true;
+    loop = new SimulatedLoop(this, events, random.split());
+    transport = new SimulatedTransport(this, loop, network);
+  }
+
+  /** The process stands still while its clocks go on. Its links stay open, and silent. */
+  public void pause() {
+    loop.pause();
+  }
+
+  public void resume() {
+    loop.resume();
+  }
+
+  /** Makes the wall clock wrong by this much. */
+  public void setClockError(long millis) {
+    clockErrorMillis = millis;
+  }
+
+  public long bytesSent() {
+    return upward.bytes();
+  }
+
+  public long bytesReceived() {
+    return downward.bytes();
+  }
+
+  long clockErrorMillis() {
+    return clockErrorMillis;
+  }
+
+  boolean isPowered() {
+    return powered;
+  }
+}

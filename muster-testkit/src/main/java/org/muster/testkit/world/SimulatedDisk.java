@@ -1,0 +1,138 @@
+package org.muster.testkit.world;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.muster.core.runtime.Disk;
+
+/** Files in memory, which keep what {@link Disk} promises and nothing more. */
+public final class SimulatedDisk implements Disk {
+  /** Every answer is on 16 disks, and at 10,000 sites it is a third of a megabyte. */
+  private static final Interner<ByteString> CONTENTS = Interners.newWeakInterner();
+
+  private static final long AMPLE_BYTES = 1L << 50;
+
+  private final RandomGenerator random;
+  private final TreeMap<String, ByteString> files = new TreeMap<>();
+  private final TreeMap<String, SimulatedDisk> folders = new TreeMap<>();
+  private boolean full;
+  private long capacity = AMPLE_BYTES;
+
+  /** What a disk held at one moment. */
+  public record Backup(
+      ImmutableSortedMap<String, ByteString> files, ImmutableSortedMap<String, Backup> folders) {
+    public static final Backup EMPTY = new Backup(ImmutableSortedMap.of(), ImmutableSortedMap.of());
+  }
+
+  SimulatedDisk(RandomGenerator random) {
+    this.random = random;
+  }
+
+  /** Another set of files, which shares this one's faults. */
+  public SimulatedDisk folder(String name) {
+    return folders.computeIfAbsent(
+        name,
+        _ -> {
+          SimulatedDisk folder = new SimulatedDisk(random);
+          folder.full = full;
+          return folder;
+        });
+  }
+
+  @Override
+  public void write(String name, ByteString content) throws IOException {
+    if (full) {
+      throw new IOException("No space left on device");
+    }
+    files.put(name, CONTENTS.intern(content));
+  }
+
+  @Override
+  public Optional<ByteString> read(String name) {
+    return Optional.ofNullable(files.get(name));
+  }
+
+  @Override
+  public boolean has(String name) {
+    return files.containsKey(name);
+  }
+
+  @Override
+  public long size(String name) {
+    return files.getOrDefault(name, ByteString.EMPTY).size();
+  }
+
+  @Override
+  public boolean delete(String name) {
+    return files.remove(name) != null;
+  }
+
+  /**
+   * Counts this folder's files alone. A disk that is {@linkplain #setFull full} gives no warning.
+   */
+  @Override
+  public long freeBytes() {
+    return capacity == AMPLE_BYTES
+        ? capacity
+        : capacity - files.values().stream().mapToLong(ByteString::size).sum();
+  }
+
+  public void setCapacity(long bytes) {
+    capacity = bytes;
+  }
+
+  @Override
+  public void forEachName(String prefix, Consumer<String> action) {
+    files.subMap(prefix, prefix + Character.MAX_VALUE).keySet().forEach(action);
+  }
+
+  @Override
+  public List<String> names() {
+    return List.copyOf(files.keySet());
+  }
+
+  public void setFull(boolean full) {
+    this.full = full;
+    folders.values().forEach(folder -> folder.setFull(full));
+  }
+
+  public Backup backUp() {
+    ImmutableSortedMap.Builder<String, Backup> inner = ImmutableSortedMap.naturalOrder();
+    folders.forEach((name, folder) -> inner.put(name, folder.backUp()));
+    return new Backup(ImmutableSortedMap.copyOf(files), inner.buildOrThrow());
+  }
+
+  public void restore(Backup backup) {
+    files.clear();
+    files.putAll(backup.files());
+    folders.forEach(
+        (name, folder) -> folder.restore(backup.folders().getOrDefault(name, Backup.EMPTY)));
+  }
+
+  public void wipe() {
+    restore(Backup.EMPTY);
+  }
+
+  /** Flips one bit of the file, or cuts it short. */
+  public void damage(String name) {
+    ByteString content = files.get(name);
+    if (content == null || content.isEmpty()) {
+      return;
+    }
+    int place = random.nextInt(content.size());
+    if (random.nextBoolean()) {
+      files.put(name, content.substring(0, place));
+      return;
+    }
+    byte[] bytes = content.toByteArray();
+    bytes[place] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+    files.put(name, ByteString.copyFrom(bytes));
+  }
+}

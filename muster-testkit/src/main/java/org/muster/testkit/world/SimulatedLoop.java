@@ -1,0 +1,157 @@
+package org.muster.testkit.world;
+
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
+
+/**
+ * The loop of one process. Callbacks take no time; none runs while it is paused or once it dies.
+ */
+public final class SimulatedLoop implements Loop {
+  private static final int LONGEST_OFFLOAD_STEP_MILLIS = 8;
+
+  private final Host host;
+  private final EventQueue events;
+  private final RandomGenerator random;
+  private final long origin;
+  private final ArrayDeque<Runnable> overdue = new ArrayDeque<>();
+  private boolean paused;
+  private boolean stopped;
+  private long stepsToFault;
+  private Runnable fault = () -> {};
+
+  SimulatedLoop(Host host, EventQueue events, RandomGenerator random) {
+    this.host = host;
+    this.events = events;
+    this.random = random;
+    // Two processes' clocks have nothing in common, so code that compares them should fail.
+    origin = random.nextLong(1L << 32);
+  }
+
+  /** Strikes after this many more callbacks, so that a fault can fall between any two steps. */
+  public void afterSteps(int steps, Runnable fault) {
+    stepsToFault = steps;
+    this.fault = fault;
+  }
+
+  @Override
+  public long now() {
+    return origin + events.now();
+  }
+
+  @Override
+  public long wallClock() {
+    return World.EPOCH_MILLIS + events.now() + host.clockErrorMillis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(0, task);
+  }
+
+  @Override
+  public Cancellable schedule(long delayMillis, Runnable task) {
+    Timer timer = new Timer(task);
+    events.add(events.now() + Math.min(delayMillis, Long.MAX_VALUE / 2), timer);
+    return timer;
+  }
+
+  /** A crash can come before the work, or between the work and the news of it. */
+  @Override
+  public <T> void offload(Supplier<T> work, Consumer<T> done) {
+    schedule(
+        random.nextInt(LONGEST_OFFLOAD_STEP_MILLIS),
+        () -> {
+          T result = work.get();
+          schedule(random.nextInt(LONGEST_OFFLOAD_STEP_MILLIS), () -> done.accept(result));
+        });
+  }
+
+  /** Runs a callback now, if the process can. Only for an event of its own. */
+  void run(Runnable task) {
+    if (stopped) {
+      return;
+    }
+    if (paused || !overdue.isEmpty()) {
+      overdue.add(task);
+      return;
+    }
+    step(task);
+  }
+
+  private void step(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException e) {
+      throw new IllegalStateException(host.site() + " threw at " + events.now() + " ms: " + e, e);
+    }
+    if (--stepsToFault == 0) {
+      fault.run();
+    }
+  }
+
+  void pause() {
+    paused = !stopped;
+  }
+
+  void resume() {
+    paused = false;
+    events.add(
+        events.now(),
+        () -> {
+          while (!paused && !overdue.isEmpty()) {
+            step(overdue.remove());
+          }
+        });
+  }
+
+  void stop() {
+    stopped = true;
+    paused = false;
+    overdue.clear();
+  }
+
+  boolean isPaused() {
+    return paused;
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+
+  private final class Timer implements Runnable, Cancellable {
+    private @Nullable Runnable task;
+
+    Timer(Runnable task) {
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      if (task != null) {
+        SimulatedLoop.this.run(this::fire);
+      }
+    }
+
+    // It may have been cancelled while it was overdue.
+    private void fire() {
+      if (task != null) {
+        task.run();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+    }
+  }
+}

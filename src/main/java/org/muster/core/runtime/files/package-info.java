@@ -1,2 +1,0 @@
-/** The real disk: whole files that are replaced atomically and survive a loss of power. */
-package org.muster.core.runtime.files;

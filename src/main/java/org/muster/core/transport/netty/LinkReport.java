@@ -1,8 +1,0 @@
-package org.muster.core.transport.netty;
-
-/**
- * One link that is up, for operators.
- *
- * @param clockAheadMillis the other site's clock less this one's, give or take the network's delay
- */
-public record LinkReport(String site, long clockAheadMillis) {}

@@ -1,2 +1,0 @@
-/** Runs statements on DuckDB, and moves rows in and out of it a vector at a time. */
-package org.muster.data.engine.duckdb;

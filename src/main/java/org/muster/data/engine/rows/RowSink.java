@@ -1,9 +1,0 @@
-package org.muster.data.engine.rows;
-
-/** Takes rows in order, a run at a time. */
-public interface RowSink {
-  /** A run is sorted as a whole, so a longer one packs better but takes more of the heap. */
-  long RUN_BYTES = 16 << 20;
-
-  void accept(Rows run);
-}

@@ -1,2 +1,0 @@
-/** The few operations that are quicker here than in DuckDB. */
-package org.muster.data.engine.rows.operators;

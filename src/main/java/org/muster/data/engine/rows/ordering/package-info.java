@@ -1,2 +1,0 @@
-/** Sorting, hashing and grouping rows by their keys. */
-package org.muster.data.engine.rows.ordering;

@@ -1,2 +1,0 @@
-/** Holds each site's contribution to what its plan allows, while the rows are merged. */
-package org.muster.data.engine.rows.screening;

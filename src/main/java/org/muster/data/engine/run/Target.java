@@ -1,9 +1,0 @@
-package org.muster.data.engine.run;
-
-import java.util.List;
-import org.muster.core.plan.Relation;
-import org.muster.core.plan.Type;
-import org.muster.data.engine.rows.RowSink;
-
-/** A relation whose rows are wanted, the types that their reader expects, and where they go. */
-record Target(Relation relation, List<Type> types, RowSink sink) {}

@@ -1,9 +1,0 @@
-package org.muster.data.ingest.netflow;
-
-/**
- * What a message says about all its records.
- *
- * @param uptimeMillis the exporter's counter when it sent the message; IPFIX has none
- * @param sampling the sampling rate, which only version 5 gives here; 0 if it is not given
- */
-record Header(Exporter exporter, long exportMillis, long uptimeMillis, int sampling) {}

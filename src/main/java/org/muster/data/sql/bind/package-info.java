@@ -1,5 +1,0 @@
-/**
- * Gives a syntax tree its PostgreSQL meaning: resolves names, and writes each clause in terms of
- * the few operators that the engine has. Start at {@link org.muster.data.sql.bind.QueryBinder}.
- */
-package org.muster.data.sql.bind;

@@ -1,5 +1,0 @@
-/**
- * Turns a subquery that reads the outer query's columns into an ordinary join, since no peer could
- * run it once for each outer row.
- */
-package org.muster.data.sql.decorrelate;

@@ -1,5 +1,0 @@
-/**
- * Decides where each operator runs, puts exchanges between the places, and writes the result as the
- * stages of a plan. {@link org.muster.data.sql.distribute.Distributor} is the way in.
- */
-package org.muster.data.sql.distribute;

@@ -1,8 +1,0 @@
-package org.muster.data.sql.rewrite;
-
-import org.muster.data.sql.tree.Node;
-
-/** A rewrite of the top of a tree. It gives back the same object when it does not apply. */
-interface Rule {
-  Node apply(Node node);
-}

@@ -1,4 +1,0 @@
-package org.muster.data.synthetic;
-
-/** One row of a blocklist. */
-public record Listing(AddressBlock network, String reason, long addedMillis) {}

@@ -1,9 +1,0 @@
-/**
- * What a site offers its own people: the calls of docs/api.md.
- *
- * <p>{@link org.muster.site.api.Routes} is the table of calls, and checks tokens. Each {@code
- * *Calls} class adds a few related ones. They reach the running peer only through {@link
- * org.muster.site.api.Questions} and {@link org.muster.site.api.SiteView}, which other protocols
- * can use too.
- */
-package org.muster.site.api;

@@ -1,5 +1,0 @@
-/**
- * A running peer, and all that its own people see of it: the servers for clients, its
- * configuration, and its rules on what may leave. Start at {@link org.muster.site.peer.Peer}.
- */
-package org.muster.site;

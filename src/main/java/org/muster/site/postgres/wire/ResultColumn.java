@@ -1,4 +1,0 @@
-package org.muster.site.postgres.wire;
-
-/** One column of a result. */
-public record ResultColumn(String name, ValueType type) {}

@@ -1,2 +1,0 @@
-/** The messages and value formats of version 3.0 of PostgreSQL's protocol. */
-package org.muster.site.postgres.wire;

@@ -1,6 +1,0 @@
-/**
- * A compromised member. It has only its own key and its own links, and sits between an honest
- * protocol stack and any transport. So the same attacks run in the simulator and against real
- * peers.
- */
-package org.muster.testing.simulation.hostile;

@@ -1,2 +1,0 @@
-/** Asks Muster and PostgreSQL the same random questions over the same random logs. */
-package org.muster.data.sql.fuzz;
