@@ -188,20 +188,20 @@ class HeavyFaults(Faults):
     """Also strikes the peers that hold others' rows just then. They are the reducers and the carriers too."""
 
     def kinds(self):
-        return super().kinds() + [self.pause_custodians, self.kill_custodians] * 2 + [self.strike_thin_sites]
+        return super().kinds() + [self.pause_aggregators, self.kill_aggregators] * 2 + [self.strike_thin_sites]
 
-    def custodian(self):
+    def aggregator(self):
         sites = list(self.pact.sites)
-        return self.random.choices(sites, [0.01 + self.pact.metrics(site).get("custodies_held", 0) for site in sites])[0]
+        return self.random.choices(sites, [0.01 + self.pact.metrics(site).get("aggregations_held", 0) for site in sites])[0]
 
-    def pause_custodians(self):
+    def pause_aggregators(self):
         for seconds in (0.7, 1.5, 2, 3, 4):
-            self.pause_for(seconds, [self.custodian()])
+            self.pause_for(seconds, [self.aggregator()])
             time.sleep(2)
 
-    def kill_custodians(self):
+    def kill_aggregators(self):
         for _ in range(3):
-            with self.stopped([self.custodian()]):
+            with self.stopped([self.aggregator()]):
                 pass
             time.sleep(2)
 

@@ -53,9 +53,9 @@ class Owed:
             if not self._spare(entry, start, end) and self._enough(terms, self.history.members.keys() - absent, end):
                 return None  # It had the sites, and was too busy to finish.
             sites -= {line["site"] for line in missing if self._may_be_slow(entry, line, start, end)}
-        keepers_in_reach = 2 * len(sites) > self._members(end)
+        replicas_in_reach = 2 * len(sites) > self._members(end)
         sites -= self.outdated(entry)
-        return sites if keepers_in_reach and self._enough(terms, sites, end) else None
+        return sites if replicas_in_reach and self._enough(terms, sites, end) else None
 
     def healthy(self, entry):
         """The sites that an answer should cover: sound from well before the question until the reply."""

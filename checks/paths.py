@@ -12,7 +12,7 @@ from pathlib import Path
 
 DATAFLOW, ENGINE = "org.muster.protocol.dataflow.", "org.muster.engine."
 COUNTED = {
-    "convoys handed over": DATAFLOW + "custodian.Carrier::handOver",
+    "convoys handed over": DATAFLOW + "aggregator.Carrier::handOver",
     "convoys given up on": DATAFLOW + "contributor.Convoys$Journey::silent",
     "totals": ENGINE + "memory.SlidingTotals::compute",
     "subtractions": ENGINE + "memory.Adder::subtract",
@@ -20,9 +20,9 @@ COUNTED = {
     "siftings for a LIMIT": ENGINE + "rows.operators.Sieve::leading",
 }
 ROUND = DATAFLOW + "root.Rounds::run"
-CALLERS_OF_A_ROUND = {"rounds on promised seals": "startAhead", "deputies' rounds": "deputize"}
-METRICS = ("convoys", "convoyed_contributions", "rounds", "custodian_failovers", "root_failovers")
-REQUIRED = ("convoys", "convoys handed over", "rounds on promised seals", "deputies' rounds", "custodian_failovers",
+CALLERS_OF_A_ROUND = {"rounds on promised seals": "startAhead", "backups' rounds": "deputize"}
+METRICS = ("convoys", "convoyed_contributions", "rounds", "aggregator_failovers", "root_failovers")
+REQUIRED = ("convoys", "convoys handed over", "rounds on promised seals", "backups' rounds", "aggregator_failovers",
             "segments slid out of totals", "siftings for a HAVING", "siftings for a LIMIT")
 
 

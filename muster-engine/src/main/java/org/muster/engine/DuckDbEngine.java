@@ -19,10 +19,10 @@ import org.muster.core.runtime.Loop;
 import org.muster.engine.rows.differences.Differences;
 import org.muster.engine.rows.differences.Restoration;
 import org.muster.engine.run.Computation;
-import org.muster.protocol.dataflow.seams.Computed;
-import org.muster.protocol.dataflow.seams.Engine;
-import org.muster.protocol.dataflow.seams.Merged;
-import org.muster.protocol.dataflow.seams.Submission;
+import org.muster.protocol.dataflow.engine.Computed;
+import org.muster.protocol.dataflow.engine.Engine;
+import org.muster.protocol.dataflow.engine.Merged;
+import org.muster.protocol.dataflow.engine.Submission;
 import org.muster.store.SiteStore;
 
 /** One peer's engine. It hands each step to the workers, as a {@link Task}. */

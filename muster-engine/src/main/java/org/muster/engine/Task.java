@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import org.muster.core.runtime.Loop;
 import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.rows.QueryException;
-import org.muster.protocol.dataflow.seams.Computed;
+import org.muster.protocol.dataflow.engine.Computed;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

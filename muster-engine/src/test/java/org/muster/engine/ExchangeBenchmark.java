@@ -29,7 +29,7 @@ import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.memory.Memory;
 import org.muster.engine.run.Computation;
 import org.muster.engine.run.SiteData;
-import org.muster.protocol.dataflow.seams.Submission;
+import org.muster.protocol.dataflow.engine.Submission;
 import org.muster.sql.Planner;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
@@ -38,8 +38,8 @@ import org.muster.testkit.synthetic.ShareOfLogs;
 import org.muster.testkit.synthetic.SyntheticQuestion;
 
 /**
- * Measures one custodian's merge and one reducer's stages in a pact of 3,000 full-size sites. The
- * custodian gets all of 47 sites' rows, and the reducer its share of every site's, from 64 cells.
+ * Measures one aggregator's merge and one reducer's stages in a pact of 3,000 full-size sites. The
+ * aggregator gets all of 47 sites' rows, and the reducer its share of every site's, from 64 cells.
  *
  * <p>Arguments: a folder, and the number of rounds. Making the contributions takes minutes, so they
  * are kept in the folder. Empty it when plans or the packing change.

@@ -20,10 +20,10 @@ import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Query;
 import org.muster.engine.rows.QueryException;
-import org.muster.protocol.dataflow.seams.Computed;
-import org.muster.protocol.dataflow.seams.Engine;
-import org.muster.protocol.dataflow.seams.Merged;
-import org.muster.protocol.dataflow.seams.Submission;
+import org.muster.protocol.dataflow.engine.Computed;
+import org.muster.protocol.dataflow.engine.Engine;
+import org.muster.protocol.dataflow.engine.Merged;
+import org.muster.protocol.dataflow.engine.Submission;
 import org.muster.runtime.loop.EventLoops;
 import org.muster.store.SiteStore;
 

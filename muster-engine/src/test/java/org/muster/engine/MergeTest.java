@@ -119,7 +119,7 @@ class MergeTest {
       String expected = pact.run(plan(sort(byDuckDb, 0), types, sent), 1);
       assertThat(pact.run(plan(sort(merged, 0), types, sent), 1)).isEqualTo(expected);
 
-      // With a merge at the custodians too, and the final one at the reducers.
+      // With a merge at the aggregators too, and the final one at the reducers.
       Plan plan =
           plan(sort(receive(1), 0), types, sent.setMerge(merged), exchange(1, merged, types));
       List<Bundle> seals = pact.seal(Query.newBuilder().setPlan(plan).build());

@@ -27,8 +27,8 @@ import org.muster.core.query.Query;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
 import org.muster.engine.rows.Rows;
-import org.muster.protocol.dataflow.seams.Merged;
-import org.muster.protocol.dataflow.seams.Submission;
+import org.muster.protocol.dataflow.engine.Merged;
+import org.muster.protocol.dataflow.engine.Submission;
 import org.muster.store.LogBatch;
 import org.muster.testkit.synthetic.SyntheticQuestion;
 

@@ -7,8 +7,8 @@ import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
-import org.muster.protocol.dataflow.contributor.ContributionFilter;
-import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.dataflow.engine.ContributionFilter;
+import org.muster.protocol.dataflow.engine.Engine;
 
 /**
  * Keeps a site's own rows out of answers while its disk or its roster is in doubt. The peer can

@@ -21,7 +21,7 @@ import org.muster.protocol.answers.Answers;
 import org.muster.protocol.dataflow.Dataflow;
 import org.muster.protocol.dataflow.asking.Asking;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
-import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.membership.ContactAddresses;
 import org.muster.protocol.membership.Membership;
 import org.muster.protocol.overlay.Overlay;
@@ -120,8 +120,8 @@ public final class ProtocolStack {
   }
 
   /** See {@link Dataflow#keepReceiptsWith}. */
-  public void keepReceiptsWith(BiConsumer<Query, List<Receipt>> keeper) {
-    dataflow.keepReceiptsWith(keeper);
+  public void keepReceiptsWith(BiConsumer<Query, List<Receipt>> log) {
+    dataflow.keepReceiptsWith(log);
   }
 
   /** See {@link Answers#usage}. */

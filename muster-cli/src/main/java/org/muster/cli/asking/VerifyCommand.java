@@ -109,7 +109,7 @@ public final class VerifyCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     Manifest manifest = verifier.answer().manifest();
     out.printf(
-        "Answer %s is sound: its hash is its ID, %s signed its rows, and %d custodians signed for"
+        "Answer %s is sound: its hash is its ID, %s signed its rows, and %d aggregators signed for"
             + " its %,d covered sites.%n",
         verifier.answer().id(),
         manifest.getRoot().getSite(),

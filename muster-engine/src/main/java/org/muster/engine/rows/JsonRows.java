@@ -17,7 +17,7 @@ import org.muster.core.schema.IntervalText;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 import org.muster.core.schema.Timestamps;
-import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.dataflow.engine.Engine;
 
 /** Writes an answer's rows as a JSON array of arrays. An answer is never cut short. */
 public final class JsonRows implements RowSink {

@@ -9,7 +9,7 @@ import org.muster.core.query.Batch;
 import org.muster.core.query.Layout;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.packing.Batches;
-import org.muster.engine.rows.packing.Dealer;
+import org.muster.engine.rows.packing.HashPartitioner;
 
 /**
  * Deals a large merge before the number of partitions is known. It is usually a power of two, and
@@ -28,12 +28,12 @@ final class Buckets {
         && received.count() >= LEAST_ROWS;
   }
 
-  static Dealer dealer(Plan plan, int exchange) {
-    return new Dealer(plan, exchange, Layout.newBuilder().setPartitions(COUNT).build());
+  static HashPartitioner partitioner(Plan plan, int exchange) {
+    return new HashPartitioner(plan, exchange, Layout.newBuilder().setPartitions(COUNT).build());
   }
 
-  static List<Batch> finish(Dealer dealer) {
-    List<Batch> dealt = dealer.finish();
+  static List<Batch> finish(HashPartitioner partitioner) {
+    List<Batch> dealt = partitioner.finish();
     return IntStream.range(0, COUNT)
         .mapToObj(bucket -> dealt.get(bucket).toBuilder().setBucket(bucket).build())
         .toList();

@@ -32,12 +32,12 @@ import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.operators.Combiner;
 import org.muster.engine.rows.packing.Batches;
-import org.muster.engine.rows.packing.Dealer;
+import org.muster.engine.rows.packing.HashPartitioner;
 import org.muster.engine.rows.packing.Packer;
 import org.muster.engine.rows.screening.Screening;
 import org.muster.engine.rows.screening.UnpackedSize;
-import org.muster.protocol.dataflow.seams.Merged;
-import org.muster.protocol.dataflow.seams.Submission;
+import org.muster.protocol.dataflow.engine.Merged;
+import org.muster.protocol.dataflow.engine.Submission;
 
 /** The engine's five steps, each run to its end on a worker's thread. */
 public final class Computation {
@@ -123,9 +123,9 @@ public final class Computation {
       Batches received = received(number, bundles).inspectedBy(inspector);
       Optional<Combiner> combiner = combinerOf(number, received);
       if (combiner.isPresent() && !mayBeSpread(number) && Buckets.suit(exchange, received)) {
-        Dealer dealer = Buckets.dealer(plan, number);
-        combiner.get().combine(received, dealer);
-        merged.addAll(Buckets.finish(dealer));
+        HashPartitioner partitioner = Buckets.partitioner(plan, number);
+        combiner.get().combine(received, partitioner);
+        merged.addAll(Buckets.finish(partitioner));
         continue;
       }
       if (combiner.isPresent()) {
@@ -216,8 +216,8 @@ public final class Computation {
     checkPlan(partitions > 0 && partitions <= MAX_PARTITIONS, "too many or too few partitions");
     Exchange exchange = plan.getExchanges(number);
     if (exchange.getDistribution() == Exchange.Distribution.HASH) {
-      Dealer dealer = new Dealer(plan, number, layout);
-      return new Sender(dealer, dealer::finish);
+      HashPartitioner partitioner = new HashPartitioner(plan, number, layout);
+      return new Sender(partitioner, partitioner::finish);
     }
     Packer packer = new Packer(number, exchange, false);
     int copies = exchange.getDistribution() == Exchange.Distribution.BROADCAST ? partitions : 1;

@@ -61,7 +61,7 @@ final class Evaluation {
   }
 
   /** The result may lack rows that the keys rule out. */
-  private Relation rewrite(Relation relation, Optional<JoinKeys> keys) throws SQLException {
+  private Relation rewrite(Relation relation, Optional<DynamicFilter> keys) throws SQLException {
     Interruption.check();
 
     Optional<Relation> supplied = place.supply(relation, inputs).or(() -> sharedInput(relation));
@@ -71,7 +71,7 @@ final class Evaluation {
           .orElse(supplied.get());
     }
     checkPlan(!relation.hasReceive(), "a stage reads an exchange that it does not receive");
-    Optional<JoinKeys> keysBelow = keys.flatMap(wanted -> wanted.below(relation));
+    Optional<DynamicFilter> keysBelow = keys.flatMap(wanted -> wanted.below(relation));
     if (relation.hasJoin()) {
       return rewriteJoin(relation, keysBelow);
     }
@@ -97,21 +97,23 @@ final class Evaluation {
     return switch (relation.getKindCase()) {
       case PROJECT ->
           held.getFirst().project(relation.getProject().getExpressionsList(), place.siteName());
-      case FILTER, SORT -> Sifting.apply(relation, held.getFirst(), place);
+      case FILTER, SORT -> PreFilter.apply(relation, held.getFirst(), place);
       case UNION -> Reshaping.union(held, place);
       default -> Optional.empty();
     };
   }
 
-  private Relation rewriteJoin(Relation relation, Optional<JoinKeys> keys) throws SQLException {
+  private Relation rewriteJoin(Relation relation, Optional<DynamicFilter> keys)
+      throws SQLException {
     Join join = relation.getJoin();
     if (NEEDS_MATCH.contains(join.getKind()) && !mayBeSearch(join)) {
       Relation right = rewrite(join.getRight());
-      Optional<JoinKeys> own =
+      Optional<DynamicFilter> own =
           inputs
               .held(right)
               .flatMap(
-                  rows -> JoinKeys.of(join, Trees.widthOf(join.getLeft(), this::widthOf), rows));
+                  rows ->
+                      DynamicFilter.of(join, Trees.widthOf(join.getLeft(), this::widthOf), rows));
       return RelationTrees.withInputs(
           relation, List.of(rewrite(join.getLeft(), own.or(() -> keys)), right));
     }

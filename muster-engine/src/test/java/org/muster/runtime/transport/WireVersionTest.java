@@ -13,7 +13,7 @@ import org.muster.core.plan.Type;
 import org.muster.core.query.Layout;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
-import org.muster.engine.rows.packing.Dealer;
+import org.muster.engine.rows.packing.HashPartitioner;
 
 /** Sites upgrade one by one, and only the version keeps an older peer from misreading rows. */
 class WireVersionTest {
@@ -26,10 +26,11 @@ class WireVersionTest {
       exchange.addTypesBuilder().setKind(kind);
     }
     Plan plan = Plan.newBuilder().addExchanges(exchange).build();
-    Dealer dealer = new Dealer(plan, 0, Layout.newBuilder().setPartitions(4).build());
-    dealer.accept(sample(exchange.build()));
+    HashPartitioner partitioner =
+        new HashPartitioner(plan, 0, Layout.newBuilder().setPartitions(4).build());
+    partitioner.accept(sample(exchange.build()));
     Hasher hasher = Hashing.sha256().newHasher();
-    dealer.finish().forEach(batch -> hasher.putBytes(batch.getData().toByteArray()));
+    partitioner.finish().forEach(batch -> hasher.putBytes(batch.getData().toByteArray()));
 
     assertThat(WireVersions.CURRENT.written() + " " + hasher.hash().toString().substring(0, 16))
         .as("if the hash changes, raise the version")

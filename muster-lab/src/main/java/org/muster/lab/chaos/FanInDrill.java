@@ -31,10 +31,10 @@ public record FanInDrill(List<Blow> blows) implements Drill {
   private static final int TRIES = 12;
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
-  /** A custodian is also a reducer once the manifest is chosen. */
+  /** An aggregator is also a reducer once the manifest is chosen. */
   public enum Role {
     ROOT,
-    CUSTODIAN
+    AGGREGATOR
   }
 
   /** The step that has just begun. */
@@ -83,7 +83,7 @@ public record FanInDrill(List<Blow> blows) implements Drill {
         new Finding(
             "Each blow fell while its question was running", true, blows.size(), neverStruck),
         new Finding(
-            "A question outlives the loss of its root, a custodian or a reducer",
+            "A question outlives the loss of its root, an aggregator or a reducer",
             true,
             blows.size() - neverStruck.size(),
             unanswered));
@@ -133,7 +133,7 @@ public record FanInDrill(List<Blow> blows) implements Drill {
 
   private static boolean hasFailedOver(CounterReadings before, CounterReadings now) {
     return now.grown(before, "root_failovers").count()
-            + now.grown(before, "custodian_failovers").count()
+            + now.grown(before, "aggregator_failovers").count()
         > 0;
   }
 

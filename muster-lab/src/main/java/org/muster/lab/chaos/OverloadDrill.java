@@ -139,7 +139,7 @@ public record OverloadDrill(Duration length, PrintWriter progress) implements Dr
   }
 
   private static Finding nothingIsLeft(CounterReadings counters) {
-    List<String> gauges = List.of("roots_held", "custodies_held", "contributions_held");
+    List<String> gauges = List.of("roots_held", "aggregations_held", "contributions_held");
     return new Finding(
         "A minute after the load, no query state is left",
         false,

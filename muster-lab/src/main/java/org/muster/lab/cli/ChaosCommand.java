@@ -80,7 +80,7 @@ public final class ChaosCommand implements Callable<Integer> {
       description = {
         "churn (the default): crashes, leaves, stalls, cuts and joins.",
         "holes: the attack's churn, with long absences.",
-        "fanin: the root or a custodian struck at each step.",
+        "fanin: the root or an aggregator struck at each step.",
         "skew: a join whose hot keys must be shared out.",
         "blackout: every peer killed at once.",
         "founders: sites join and restart while every founder is dead.",

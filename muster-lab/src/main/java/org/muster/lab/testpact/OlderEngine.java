@@ -5,8 +5,8 @@ import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
-import org.muster.protocol.dataflow.contributor.ContributionFilter;
-import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.dataflow.engine.ContributionFilter;
+import org.muster.protocol.dataflow.engine.Engine;
 
 /**
  * Makes a peer of a test pact stand in for the previous release. It has that release's plan version

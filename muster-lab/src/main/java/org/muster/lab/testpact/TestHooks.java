@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.lab.emulation.EmulatedNetwork;
 import org.muster.lab.emulation.Emulation;
 import org.muster.peer.process.PeerHooks;
-import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.runtime.transport.TrafficShaper;
 import org.muster.store.SiteStore;
 import org.muster.testkit.synthetic.Feeder;

@@ -34,7 +34,7 @@ class ChaosIT {
             new FanInDrill(
                 List.of(
                     new Blow(Kind.CRASH, Role.ROOT, Step.CONTRIBUTE),
-                    new Blow(Kind.STALL, Role.CUSTODIAN, Step.SPREAD))),
+                    new Blow(Kind.STALL, Role.AGGREGATOR, Step.SPREAD))),
             ChurnDrill.rough(200, Duration.ofSeconds(15), 4),
             new BlackoutDrill(Duration.ofSeconds(4), 4));
     assertPromisesHold(drills);

@@ -129,7 +129,7 @@ class SiteRulesIT {
     Files.writeString(saved, through(usual, "fetch", answer.id(), "--format", "json").out());
 
     String root = new ObjectMapper().readTree(answer.json()).at("/manifest/root/site").asText();
-    PactSite custodian =
+    PactSite aggregator =
         pact.sites().stream().filter(site -> site.site().equals(root)).findAny().orElseThrow();
     await()
         .atMost(PATIENCE)
@@ -143,7 +143,7 @@ class SiteRulesIT {
                                 "--keys",
                                 keys,
                                 "--config",
-                                configuration(custodian))
+                                configuration(aggregator))
                             .out())
                     .containsPattern("holds the signatures of [123] sites"));
 

@@ -27,8 +27,8 @@ import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.PactSite;
 import org.muster.lab.testpact.TestPact;
 import org.muster.peer.configuration.ConfigurationFile;
-import org.muster.protocol.dataflow.contributor.ContributionFilter;
-import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.dataflow.engine.ContributionFilter;
+import org.muster.protocol.dataflow.engine.Engine;
 
 /**
  * Four real processes, and a fifth peer that signs rows which no log could have produced. It plays

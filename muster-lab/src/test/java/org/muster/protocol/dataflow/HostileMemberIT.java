@@ -34,8 +34,8 @@ import org.muster.core.roster.Member;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.PactSite;
 import org.muster.lab.testpact.TestPact;
-import org.muster.protocol.dataflow.rules.Procedures;
 import org.muster.protocol.dataflow.wire.CollectRequest;
+import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.dataflow.wire.Seal;
 import org.muster.protocol.dataflow.wire.SignedQuery;
 
@@ -230,7 +230,9 @@ class HostileMemberIT {
     return insider.demand(victim, insider.sign(query(plan)));
   }
 
-  /** Has the victim act as custodian, and gives its first seal in which the insider has replied. */
+  /**
+   * Has the victim act as aggregator, and gives its first seal in which the insider has replied.
+   */
   private static Seal collect() {
     SignedQuery query = insider.sign(query(harmless()));
     var request =

@@ -39,7 +39,7 @@ public record AuditEntry(
     FAILED,
     /** Given up before anything left. */
     CANCELLED,
-    /** As a custodian, this site merged other sites' rows. */
+    /** As an aggregator, this site merged other sites' rows. */
     SEALED;
 
     /** Whether this is how a question ended that the site had let in. */

@@ -113,7 +113,7 @@ public final class Checkup {
   private Vitals.Network network() {
     List<Long> clocks =
         transport.links().stream()
-            .filter(link -> !overlay.liveness().suspects(link.site()))
+            .filter(link -> !overlay.detector().suspects(link.site()))
             .map(LinkReport::clockAheadMillis)
             .toList();
     return new Vitals.Network(clocks, portCheck.isUnreachable());

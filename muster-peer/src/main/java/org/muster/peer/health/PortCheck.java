@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
-import org.muster.protocol.overlay.Vigilance;
+import org.muster.protocol.overlay.RenewalPolicy;
 import org.muster.runtime.transport.LinkReport;
 import org.muster.runtime.transport.NettyTransport;
 
@@ -23,7 +23,7 @@ final class PortCheck {
   private static final int WITNESSES = 2;
 
   private static final Procedure<Empty, Empty> DIAL_BACK =
-      new Procedure<>("health.dial", Empty.parser(), Empty.parser(), Vigilance.PATIENT);
+      new Procedure<>("health.dial", Empty.parser(), Empty.parser(), RenewalPolicy.PATIENT);
 
   private final Overlay overlay;
   private final NettyTransport transport;

@@ -72,7 +72,7 @@ public final class Bookkeeper implements AutoCloseable {
     loop.schedule(SAVE_EVERY_MILLIS, this::tidy);
   }
 
-  /** Notes whose rows passed through this site as a custodian, with their signatures. */
+  /** Notes whose rows passed through this site as an aggregator, with their signatures. */
   public void sealed(Query query, List<Receipt> receipts) {
     long bytes = ENTRY_BYTES + (long) RECEIPT_BYTES * receipts.size();
     if (log.hasRoom() && hasAuditBudget(query.getAskingSite(), bytes)) {

@@ -10,11 +10,11 @@ import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.runtime.Scope;
-import org.muster.protocol.dataflow.contributor.ContributionFilter;
-import org.muster.protocol.dataflow.seams.Computed;
-import org.muster.protocol.dataflow.seams.Engine;
-import org.muster.protocol.dataflow.seams.Merged;
-import org.muster.protocol.dataflow.seams.Submission;
+import org.muster.protocol.dataflow.engine.Computed;
+import org.muster.protocol.dataflow.engine.ContributionFilter;
+import org.muster.protocol.dataflow.engine.Engine;
+import org.muster.protocol.dataflow.engine.Merged;
+import org.muster.protocol.dataflow.engine.Submission;
 
 /**
  * An engine whose contributions obey the site's policy.

@@ -20,7 +20,7 @@ import org.muster.core.runtime.Loop;
 final class RecentQuestions {
   static final long HOUR_MILLIS = TimeUnit.HOURS.toMillis(1);
 
-  /** A custodian's successor may ask again, a little after the deadline as seen from here. */
+  /** An aggregator's successor may ask again, a little after the deadline as seen from here. */
   private static final long GRACE_MILLIS = 10_000;
 
   /** Once this many are remembered, only askers within their reserve are admitted. */

@@ -36,7 +36,7 @@ import org.muster.peer.policy.Resource;
 import org.muster.peer.postgres.PostgresServer;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.answers.AnswerLimits;
-import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.runtime.files.FannedDisk;
 import org.muster.runtime.files.FileDisk;
 import org.muster.runtime.loop.NettyLoop;

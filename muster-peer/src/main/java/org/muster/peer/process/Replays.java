@@ -33,7 +33,7 @@ import org.muster.peer.api.Replies;
 import org.muster.peer.api.Routes;
 import org.muster.peer.http.Exchange;
 import org.muster.peer.http.HttpException;
-import org.muster.protocol.dataflow.seams.Computed;
+import org.muster.protocol.dataflow.engine.Computed;
 import org.muster.protocol.verification.SignedAnswer;
 import org.muster.sql.InvalidQueryException;
 

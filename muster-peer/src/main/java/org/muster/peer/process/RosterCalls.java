@@ -70,10 +70,10 @@ final class RosterCalls {
   private String link(String site) {
     if (site.equals(overlay.self())) {
       return "self";
-    } else if (overlay.liveness().suspects(site)) {
+    } else if (overlay.detector().suspects(site)) {
       return "silent";
     }
-    return overlay.liveness().isLinked(site) ? "up" : "none";
+    return overlay.detector().isLinked(site) ? "up" : "none";
   }
 
   private static JsonNode json(List<Sighting> sightings) {

@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Loop;
-import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.sql.Planner;
 
 /**

@@ -67,13 +67,13 @@ public final class Verifier {
   }
 
   /**
-   * How many sites' own signatures this custodian can show for its seal; 0 if it made none.
+   * How many sites' own signatures this aggregator can show for its seal; 0 if it made none.
    *
    * @throws IOException if it made one, and its audit log does not bear that out
    */
-  public int receiptsHeldBy(String custodian, AuditFiles audit) throws IOException {
+  public int receiptsHeldBy(String aggregator, AuditFiles audit) throws IOException {
     Optional<Attestation> seal =
-        manifest.getSealsList().stream().filter(any -> any.getSite().equals(custodian)).findAny();
+        manifest.getSealsList().stream().filter(any -> any.getSite().equals(aggregator)).findAny();
     if (seal.isEmpty()) {
       return 0;
     }
@@ -95,7 +95,7 @@ public final class Verifier {
         return receipts.size();
       }
     }
-    throw new IOException(custodian + "'s audit log lacks the signatures behind its seal.");
+    throw new IOException(aggregator + "'s audit log lacks the signatures behind its seal.");
   }
 
   private boolean bearsOut(List<Receipt> receipts, Attestation seal) {

@@ -436,7 +436,7 @@ components:
                   retained_from: {type: [string, "null"], format: date-time}
                   masked: {type: boolean, description: Present if the site showed its own hosts as pseudonyms.}
             missing: {$ref: "#/components/schemas/Missing"}
-            seals: {type: array, items: {type: object}, description: Custodians' signatures.}
+            seals: {type: array, items: {type: object}, description: Aggregators' signatures.}
             root: {type: object, description: The root's signature. See `muster verify`.}
     Progress:
       title: progress

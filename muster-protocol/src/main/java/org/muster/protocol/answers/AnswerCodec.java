@@ -29,8 +29,8 @@ import org.muster.core.query.Query;
  *
  * <p>An answer's text is its <code>id</code> field, its <code>salt</code> field, and the rest. Its
  * ID is a hash of the salt and of the rest, so an ID cannot name two answers, and anyone can check
- * it. The salt keeps a keeper from confirming a guess. All methods may take milliseconds: call them
- * off the loop.
+ * it. The salt keeps a replica from confirming a guess. All methods may take milliseconds: call
+ * them off the loop.
  */
 public final class AnswerCodec {
   private static final int NAME_DIGITS = 40;

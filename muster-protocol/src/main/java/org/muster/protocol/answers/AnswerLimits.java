@@ -47,6 +47,6 @@ public record AnswerLimits(long reserveBytes, long baseQuotaBytes) {
    * the replica that overlaps two of that site's days.
    */
   long dailyQuotaAtReplica(int members) {
-    return 2 * dailyQuota(members) * Math.min(2 * Keepers.COPIES, members) / Math.max(1, members);
+    return 2 * dailyQuota(members) * Math.min(2 * Placement.COPIES, members) / Math.max(1, members);
   }
 }

@@ -11,37 +11,37 @@ import org.muster.protocol.answers.wire.Listing;
 import org.muster.protocol.answers.wire.Offer;
 import org.muster.protocol.answers.wire.OfferReply;
 import org.muster.protocol.overlay.Procedure;
-import org.muster.protocol.overlay.Vigilance;
+import org.muster.protocol.overlay.RenewalPolicy;
 
 /** The calls that store, find and repair answers. */
 final class AnswerProcedures {
   /** Has a coordinator send a new copy to its replicas. */
   static final Procedure<KeepRequest, Kept> PLACE =
-      new Procedure<>("place", KeepRequest.parser(), Kept.parser(), Vigilance.CLOSE).inAHurry();
+      new Procedure<>("place", KeepRequest.parser(), Kept.parser(), RenewalPolicy.CLOSE).inAHurry();
 
   /** The reply holds the replica's receipt, or nothing if it declines. */
   static final Procedure<KeepRequest, Kept> KEEP =
-      new Procedure<>("keep", KeepRequest.parser(), Kept.parser(), Vigilance.NORMAL);
+      new Procedure<>("keep", KeepRequest.parser(), Kept.parser(), RenewalPolicy.NORMAL);
 
   static final Procedure<ConfirmRequest, Kept> CONFIRM =
-      new Procedure<>("confirm", ConfirmRequest.parser(), Kept.parser(), Vigilance.PATIENT);
+      new Procedure<>("confirm", ConfirmRequest.parser(), Kept.parser(), RenewalPolicy.PATIENT);
 
   static final Procedure<CopyRequest, Copy> GET =
-      new Procedure<>("get", CopyRequest.parser(), Copy.parser(), Vigilance.NORMAL);
+      new Procedure<>("get", CopyRequest.parser(), Copy.parser(), RenewalPolicy.NORMAL);
 
   /** Has the callee get a copy from any member of its cell. */
   static final Procedure<CopyRequest, Copy> SEARCH_CELL =
-      new Procedure<>("search-cell", CopyRequest.parser(), Copy.parser(), Vigilance.NORMAL);
+      new Procedure<>("search-cell", CopyRequest.parser(), Copy.parser(), RenewalPolicy.NORMAL);
 
   static final Procedure<Offer, OfferReply> OFFER =
-      new Procedure<>("offer", Offer.parser(), OfferReply.parser(), Vigilance.PATIENT);
+      new Procedure<>("offer", Offer.parser(), OfferReply.parser(), RenewalPolicy.PATIENT);
 
   /** For a peer that has just started, and will not wait for the next offers. */
   static final Procedure<Empty, Offer> ASK_FOR_OFFER =
-      new Procedure<>("ask-for-offer", Empty.parser(), Offer.parser(), Vigilance.NORMAL);
+      new Procedure<>("ask-for-offer", Empty.parser(), Offer.parser(), RenewalPolicy.NORMAL);
 
   static final Procedure<ListRequest, Listing> LIST =
-      new Procedure<>("list", ListRequest.parser(), Listing.parser(), Vigilance.PATIENT);
+      new Procedure<>("list", ListRequest.parser(), Listing.parser(), RenewalPolicy.PATIENT);
 
   private AnswerProcedures() {}
 }

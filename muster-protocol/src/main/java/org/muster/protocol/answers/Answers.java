@@ -21,7 +21,7 @@ import org.muster.core.runtime.Loop;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.answers.wire.Copy;
 import org.muster.protocol.answers.wire.CopyRequest;
-import org.muster.protocol.dataflow.seams.Archive;
+import org.muster.protocol.dataflow.engine.Archive;
 import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
@@ -40,8 +40,8 @@ public final class Answers implements Archive {
   }
 
   private final Overlay overlay;
-  private final Keepers keepers;
-  private final Shelves shelves;
+  private final Placement placement;
+  private final ReplicaStore replicaStore;
   private final StorageSignatures signatures;
   private final DailyQuota ownQuota;
   private final Repair repair;
@@ -51,18 +51,18 @@ public final class Answers implements Archive {
   public Answers(Overlay overlay, Notary notary, Disk disk, AnswerLimits limits) {
     Loop loop = overlay.loop();
     this.overlay = overlay;
-    this.keepers = new Keepers(overlay);
-    this.shelves = new Shelves(loop, disk, limits);
+    this.placement = new Placement(overlay);
+    this.replicaStore = new ReplicaStore(loop, disk, limits);
     this.signatures = new StorageSignatures(overlay, notary);
     this.ownQuota = new DailyQuota(loop, () -> limits.dailyQuota(members()));
     LongSupplier limitAtReplica = () -> limits.dailyQuotaAtReplica(members());
-    Vetting vetting = new Vetting(keepers, signatures, new DailyQuota(loop, limitAtReplica));
-    Pulls pulls = new Pulls(overlay, shelves, vetting);
-    this.repair = new Repair(overlay, keepers, shelves, pulls);
-    this.catchUp = new CatchUp(overlay, keepers, pulls);
-    this.strays = new Strays(keepers, shelves, signatures);
+    Vetting vetting = new Vetting(placement, signatures, new DailyQuota(loop, limitAtReplica));
+    Pulls pulls = new Pulls(overlay, replicaStore, vetting);
+    this.repair = new Repair(overlay, placement, replicaStore, pulls);
+    this.catchUp = new CatchUp(overlay, placement, pulls);
+    this.strays = new Strays(placement, replicaStore, signatures);
     Replica replica =
-        new Replica(keepers, shelves, signatures, new DailyQuota(loop, limitAtReplica));
+        new Replica(placement, replicaStore, signatures, new DailyQuota(loop, limitAtReplica));
     Calls calls = overlay.calls();
     calls.serve(AnswerProcedures.PLACE, replica::place);
     calls.serve(AnswerProcedures.KEEP, replica::keep);
@@ -90,23 +90,23 @@ public final class Answers implements Archive {
 
   /** How many copies are on this peer's disk. */
   public int copies() {
-    return shelves.size();
+    return replicaStore.size();
   }
 
   /** About how long a copy would wait for this peer's disk. */
   public long backlogMillis() {
-    return shelves.backlogMillis();
+    return replicaStore.backlogMillis();
   }
 
   /** How near the answers are to their limits, while the disk has that much free. */
   public AnswerUsage usage(long freeBytes) {
     return new AnswerUsage(
-        shelves.size(),
-        shelves.bytes(),
-        shelves.room(freeBytes),
+        replicaStore.size(),
+        replicaStore.bytes(),
+        replicaStore.room(freeBytes),
         ownQuota.used(overlay.self()),
         ownQuota.limit(),
-        shelves.hasFilesTooNew());
+        replicaStore.hasFilesTooNew());
   }
 
   /** What to tell this site's analysts if their questions have used up its daily quota. */
@@ -152,7 +152,7 @@ public final class Answers implements Archive {
   }
 
   /**
-   * Looks here, then at the keepers, then in every cell. Empty if no sound copy is within reach.
+   * Looks here, then at the replicas, then in every cell. Empty if no sound copy is within reach.
    */
   public void fetch(String id, Consumer<Optional<PackedAnswer>> done) {
     overlay
@@ -181,7 +181,7 @@ public final class Answers implements Archive {
           }
         };
     Storing storing =
-        new Storing(keepers, signatures, prepared.copy(), prepared.digest(), order, done);
+        new Storing(placement, signatures, prepared.copy(), prepared.digest(), order, done);
     storing.start();
     return storing;
   }
@@ -197,7 +197,7 @@ public final class Answers implements Archive {
           done.accept(copy.map(packed));
         };
     scope.add(overlay.loop().schedule(FETCH_MILLIS, () -> finish.accept(Optional.empty())));
-    Consumer<Optional<Copy>> afterKeepers =
+    Consumer<Optional<Copy>> afterReplicas =
         copy -> {
           if (copy.isPresent()) {
             finish.accept(copy);
@@ -209,21 +209,21 @@ public final class Answers implements Archive {
         };
     List<String> sites =
         new ArrayList<>(
-            keepers.nearest(Keepers.shelfOf(request.getLocator()), Keepers.RIGHTFUL_RANKS));
-    if (shelves.mayHold(request.getLocator())) {
+            placement.nearest(Placement.rangeOf(request.getLocator()), Placement.RIGHTFUL_RANKS));
+    if (replicaStore.mayHold(request.getLocator())) {
       sites.addFirst(overlay.self());
     }
     scope.add(
-        new Lookup<>(overlay, AnswerProcedures.GET, request, isSound, afterKeepers).start(sites));
+        new Lookup<>(overlay, AnswerProcedures.GET, request, isSound, afterReplicas).start(sites));
   }
 
   private void get(CopyRequest request, Responder<Copy> responder) {
-    shelves.read(
+    replicaStore.read(
         request.getLocator(),
         copy ->
             copy.ifPresentOrElse(
                 responder::reply,
-                () -> shelves.read(request.getUnsignedLocator(), replyTo(responder))));
+                () -> replicaStore.read(request.getUnsignedLocator(), replyTo(responder))));
   }
 
   private void searchCell(CopyRequest request, Responder<Copy> responder) {
@@ -239,11 +239,11 @@ public final class Answers implements Archive {
   /** One member of each cell; other ones each time, so that a second try gets past a dead one. */
   private List<String> delegates() {
     Cells cells = Cells.of(overlay.roster());
-    int track = overlay.loop().random().nextInt(cells.tracks());
+    int slot = overlay.loop().random().nextInt(cells.slots());
     List<String> sites = new ArrayList<>();
     for (int cell = 0; cell < cells.count(); cell++) {
       cells
-          .owner(track, cell, site -> !overlay.liveness().suspects(site))
+          .owner(slot, cell, site -> !overlay.detector().suspects(site))
           .ifPresent(owner -> sites.add(owner.site()));
     }
     return sites;

@@ -12,11 +12,11 @@ import org.muster.protocol.overlay.Overlay;
  * Fetches the answers that a peer should hold, after every start. The peer cannot tell whether its
  * disk has lost any, so it is not ready until this has finished.
  *
- * <p>It synchronizes with every other replica of its shelves that replies. Silence proves nothing,
- * so a read quorum of each shelf's replicas must have replied: enough of them that one also took
+ * <p>It synchronizes with every other replica of its ranges that replies. Silence proves nothing,
+ * so a read quorum of each range's replicas must have replied: enough of them that one also took
  * part in storing any answer whose ID was given out.
  *
- * <p>Most of a shelf's replicas may be gone for good. After half a minute the peer therefore also
+ * <p>Most of a range's replicas may be gone for good. After half a minute the peer therefore also
  * asks the members next in rank, which have taken over from them, and counts their replies.
  */
 final class CatchUp {
@@ -26,11 +26,11 @@ final class CatchUp {
   /** How long the slowest replicas are awaited once there is a quorum without them. */
   private static final long GRACE_MILLIS = 20_000;
 
-  private static final int ASKED_AFTER_PATIENCE = 4 * Keepers.COPIES;
+  private static final int ASKED_AFTER_PATIENCE = 4 * Placement.COPIES;
   private static final long NOT_YET = Long.MAX_VALUE;
 
   private final Overlay overlay;
-  private final Keepers keepers;
+  private final Placement placement;
   private final Pulls pulls;
   private final Set<String> synced = new HashSet<>();
   private final Set<String> tried = new HashSet<>();
@@ -44,9 +44,9 @@ final class CatchUp {
   private long quorumAt = NOT_YET;
   private boolean done;
 
-  CatchUp(Overlay overlay, Keepers keepers, Pulls pulls) {
+  CatchUp(Overlay overlay, Placement placement, Pulls pulls) {
     this.overlay = overlay;
-    this.keepers = keepers;
+    this.placement = placement;
     this.pulls = pulls;
   }
 
@@ -65,7 +65,7 @@ final class CatchUp {
       return;
     }
     overlay.loop().schedule(RETRY_GAP_MILLIS, this::askAround);
-    replicaSets = keepers.replicaSetsOf(overlay.self());
+    replicaSets = placement.replicaSetsOf(overlay.self());
     Set<String> sites = new LinkedHashSet<>();
     replicaSets.forEach(sites::addAll);
     if (isOutOfPatience()) {
@@ -116,12 +116,12 @@ final class CatchUp {
       quorumAt = Math.min(quorumAt, now);
       done |= awaited.isEmpty() || now - quorumAt >= GRACE_MILLIS;
     } else if (isOutOfPatience()) {
-      done |= awaited.isEmpty() && synced.size() >= keepers.readQuorum();
+      done |= awaited.isEmpty() && synced.size() >= placement.readQuorum();
     }
   }
 
   private boolean hasQuorum(Set<String> replicas) {
-    return replicas.stream().filter(synced::contains).count() >= keepers.readQuorum();
+    return replicas.stream().filter(synced::contains).count() >= placement.readQuorum();
   }
 
   private boolean isOutOfPatience() {

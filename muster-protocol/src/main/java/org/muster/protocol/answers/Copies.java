@@ -18,7 +18,7 @@ public final class Copies {
   private static final String PURPOSE = "answer-copy";
 
   /**
-   * Follows the shelf's digits in the locator of every signed copy. Earlier builds stored unsigned
+   * Follows the range's digits in the locator of every signed copy. Earlier builds stored unsigned
    * copies under a plain hash of the ID, and this mark tells the two kinds apart.
    */
   private static final String SIGNED_MARK = "00000000";
@@ -30,7 +30,7 @@ public final class Copies {
     return locator(unsignedLocator(id), keyOf(id).publicKey());
   }
 
-  /** The name that earlier builds gave it. Both names are on the same shelf. */
+  /** The name that earlier builds gave it. Both names are on the same range. */
   static String unsignedLocator(String id) {
     return AnswerCodec.name("locator " + id);
   }
@@ -57,7 +57,8 @@ public final class Copies {
 
   /** Whether this is a name from before copies were signed, whose copy cannot be checked alone. */
   static boolean isUnsigned(String locator) {
-    return AnswerCodec.isLocator(locator) && !locator.startsWith(SIGNED_MARK, Keepers.SHELF_DIGITS);
+    return AnswerCodec.isLocator(locator)
+        && !locator.startsWith(SIGNED_MARK, Placement.RANGE_DIGITS);
   }
 
   /** Whether the copy is authentic, or of the kind that has no signature. */
@@ -77,10 +78,10 @@ public final class Copies {
     return ByteString.copyFromUtf8(locator + " ").concat(digest);
   }
 
-  private static String locator(String onSameShelf, ByteString publicKey) {
-    String prefix = onSameShelf.substring(0, Keepers.SHELF_DIGITS) + SIGNED_MARK;
+  private static String locator(String onSameRange, ByteString publicKey) {
+    String prefix = onSameRange.substring(0, Placement.RANGE_DIGITS) + SIGNED_MARK;
     String hash = Hashing.sha256().hashBytes(publicKey.toByteArray()).toString();
-    return prefix + hash.substring(prefix.length(), onSameShelf.length());
+    return prefix + hash.substring(prefix.length(), onSameRange.length());
   }
 
   private static SigningKey keyOf(String id) {

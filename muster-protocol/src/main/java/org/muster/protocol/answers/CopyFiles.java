@@ -85,10 +85,10 @@ record CopyFiles(Disk disk) {
   }
 
   /** Sorted. Empty if the disk fails. */
-  Optional<List<String>> locators(int shelf) {
+  Optional<List<String>> locators(int range) {
     List<String> locators = new ArrayList<>();
     try {
-      forEach("%03x".formatted(shelf), locators::add);
+      forEach("%03x".formatted(range), locators::add);
     } catch (IOException unreadable) {
       return Optional.empty();
     }

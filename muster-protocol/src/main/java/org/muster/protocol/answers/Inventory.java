@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * All that a peer keeps in memory about its copies: a count and a digest for each shelf, and the
+ * All that a peer keeps in memory about its copies: a count and a digest for each range, and the
  * names of the damaged ones. Answers never expire, so the other names are only on disk.
  */
 final class Inventory {
@@ -68,16 +68,16 @@ final class Inventory {
   }
 
   /** Believes the disk, from which files may have vanished. */
-  void recount(int shelf, List<String> files) {
-    Tally before = tallies.remove(shelf);
+  void recount(int range, List<String> files) {
+    Tally before = tallies.remove(range);
     files.stream().filter(locator -> !isDamaged(locator)).forEach(locator -> count(locator, 1));
-    losses += Objects.equals(before, tallies.get(shelf)) ? 0 : 1;
+    losses += Objects.equals(before, tallies.get(range)) ? 0 : 1;
   }
 
   private void count(String locator, int change) {
     long hash = Long.parseUnsignedLong(locator, locator.length() - 16, locator.length(), 16);
     tallies.merge(
-        Keepers.shelfOf(locator),
+        Placement.rangeOf(locator),
         new Tally(change, hash),
         (before, step) -> before.copies + change == 0 ? null : before.plus(step));
   }

@@ -29,10 +29,10 @@ final class Placing implements Cancellable {
   private static final long AFTERMATH_MILLIS = 5_000;
 
   /** A pact that has no room is not sent the copy at every one of its members. */
-  private static final int MOST_DECLINING = 4 * Keepers.COPIES;
+  private static final int MOST_DECLINING = 4 * Placement.COPIES;
 
   private final Overlay overlay;
-  private final Keepers keepers;
+  private final Placement placement;
   private final StorageSignatures signatures;
   private final KeepRequest request;
   private final ByteString digest;
@@ -45,13 +45,13 @@ final class Placing implements Cancellable {
   private boolean ended;
 
   Placing(
-      Keepers keepers,
+      Placement placement,
       StorageSignatures signatures,
       KeepRequest request,
       ByteString digest,
       Consumer<List<StorageReceipt>> done) {
     this.overlay = signatures.overlay();
-    this.keepers = keepers;
+    this.placement = placement;
     this.signatures = signatures;
     this.request = request;
     this.digest = digest;
@@ -78,37 +78,41 @@ final class Placing implements Cancellable {
     }
     int members = overlay.roster().members().size();
     boolean isOwn = request.getAskingSite().equals(overlay.self());
-    if (receipts.size() >= keepers.safeCopies()
-        || declining > Math.min(MOST_DECLINING, members - keepers.safeCopies())) {
+    if (receipts.size() >= placement.safeCopies()
+        || declining > Math.min(MOST_DECLINING, members - placement.safeCopies())) {
       end();
       return;
     }
-    askMore(isOwn ? members : Keepers.RIGHTFUL_RANKS);
+    askMore(isOwn ? members : Placement.RIGHTFUL_RANKS);
     if (!isOwn && hopedFor.isEmpty()) {
       end();
     }
   }
 
   private void askMore(int ranks) {
-    int shelf = Keepers.shelfOf(request.getCopy().getLocator());
-    for (int count = Keepers.COPIES;
-        isShort() && count < 2 * Math.max(ranks, Keepers.COPIES);
+    int range = Placement.rangeOf(request.getCopy().getLocator());
+    for (int count = Placement.COPIES;
+        isShort() && count < 2 * Math.max(ranks, Placement.COPIES);
         count *= 2) {
-      for (String site : keepers.nearest(shelf, count)) {
-        if (isShort() && !overlay.liveness().suspects(site) && asked.add(site)) {
+      for (String site : placement.nearest(range, count)) {
+        if (isShort() && !overlay.detector().suspects(site) && asked.add(site)) {
           hopedFor.add(site);
           scope.add(
               overlay
                   .calls()
                   .call(
-                      site, AnswerProcedures.KEEP, request, request.getOrder(), new Keeper(site)));
+                      site,
+                      AnswerProcedures.KEEP,
+                      request,
+                      request.getOrder(),
+                      new ReplicaCall(site)));
         }
       }
     }
   }
 
   private boolean isShort() {
-    return receipts.size() + hopedFor.size() < Keepers.COPIES;
+    return receipts.size() + hopedFor.size() < Placement.COPIES;
   }
 
   private void end() {
@@ -117,10 +121,10 @@ final class Placing implements Cancellable {
     done.accept(List.copyOf(receipts));
   }
 
-  private final class Keeper implements ReplyListener<Kept> {
+  private final class ReplicaCall implements ReplyListener<Kept> {
     private final String site;
 
-    Keeper(String site) {
+    ReplicaCall(String site) {
       this.site = site;
     }
 

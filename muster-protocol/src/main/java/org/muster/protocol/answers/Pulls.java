@@ -22,7 +22,7 @@ import org.muster.protocol.overlay.Overlay;
 /**
  * Fetches the copies that other peers have offered and that this one lacks.
  *
- * <p>There is at most one pull from each holder. It lists the shelves whose digests differ, a page
+ * <p>There is at most one pull from each holder. It lists the ranges whose digests differ, a page
  * at a time, and fetches what is missing. The pulls share the work, so a copy is fetched once
  * however many hold it, and a slow holder delays only the few copies that it has been asked for.
  */
@@ -38,23 +38,23 @@ final class Pulls {
   /** What the last complete pull from a holder found. It saves repeating a pull in vain. */
   private sealed interface Result {
     /** This peer held all that these digests stand for, when its count of losses was this. */
-    record HeldAll(Map<Integer, Long> digestByShelf, long losses) implements Result {}
+    record HeldAll(Map<Integer, Long> digestByRange, long losses) implements Result {}
 
     record Declined(long at, long restMillis) implements Result {}
   }
 
   private final Loop loop;
   private final BackgroundCalls calls;
-  private final Shelves shelves;
+  private final ReplicaStore replicaStore;
   private final Vetting vetting;
   private final Map<String, Pull> pullByHolder = new LinkedHashMap<>();
   private final Map<String, Result> resultByHolder = new HashMap<>();
   private final Set<String> fetching = new HashSet<>();
 
-  Pulls(Overlay overlay, Shelves shelves, Vetting vetting) {
+  Pulls(Overlay overlay, ReplicaStore replicaStore, Vetting vetting) {
     this.loop = overlay.loop();
     this.calls = new BackgroundCalls(overlay);
-    this.shelves = shelves;
+    this.replicaStore = replicaStore;
     this.vetting = vetting;
   }
 
@@ -86,7 +86,7 @@ final class Pulls {
     private final String holder;
     private final Offer offer;
     private final Consumer<Boolean> done;
-    private final long lossesAtStart = shelves.losses();
+    private final long lossesAtStart = replicaStore.losses();
 
     /** What is left of the present page, with the copies that are being fetched. */
     private final Set<String> wanted = new LinkedHashSet<>();
@@ -106,11 +106,11 @@ final class Pulls {
       Map<Integer, Long> known =
           resultByHolder.get(holder) instanceof Result.HeldAll last
                   && last.losses() == lossesAtStart
-              ? last.digestByShelf()
+              ? last.digestByRange()
               : Map.of();
       List<Integer> differing =
           differingDigests().entrySet().stream()
-              .filter(shelf -> !shelf.getValue().equals(known.get(shelf.getKey())))
+              .filter(range -> !range.getValue().equals(known.get(range.getKey())))
               .map(Map.Entry::getKey)
               .toList();
       if (differing.isEmpty()) {
@@ -121,21 +121,21 @@ final class Pulls {
       calls.call(
           holder,
           AnswerProcedures.LIST,
-          ListRequest.newBuilder().addAllShelves(differing).setAfter(resumeAfter).build(),
+          ListRequest.newBuilder().addAllRanges(differing).setAfter(resumeAfter).build(),
           page -> page.ifPresentOrElse(this::want, () -> end(false)));
     }
 
     private Map<Integer, Long> differingDigests() {
       return Maps.filterEntries(
-          offer.getDigestByShelfMap(),
-          shelf ->
-              Keepers.isShelf(shelf.getKey())
-                  && !shelf.getValue().equals(shelves.digests().get(shelf.getKey())));
+          offer.getDigestByRangeMap(),
+          range ->
+              Placement.isRange(range.getKey())
+                  && !range.getValue().equals(replicaStore.digests().get(range.getKey())));
     }
 
     private void want(Listing page) {
       resumeAfter = page.getResumeAfter();
-      shelves.findLacking(
+      replicaStore.findLacking(
           page.getLocatorsList().stream().filter(AnswerCodec::isLocator).toList(),
           lacking -> {
             listing = false;
@@ -196,7 +196,7 @@ final class Pulls {
           holder,
           admitted -> {
             if (admitted) {
-              shelves.write(copy, settle);
+              replicaStore.write(copy, settle);
             } else {
               settle.accept(false);
             }

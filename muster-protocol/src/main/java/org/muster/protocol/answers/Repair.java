@@ -10,25 +10,25 @@ import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
 
 /**
- * Keeps every answer on enough disks. Each holder offers digests of its shelves to their keepers,
- * and a keeper whose digest differs fetches what it lacks.
+ * Keeps every answer on enough disks. Each holder offers digests of its ranges to their replicas,
+ * and a replica whose digest differs fetches what it lacks.
  *
- * <p>That one exchange serves a lost disk, a damaged file, a new keeper and a stand-in handing
+ * <p>That one exchange serves a lost disk, a damaged file, a new replica and a stand-in handing
  * back. The receiver fetches, rather than the holders sending, so that fifteen holders do not each
  * send the same copy.
  */
 final class Repair {
   private static final long TURN_MILLIS = 20_000;
 
-  /** Among many holders, each may leave most keepers to the others for a turn or two. */
+  /** Among many holders, each may leave most replicas to the others for a turn or two. */
   private static final int TURNS_TO_OFFER_TO_ALL = 3;
 
   private static final int OFFERED_TO_ALL_UP_TO = 8;
   private static final int LOCATORS_PER_PAGE = 10_000;
 
   private final Overlay overlay;
-  private final Keepers keepers;
-  private final Shelves shelves;
+  private final Placement placement;
+  private final ReplicaStore replicaStore;
   private final Scrubber scrubber;
 
   /** Those that did not take all of this peer's last offer, and so cannot be counted on. */
@@ -36,11 +36,11 @@ final class Repair {
 
   private long turns;
 
-  Repair(Overlay overlay, Keepers keepers, Shelves shelves, Pulls pulls) {
+  Repair(Overlay overlay, Placement placement, ReplicaStore replicaStore, Pulls pulls) {
     this.overlay = overlay;
-    this.keepers = keepers;
-    this.shelves = shelves;
-    this.scrubber = new Scrubber(shelves);
+    this.placement = placement;
+    this.replicaStore = replicaStore;
+    this.scrubber = new Scrubber(replicaStore);
     Calls calls = overlay.calls();
     calls.serve(
         AnswerProcedures.OFFER,
@@ -55,7 +55,7 @@ final class Repair {
             responder.reply(offers().getOrDefault(responder.caller(), Offer.newBuilder()).build()));
     calls.serve(
         AnswerProcedures.LIST,
-        (request, responder) -> shelves.list(request, LOCATORS_PER_PAGE, responder::reply));
+        (request, responder) -> replicaStore.list(request, LOCATORS_PER_PAGE, responder::reply));
   }
 
   void start() {
@@ -93,14 +93,14 @@ final class Repair {
 
   private Map<String, Offer.Builder> offers() {
     Map<String, Offer.Builder> offers = new TreeMap<>();
-    shelves
+    replicaStore
         .digests()
         .forEach(
-            (shelf, digest) -> {
-              for (String site : keepers.inReach(shelf, declining::contains)) {
+            (range, digest) -> {
+              for (String site : placement.inReach(range, declining::contains)) {
                 offers
                     .computeIfAbsent(site, _ -> Offer.newBuilder())
-                    .putDigestByShelf(shelf, digest);
+                    .putDigestByRange(range, digest);
               }
             });
     offers.remove(overlay.self());

@@ -21,15 +21,19 @@ final class Replica {
   private record Examined(ByteString digest, boolean isValid, boolean isHeld) {}
 
   private final Overlay overlay;
-  private final Keepers keepers;
-  private final Shelves shelves;
+  private final Placement placement;
+  private final ReplicaStore replicaStore;
   private final StorageSignatures signatures;
   private final DailyQuota quota;
 
-  Replica(Keepers keepers, Shelves shelves, StorageSignatures signatures, DailyQuota quota) {
+  Replica(
+      Placement placement,
+      ReplicaStore replicaStore,
+      StorageSignatures signatures,
+      DailyQuota quota) {
     this.overlay = signatures.overlay();
-    this.keepers = keepers;
-    this.shelves = shelves;
+    this.placement = placement;
+    this.replicaStore = replicaStore;
     this.signatures = signatures;
     this.quota = quota;
   }
@@ -53,7 +57,7 @@ final class Replica {
                       stored
                           ? List.of(signatures.receipt(copy.getLocator(), examined.digest()))
                           : List.of());
-          scope.add(shelves.write(copy, written));
+          scope.add(replicaStore.write(copy, written));
         });
   }
 
@@ -65,7 +69,7 @@ final class Replica {
         (examined, scope) -> {
           Placing placing =
               new Placing(
-                  keepers,
+                  placement,
                   signatures,
                   request,
                   examined.digest(),
@@ -76,7 +80,7 @@ final class Replica {
   }
 
   void confirm(ConfirmRequest request, Responder<Kept> responder) {
-    shelves.digestsOf(
+    replicaStore.digestsOf(
         request.getLocatorsList().stream().limit(MOST_CONFIRMED).toList(),
         digests ->
             reply(
@@ -101,7 +105,7 @@ final class Replica {
               ByteString digest = Copies.digest(request.getCopy());
               boolean isValid = signatures.isValid(request, digest, sender);
               return new Examined(
-                  digest, isValid, isValid && shelves.hasFile(request.getCopy().getLocator()));
+                  digest, isValid, isValid && replicaStore.hasFile(request.getCopy().getLocator()));
             },
             examined -> {
               if (!examined.isValid()) {
@@ -115,7 +119,7 @@ final class Replica {
   /** A coordinator must not be able to use up the asking site's quota at every member. */
   private boolean isMeantForThisPeer(KeepRequest request, String caller) {
     return caller.equals(request.getAskingSite())
-        || keepers.isRightful(overlay.self(), Keepers.shelfOf(request.getCopy().getLocator()));
+        || placement.isRightful(overlay.self(), Placement.rangeOf(request.getCopy().getLocator()));
   }
 
   private static void reply(Responder<Kept> responder, List<StorageReceipt> receipts) {

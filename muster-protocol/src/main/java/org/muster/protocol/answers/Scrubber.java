@@ -8,37 +8,37 @@ import java.util.Objects;
 final class Scrubber {
   private static final int COPIES_EACH_TURN = 32;
 
-  private final Shelves shelves;
-  private int nextShelf;
+  private final ReplicaStore replicaStore;
+  private int nextRange;
   private String lastRead = "";
   private boolean busy;
 
-  Scrubber(Shelves shelves) {
-    this.shelves = shelves;
+  Scrubber(ReplicaStore replicaStore) {
+    this.replicaStore = replicaStore;
   }
 
   /** Does nothing while a slow disk is still at the last turn. */
   void turn() {
     if (!busy) {
-      scrub(Math.min(COPIES_EACH_TURN, shelves.size()));
+      scrub(Math.min(COPIES_EACH_TURN, replicaStore.size()));
     }
   }
 
   private void scrub(int count) {
-    NavigableMap<Integer, Long> filled = shelves.digests();
+    NavigableMap<Integer, Long> filled = replicaStore.digests();
     busy = count > 0 && !filled.isEmpty();
     if (busy) {
-      int shelf = Objects.requireNonNullElse(filled.ceilingKey(nextShelf), filled.firstKey());
-      shelves.recount(shelf, locators -> scrubShelf(shelf, locators, count));
+      int range = Objects.requireNonNullElse(filled.ceilingKey(nextRange), filled.firstKey());
+      replicaStore.recount(range, locators -> scrubRange(range, locators, count));
     }
   }
 
-  private void scrubShelf(int shelf, List<String> locators, int count) {
-    String after = shelf == nextShelf ? lastRead : "";
+  private void scrubRange(int range, List<String> locators, int count) {
+    String after = range == nextRange ? lastRead : "";
     List<String> unread = locators.stream().filter(each -> each.compareTo(after) > 0).toList();
     boolean finishes = unread.size() <= count;
     List<String> chosen = finishes ? unread : unread.subList(0, count);
-    nextShelf = finishes ? shelf + 1 : shelf;
+    nextRange = finishes ? range + 1 : range;
     lastRead = finishes ? "" : chosen.getLast();
     read(chosen, () -> scrub(count - Math.max(1, chosen.size())));
   }
@@ -47,7 +47,7 @@ final class Scrubber {
     if (locators.isEmpty()) {
       done.run();
     } else {
-      shelves.read(locators.getFirst(), _ -> read(locators.subList(1, locators.size()), done));
+      replicaStore.read(locators.getFirst(), _ -> read(locators.subList(1, locators.size()), done));
     }
   }
 }

@@ -23,9 +23,9 @@ import org.muster.protocol.overlay.Succession;
  * enough replicas' receipts, and no other peer's word counts.
  *
  * <p>The replicas can be anywhere in the pact, where this peer has no links. So it sends one copy
- * to a <em>coordinator</em>: the owner of its own track in the replicas' cell, which has links to
- * it and to them. A coordinator that is slow, or that returns too few valid receipts, is followed
- * by another. The last coordinator is this peer itself, which dials the replicas.
+ * to a <em>coordinator</em>: the owner of its own slot in the replicas' cell, which has links to it
+ * and to them. A coordinator that is slow, or that returns too few valid receipts, is followed by
+ * another. The last coordinator is this peer itself, which dials the replicas.
  */
 final class Storing implements Cancellable {
   private static final int MOST_REMOTE_COORDINATORS = 2;
@@ -36,13 +36,13 @@ final class Storing implements Cancellable {
   private static final long BYTES_PER_MILLISECOND = 1_000;
 
   private final Overlay overlay;
-  private final Keepers keepers;
+  private final Placement placement;
   private final StorageSignatures signatures;
   private final Copy copy;
   private final ByteString digest;
   private final long order;
   private final Consumer<Boolean> done;
-  private final int shelf;
+  private final int range;
   private final Succession coordinators;
   private final Set<String> confirmed = new HashSet<>();
   private final Scope scope = new Scope();
@@ -52,24 +52,24 @@ final class Storing implements Cancellable {
    * @param done told false if too many replicas have declined
    */
   Storing(
-      Keepers keepers,
+      Placement placement,
       StorageSignatures signatures,
       Copy copy,
       ByteString digest,
       long order,
       Consumer<Boolean> done) {
     this.overlay = signatures.overlay();
-    this.keepers = keepers;
+    this.placement = placement;
     this.signatures = signatures;
     this.copy = copy;
     this.digest = digest;
     this.order = order;
     this.done = done;
-    this.shelf = Keepers.shelfOf(copy.getLocator());
+    this.range = Placement.rangeOf(copy.getLocator());
     Cells cells = Cells.of(overlay.roster());
-    List<String> replicas = keepers.nearest(shelf, Keepers.COPIES);
+    List<String> replicas = placement.nearest(range, Placement.COPIES);
     int cell = replicas.isEmpty() ? 0 : cells.cellOf(replicas.getFirst());
-    this.coordinators = new Succession(overlay, cells.bits(), ownTrack(cells), cell);
+    this.coordinators = new Succession(overlay, cells.bits(), ownSlot(cells), cell);
     this.remoteLeft = canCoordinate(replicas) ? 0 : MOST_REMOTE_COORDINATORS;
   }
 
@@ -80,7 +80,7 @@ final class Storing implements Cancellable {
     if (coordinator.equals(overlay.self())) {
       Placing placing =
           new Placing(
-              keepers,
+              placement,
               signatures,
               request,
               digest,
@@ -104,14 +104,14 @@ final class Storing implements Cancellable {
     scope.cancel();
   }
 
-  /** A peer that owns no track always uses the same one, so that its links are used again. */
-  private long ownTrack(Cells cells) {
+  /** A peer that owns no slot always uses the same one, so that its links are used again. */
+  private long ownSlot(Cells cells) {
     int home = cells.cellOf(overlay.self());
-    return IntStream.range(0, cells.tracks())
+    return IntStream.range(0, cells.slots())
         .filter(
-            track ->
+            slot ->
                 cells
-                    .owner(track, home, _ -> true)
+                    .owner(slot, home, _ -> true)
                     .filter(owner -> owner.site().equals(overlay.self()))
                     .isPresent())
         .findFirst()
@@ -120,18 +120,18 @@ final class Storing implements Cancellable {
 
   /** Whether this peer has the links, and the bandwidth, to send every replica its copy. */
   private boolean canCoordinate(List<String> replicas) {
-    var liveness = overlay.liveness();
+    var detector = overlay.detector();
     return overlay.roster().find(overlay.self()).filter(Cells::isFast).isPresent()
         && replicas.stream()
             .allMatch(
                 site ->
                     site.equals(overlay.self())
-                        || liveness.isLinked(site)
-                        || liveness.suspects(site));
+                        || detector.isLinked(site)
+                        || detector.suspects(site));
   }
 
   private boolean isSafe() {
-    return confirmed.size() >= keepers.safeCopies();
+    return confirmed.size() >= placement.safeCopies();
   }
 
   private void finish() {
@@ -148,7 +148,7 @@ final class Storing implements Cancellable {
     @Override
     public void replied(Kept reply) {
       // A coordinator could otherwise collect receipts from its accomplices all over the pact.
-      Set<String> rightful = new HashSet<>(keepers.nearest(shelf, Keepers.RIGHTFUL_RANKS));
+      Set<String> rightful = new HashSet<>(placement.nearest(range, Placement.RIGHTFUL_RANKS));
       for (StorageReceipt receipt : reply.getReceiptsList()) {
         if (rightful.remove(receipt.getSite())
             && signatures.isValid(receipt, copy.getLocator(), digest)) {

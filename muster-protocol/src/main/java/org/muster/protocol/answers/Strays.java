@@ -23,27 +23,27 @@ import org.muster.protocol.overlay.Overlay;
  */
 final class Strays {
   /** Two more than are promised, so that the promise outlasts two members that lie. */
-  private static final int RECEIPTS_TO_DELETE = Keepers.SAFE_COPIES + 2;
+  private static final int RECEIPTS_TO_DELETE = Placement.SAFE_COPIES + 2;
 
   private static final long SHORTEST_GAP_MILLIS = 20_000;
   private static final long LONGEST_GAP_MILLIS = 1_800_000;
 
   private final Overlay overlay;
-  private final Keepers keepers;
-  private final Shelves shelves;
+  private final Placement placement;
+  private final ReplicaStore replicaStore;
   private final StorageSignatures signatures;
   private long gapMillis = SHORTEST_GAP_MILLIS;
   private boolean hasAsked;
   private boolean hasDeleted;
 
-  Strays(Keepers keepers, Shelves shelves, StorageSignatures signatures) {
+  Strays(Placement placement, ReplicaStore replicaStore, StorageSignatures signatures) {
     this.overlay = signatures.overlay();
-    this.keepers = keepers;
-    this.shelves = shelves;
+    this.placement = placement;
+    this.replicaStore = replicaStore;
     this.signatures = signatures;
   }
 
-  /** Sweeps the shelves again and again, and less often while asking about them is in vain. */
+  /** Sweeps the ranges again and again, and less often while asking about them is in vain. */
   void start() {
     boolean wasInVain = hasAsked && !hasDeleted;
     gapMillis = wasInVain ? Math.min(2 * gapMillis, LONGEST_GAP_MILLIS) : SHORTEST_GAP_MILLIS;
@@ -53,45 +53,45 @@ final class Strays {
   }
 
   private void sweepFrom(int first) {
-    for (int shelf : shelves.digests().tailMap(first, true).keySet()) {
-      if (!keepers.nearest(shelf, Keepers.COPIES).contains(overlay.self())) {
-        sweep(shelf, "");
+    for (int range : replicaStore.digests().tailMap(first, true).keySet()) {
+      if (!placement.nearest(range, Placement.COPIES).contains(overlay.self())) {
+        sweep(range, "");
         return;
       }
     }
     start();
   }
 
-  private void sweep(int shelf, String after) {
+  private void sweep(int range, String after) {
     List<String> before =
-        keepers.nearest(shelf, Keepers.RIGHTFUL_RANKS).stream()
+        placement.nearest(range, Placement.RIGHTFUL_RANKS).stream()
             .takeWhile(site -> !site.equals(overlay.self()))
-            .filter(site -> !overlay.liveness().suspects(site))
+            .filter(site -> !overlay.detector().suspects(site))
             .toList();
     if (before.size() < RECEIPTS_TO_DELETE) {
-      overlay.loop().execute(() -> sweepFrom(shelf + 1));
+      overlay.loop().execute(() -> sweepFrom(range + 1));
       return;
     }
     hasAsked = true;
-    shelves.list(
-        ListRequest.newBuilder().addShelves(shelf).setAfter(after).build(),
+    replicaStore.list(
+        ListRequest.newBuilder().addRanges(range).setAfter(after).build(),
         Replica.MOST_CONFIRMED,
         page ->
-            shelves.digestsOf(
+            replicaStore.digestsOf(
                 page.getLocatorsList(),
-                digests -> new Batch(shelf, page.getResumeAfter(), digests).ask(before)));
+                digests -> new Batch(range, page.getResumeAfter(), digests).ask(before)));
   }
 
-  /** Some copies of one shelf, and the receipts that have come for them. */
+  /** Some copies of one range, and the receipts that have come for them. */
   private final class Batch {
-    private final int shelf;
+    private final int range;
     private final String resumeAfter;
     private final Map<String, ByteString> digests;
     private final Multiset<String> receipts = HashMultiset.create();
     private int awaited;
 
-    Batch(int shelf, String resumeAfter, Map<String, ByteString> digests) {
-      this.shelf = shelf;
+    Batch(int range, String resumeAfter, Map<String, ByteString> digests) {
+      this.range = range;
       this.resumeAfter = resumeAfter;
       this.digests = digests;
     }
@@ -129,16 +129,16 @@ final class Strays {
               .toList();
       awaited = confirmed.size() == digests.size() ? 0 : awaited - 1;
       if (awaited == 0) {
-        shelves.delete(confirmed, this::goOn);
+        replicaStore.delete(confirmed, this::goOn);
       }
     }
 
     private void goOn(int deleted) {
       hasDeleted |= deleted > 0;
       if (deleted == 0 || resumeAfter.isEmpty()) {
-        sweepFrom(shelf + 1);
+        sweepFrom(range + 1);
       } else {
-        sweep(shelf, resumeAfter);
+        sweep(range, resumeAfter);
       }
     }
   }

@@ -34,13 +34,13 @@ final class Vetting {
   }
 
   private final Overlay overlay;
-  private final Keepers keepers;
+  private final Placement placement;
   private final StorageSignatures signatures;
   private final DailyQuota quota;
 
-  Vetting(Keepers keepers, StorageSignatures signatures, DailyQuota quota) {
+  Vetting(Placement placement, StorageSignatures signatures, DailyQuota quota) {
     this.overlay = signatures.overlay();
-    this.keepers = keepers;
+    this.placement = placement;
     this.signatures = signatures;
     this.quota = quota;
   }
@@ -69,7 +69,7 @@ final class Vetting {
     return switch (testimony) {
       // A holder could otherwise have this peer copy every answer in the pact.
       case CONFIRMED ->
-          keepers.isRightful(overlay.self(), Keepers.shelfOf(copy.getLocator()))
+          placement.isRightful(overlay.self(), Placement.rangeOf(copy.getLocator()))
               || quota.tryCharge(holder, copy);
       case CONTRADICTED -> false;
       case NONE -> quota.tryCharge(holder, copy);
@@ -78,14 +78,14 @@ final class Vetting {
 
   private void inquire(String locator, ByteString digest, String holder, Consumer<Testimony> done) {
     List<String> others =
-        new ArrayList<>(keepers.nearest(Keepers.shelfOf(locator), Keepers.RIGHTFUL_RANKS));
+        new ArrayList<>(placement.nearest(Placement.rangeOf(locator), Placement.RIGHTFUL_RANKS));
     Collections.shuffle(
-        others.subList(0, Math.min(Keepers.COPIES, others.size())), overlay.loop().random());
+        others.subList(0, Math.min(Placement.COPIES, others.size())), overlay.loop().random());
     others.removeIf(
         site ->
             site.equals(holder)
                 || site.equals(overlay.self())
-                || overlay.liveness().suspects(site));
+                || overlay.detector().suspects(site));
     AtomicBoolean contradicted = new AtomicBoolean();
     Scope scope = new Scope();
     Consumer<Optional<Kept>> end =

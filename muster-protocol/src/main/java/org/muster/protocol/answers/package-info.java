@@ -3,13 +3,13 @@
  *
  * <ul>
  *   <li>{@link org.muster.protocol.answers.AnswerCodec} gives an answer its ID and encrypts it, and
- *       {@link org.muster.protocol.answers.Copies} signs it. {@code Keepers} ranks its replicas.
+ *       {@link org.muster.protocol.answers.Copies} signs it. {@code Replicas} ranks its replicas.
  *   <li>The asking peer ({@code Storing}) has a coordinator ({@code Placing}) send it to each
  *       {@code Replica}, and verifies their receipts. {@code Lookup} finds it again.
  *   <li>{@code Repair} offers what a peer holds, {@code Pulls} fetches what it lacks, and {@code
  *       Vetting} checks that. {@code CatchUp} does so after a start, and {@code Strays} deletes
  *       copies that belong elsewhere.
- *   <li>{@code Shelves} holds the copies on disk, within the {@link
+ *   <li>{@code Ranges} holds the copies on disk, within the {@link
  *       org.muster.protocol.answers.AnswerLimits}.
  * </ul>
  */

@@ -14,24 +14,24 @@ import org.muster.core.query.Query;
 import org.muster.core.query.Receipt;
 import org.muster.protocol.dataflow.admission.Admission;
 import org.muster.protocol.dataflow.admission.Backlogs;
+import org.muster.protocol.dataflow.aggregator.Aggregations;
+import org.muster.protocol.dataflow.aggregator.Carrier;
 import org.muster.protocol.dataflow.asking.Asking;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
-import org.muster.protocol.dataflow.context.Appointments;
-import org.muster.protocol.dataflow.context.Attestations;
-import org.muster.protocol.dataflow.context.Context;
-import org.muster.protocol.dataflow.context.Counters;
-import org.muster.protocol.dataflow.context.Counters.Counter;
-import org.muster.protocol.dataflow.context.FailureReports;
-import org.muster.protocol.dataflow.context.QuerySignatures;
-import org.muster.protocol.dataflow.context.Stragglers;
 import org.muster.protocol.dataflow.contributor.Contributor;
-import org.muster.protocol.dataflow.custodian.Carrier;
-import org.muster.protocol.dataflow.custodian.Custodies;
+import org.muster.protocol.dataflow.engine.AnswerCheck;
+import org.muster.protocol.dataflow.engine.Archive;
+import org.muster.protocol.dataflow.engine.Engine;
+import org.muster.protocol.dataflow.role.Context;
+import org.muster.protocol.dataflow.role.Counters;
+import org.muster.protocol.dataflow.role.Counters.Counter;
+import org.muster.protocol.dataflow.role.Stragglers;
 import org.muster.protocol.dataflow.root.Roots;
-import org.muster.protocol.dataflow.rules.Procedures;
-import org.muster.protocol.dataflow.seams.AnswerCheck;
-import org.muster.protocol.dataflow.seams.Archive;
-import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.dataflow.trust.Appointments;
+import org.muster.protocol.dataflow.trust.Attestations;
+import org.muster.protocol.dataflow.trust.FailureReports;
+import org.muster.protocol.dataflow.trust.QuerySignatures;
+import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.RosterSync;
@@ -42,7 +42,7 @@ public final class Dataflow {
   private final AnswerCheck answerCheck;
   private final Archive archive;
   private final Roots roots;
-  private final Custodies custodies;
+  private final Aggregations aggregations;
   private final Contributor contributor;
 
   public Dataflow(
@@ -71,17 +71,17 @@ public final class Dataflow {
     this.answerCheck = answerCheck;
     this.archive = archive;
     this.roots = new Roots(context, archive, knowsItsCell);
-    this.custodies = new Custodies(context, knowsItsCell);
+    this.aggregations = new Aggregations(context, knowsItsCell);
     this.contributor = new Contributor(context);
     Calls calls = overlay.calls();
     calls.serve(Procedures.RUN, roots::run);
-    calls.serve(Procedures.COLLECT, custodies::collect);
+    calls.serve(Procedures.COLLECT, aggregations::collect);
     calls.serve(Procedures.CONTRIBUTE, contributor::contribute);
     calls.serve(Procedures.CARRY, new Carrier(context)::carry);
     calls.serve(Procedures.PROMISE, roots::promised);
-    calls.serve(Procedures.REDUCE, custodies::reduce);
-    calls.serve(Procedures.ROUND, custodies::roundBegan);
-    calls.serve(Procedures.SLICE, custodies::slice);
+    calls.serve(Procedures.REDUCE, aggregations::reduce);
+    calls.serve(Procedures.ROUND, aggregations::roundBegan);
+    calls.serve(Procedures.SLICE, aggregations::slice);
     calls.serve(Procedures.PROGRESS, roots::progress);
     calls.serve(Procedures.BUSY, backlogs::heard);
     calls.serve(Procedures.ENDED, context.admission()::heardOfEnd);
@@ -92,9 +92,9 @@ public final class Dataflow {
     context.backlogs().countAlso(millis);
   }
 
-  /** The keeper is given the sites' signatures behind each seal that this peer makes. */
-  public void keepReceiptsWith(BiConsumer<Query, List<Receipt>> keeper) {
-    context.attestations().keepReceiptsWith(keeper);
+  /** The log is given the sites' signatures behind each seal that this peer makes. */
+  public void keepReceiptsWith(BiConsumer<Query, List<Receipt>> log) {
+    context.attestations().keepReceiptsWith(log);
   }
 
   /** The outcome of a question that is not worth planning, since the pact is flooded. */
@@ -119,7 +119,7 @@ public final class Dataflow {
   public SortedMap<String, Long> counters() {
     SortedMap<String, Long> counters = context.counters().byName();
     counters.put("roots_held", (long) roots.size());
-    counters.put("custodies_held", (long) custodies.size());
+    counters.put("aggregations_held", (long) aggregations.size());
     counters.put("contributions_held", (long) contributor.size());
     return counters;
   }

@@ -126,13 +126,13 @@ final class Bootstrap {
                 .map(Member::site)
                 .filter(site -> !site.equals(overlay.self()) && !copied.contains(site))
                 .filter(site -> foundersToo || isAdmitted(site))
-                .filter(site -> !overlay.liveness().suspects(site))
+                .filter(site -> !overlay.detector().suspects(site))
                 .toList());
     Collections.shuffle(sites, overlay.loop().random());
     sites.sort(
         Comparator.<String, Boolean>comparing(heard::contains)
             .thenComparing(site -> !isAdmitted(site))
-            .thenComparing(site -> !overlay.liveness().isLinked(site)));
+            .thenComparing(site -> !overlay.detector().isLinked(site)));
     return sites.stream().limit(silentContacts().count() + 1 + SPARE_CALLS).toList();
   }
 

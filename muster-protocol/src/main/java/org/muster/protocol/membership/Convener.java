@@ -13,15 +13,15 @@ import org.muster.protocol.membership.Summoning.Waiter;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
-import org.muster.protocol.overlay.Vigilance;
+import org.muster.protocol.overlay.RenewalPolicy;
 
 /** Holds a roll call of the whole pact, through one {@link Delegate} in each cell. */
 final class Convener {
   static final Procedure<Summons, Tally> CONVENE =
-      new Procedure<>("roll.convene", Summons.parser(), Tally.parser(), Vigilance.NORMAL);
+      new Procedure<>("roll.convene", Summons.parser(), Tally.parser(), RenewalPolicy.NORMAL);
 
   /** Its owners keep links to one another, so a roll call dials nobody. */
-  static final int TRACK = 0;
+  static final int SLOT = 0;
 
   /** In one round. Later rounds skip the suspected, and so get further down the ranks. */
   private static final int DELEGATES_TRIED = 3;
@@ -59,7 +59,7 @@ final class Convener {
     List<Gathering.Party> parties = new ArrayList<>();
     for (int cell = 0; cell < cells.count(); cell++) {
       Stream<Member> delegates =
-          cells.ranked(TRACK, cell).stream()
+          cells.ranked(SLOT, cell).stream()
               .filter(member -> summoning.seemsAlive(member.site()))
               .sorted(Comparator.comparing(member -> summoning.wasOverdue(member.site())));
       parties.add(
@@ -98,7 +98,7 @@ final class Convener {
   private Tally sampleOwnCell(Cells cells) {
     List<Member> mates = cells.members(cells.cellOf(summoning.ownId()));
     int reachable =
-        (int) mates.stream().map(Member::site).filter(overlay.liveness()::isReachable).count();
+        (int) mates.stream().map(Member::site).filter(overlay.detector()::isReachable).count();
     return Tally.newBuilder()
         .setAnswered(reachable)
         .setSilent(mates.size() - reachable)

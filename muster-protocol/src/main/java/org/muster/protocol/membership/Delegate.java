@@ -13,14 +13,14 @@ import org.muster.protocol.membership.Summoning.Waiter;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
-import org.muster.protocol.overlay.Vigilance;
+import org.muster.protocol.overlay.RenewalPolicy;
 
 /** Holds a roll call of this peer's cell, for a {@link Convener}. */
 final class Delegate {
   static final Procedure<Summons, Attendance> CALL_CELL =
-      new Procedure<>("roll.cell", Summons.parser(), Attendance.parser(), Vigilance.NORMAL);
+      new Procedure<>("roll.cell", Summons.parser(), Attendance.parser(), RenewalPolicy.NORMAL);
   static final Procedure<Summons, Attendance> CALL_MEMBER =
-      new Procedure<>("roll.member", Summons.parser(), Attendance.parser(), Vigilance.NORMAL);
+      new Procedure<>("roll.member", Summons.parser(), Attendance.parser(), RenewalPolicy.NORMAL);
 
   /**
    * After a round that a large cell had to store, so that sites which join together share a few.

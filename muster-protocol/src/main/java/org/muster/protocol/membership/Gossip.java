@@ -14,8 +14,8 @@ import org.muster.core.roster.InvalidRecordException;
 import org.muster.core.roster.SiteRecords;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
+import org.muster.protocol.overlay.RenewalPolicy;
 import org.muster.protocol.overlay.Responder;
-import org.muster.protocol.overlay.Vigilance;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,12 +31,16 @@ final class Gossip {
 
   private static final Procedure<RosterDigest, RosterDigest> HINT =
       new Procedure<>(
-          "roster.hint", RosterDigest.parser(), RosterDigest.parser(), Vigilance.PATIENT);
+          "roster.hint", RosterDigest.parser(), RosterDigest.parser(), RenewalPolicy.PATIENT);
   private static final Procedure<BucketDigests, DifferingBuckets> COMPARE =
       new Procedure<>(
-          "roster.compare", BucketDigests.parser(), DifferingBuckets.parser(), Vigilance.NORMAL);
+          "roster.compare",
+          BucketDigests.parser(),
+          DifferingBuckets.parser(),
+          RenewalPolicy.NORMAL);
   private static final Procedure<PageRequest, RosterPage> PAGE =
-      new Procedure<>("roster.page", PageRequest.parser(), RosterPage.parser(), Vigilance.NORMAL);
+      new Procedure<>(
+          "roster.page", PageRequest.parser(), RosterPage.parser(), RenewalPolicy.NORMAL);
 
   private record Source(String site, Consumer<Boolean> done) {}
 
@@ -120,7 +124,7 @@ final class Gossip {
   }
 
   private void hintToNeighbour() {
-    overlay.liveness().anyLinkedNeighbour().ifPresent(site -> hintTo(site, false));
+    overlay.detector().anyLinkedNeighbour().ifPresent(site -> hintTo(site, false));
   }
 
   private void hintTo(String site, boolean inReturn) {

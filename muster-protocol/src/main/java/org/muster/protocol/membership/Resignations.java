@@ -10,8 +10,8 @@ import org.muster.core.roster.Member;
 import org.muster.core.roster.SiteRecords;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
+import org.muster.protocol.overlay.RenewalPolicy;
 import org.muster.protocol.overlay.Responder;
-import org.muster.protocol.overlay.Vigilance;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -24,7 +24,7 @@ final class Resignations {
 
   private static final Procedure<SiteRecords, RosterDigest> HAND_OVER =
       new Procedure<>(
-          "roster.resign", SiteRecords.parser(), RosterDigest.parser(), Vigilance.NORMAL);
+          "roster.resign", SiteRecords.parser(), RosterDigest.parser(), RenewalPolicy.NORMAL);
 
   private final Overlay overlay;
   private final Consumer<SiteRecords> publish;
@@ -39,7 +39,7 @@ final class Resignations {
     List<String> others = new ArrayList<>();
     overlay.roster().members().stream().map(Member::site).forEach(others::add);
     others.remove(overlay.self());
-    others.sort(Comparator.comparing(site -> !overlay.liveness().isLinked(site)));
+    others.sort(Comparator.comparing(site -> !overlay.detector().isLinked(site)));
     offer(records, others.stream().limit(MEMBERS_TRIED).iterator(), taken);
   }
 

@@ -49,7 +49,7 @@ final class RollCalls {
     String convener =
         cells
             .owner(
-                Convener.TRACK,
+                Convener.SLOT,
                 cells.cellOf(summoning.ownId()),
                 site -> summoning.seemsAlive(site) && !summoning.wasOverdue(site))
             .map(Member::site)

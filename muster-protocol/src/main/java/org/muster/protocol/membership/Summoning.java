@@ -60,7 +60,7 @@ final class Summoning {
   }
 
   boolean seemsAlive(String site) {
-    return !overlay.liveness().suspects(site);
+    return !overlay.detector().suspects(site);
   }
 
   void noteOverdue(String site) {

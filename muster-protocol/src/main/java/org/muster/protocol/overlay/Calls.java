@@ -98,10 +98,10 @@ public final class Calls {
 
   /** Sends a request once, unless the site is suspected. It may be lost, and gets no reply. */
   public <Q extends MessageLite> void notice(String site, Procedure<Q, ?> procedure, Q request) {
-    if (!links.liveness().suspects(site)) {
+    if (!links.detector().suspects(site)) {
       Frame frame =
           Frame.newBuilder().setRequest(request(NOTICE, procedure, request, URGENT)).build();
-      Route usual = links.liveness().routeTo(site);
+      Route usual = links.detector().routeTo(site);
       Route route = procedure.hurried() ? bridges.to(site).orElse(usual) : usual;
       links.sendBy(route, frame, URGENT, Router.IGNORE);
     }
@@ -130,7 +130,7 @@ public final class Calls {
 
   /** Renews calls less often for a while, since their replies are known to be slow in coming. */
   public void relaxFor(long millis) {
-    links.liveness().tempo().noteBusyFor(millis);
+    links.detector().tempo().noteBusyFor(millis);
   }
 
   /** How many calls of other peers are held here. */

@@ -18,14 +18,14 @@ import org.muster.core.runtime.SplitMix;
 /**
  * A roster divided into about √N cells, by the leading bits of the members' IDs.
  *
- * <p>A key has an owner in every cell. Keys fall into a few <em>tracks</em>, and all keys of a
- * track have the same owners. Those keep links to one another, so that the peers with a role in one
- * query are all one hop apart, though no peer has links to more than a few times √N others.
+ * <p>A key has an owner in every cell. Keys fall into a few <em>slots</em>, and all keys of a slot
+ * have the same owners. Those keep links to one another, so that the peers with a role in one query
+ * are all one hop apart, though no peer has links to more than a few times √N others.
  */
 public record Cells(Roster roster, int bits) {
   public static final int MOST_BITS = 10;
 
-  private static final int MOST_TRACKS = 32;
+  private static final int MOST_SLOTS = 32;
 
   /** A cell's contributions to one question are megabytes: too much for a slower link. */
   private static final int FAST_MEGABITS = 100;
@@ -33,7 +33,7 @@ public record Cells(Roster roster, int bits) {
   /** Buckets are immutable, and compared by identity. */
   private record Place(List<Bucket> buckets, int bits, int cell) {}
 
-  /** Each cell's owners, by track. A new roster differs from the last in a cell or two. */
+  /** Each cell's owners, by slot. A new roster differs from the last in a cell or two. */
   private static final Cache<Place, List<Member>> DEALS =
       CacheBuilder.newBuilder().maximumSize(4 << MOST_BITS).build();
 
@@ -64,12 +64,12 @@ public record Cells(Roster roster, int bits) {
     return 1 << bits;
   }
 
-  public int tracks() {
-    return Math.min(count(), MOST_TRACKS);
+  public int slots() {
+    return Math.min(count(), MOST_SLOTS);
   }
 
-  public int trackOf(long key) {
-    return (int) key & (tracks() - 1);
+  public int slotOf(long key) {
+    return (int) key & (slots() - 1);
   }
 
   public int cellOf(long id) {
@@ -86,21 +86,21 @@ public record Cells(Roster roster, int bits) {
   }
 
   /** The first of {@link #ranked} that is usable. */
-  public Optional<Member> owner(int track, int cell, Predicate<String> usable) {
-    return firstOwner(track, cell)
+  public Optional<Member> owner(int slot, int cell, Predicate<String> usable) {
+    return firstOwner(slot, cell)
         .filter(first -> usable.test(first.site()))
         .or(
             () ->
-                ranked(track, cell).stream()
+                ranked(slot, cell).stream()
                     .filter(member -> usable.test(member.site()))
                     .findFirst());
   }
 
-  /** The cell's members in the order in which they take over the track. */
-  public List<Member> ranked(int track, int cell) {
+  /** The cell's members in the order in which they take over the slot. */
+  public List<Member> ranked(int slot, int cell) {
     List<Member> members = new ArrayList<>(members(cell));
-    members.sort(Comparator.comparingLong((Member member) -> rank(track, member)).reversed());
-    firstOwner(track, cell)
+    members.sort(Comparator.comparingLong((Member member) -> rank(slot, member)).reversed());
+    firstOwner(slot, cell)
         .ifPresent(
             first -> {
               members.remove(first);
@@ -109,7 +109,7 @@ public record Cells(Roster roster, int bits) {
     return members;
   }
 
-  private Optional<Member> firstOwner(int track, int cell) {
+  private Optional<Member> firstOwner(int slot, int cell) {
     int first = (cell * Bucket.COUNT) >> bits;
     int spanned = Math.max(1, Bucket.COUNT >> bits);
     Place place =
@@ -119,34 +119,34 @@ public record Cells(Roster roster, int bits) {
       owners = deal(seniors(fastest(members(cell))));
       DEALS.put(place, owners);
     }
-    return owners.isEmpty() ? Optional.empty() : Optional.of(owners.get(track));
+    return owners.isEmpty() ? Optional.empty() : Optional.of(owners.get(slot));
   }
 
   /**
-   * Each track in turn takes its favourite among the members with the fewest tracks so far. By rank
+   * Each slot in turn takes its favourite among the members with the fewest slots so far. By rank
    * alone some would own five and most none, and the queue at the busiest would set every wait.
    */
   private static List<Member> deal(List<Member> members) {
     List<Member> owners = new ArrayList<>();
     List<Member> left = new ArrayList<>();
-    while (owners.size() < MOST_TRACKS && !members.isEmpty()) {
+    while (owners.size() < MOST_SLOTS && !members.isEmpty()) {
       if (left.isEmpty()) {
         left.addAll(members);
       }
-      int track = owners.size();
-      owners.add(Collections.max(left, Comparator.comparingLong(member -> rank(track, member))));
+      int slot = owners.size();
+      owners.add(Collections.max(left, Comparator.comparingLong(member -> rank(slot, member))));
       left.remove(owners.getLast());
     }
     return owners;
   }
 
   /**
-   * Enough members for a track each, and all who were admitted no later. So a newcomer, whose code
-   * is cold, takes no track unless it is needed, and its join costs no owner new links.
+   * Enough members for a slot each, and all who were admitted no later. So a newcomer, whose code
+   * is cold, takes no slot unless it is needed, and its join costs no owner new links.
    */
   private List<Member> seniors(List<Member> members) {
     ToLongFunction<Member> admission = member -> roster.generationOf(member.site());
-    long latest = members.stream().mapToLong(admission).sorted().limit(tracks()).max().orElse(0);
+    long latest = members.stream().mapToLong(admission).sorted().limit(slots()).max().orElse(0);
     return members.stream().filter(member -> admission.applyAsLong(member) <= latest).toList();
   }
 
@@ -159,13 +159,13 @@ public record Cells(Roster roster, int bits) {
     return member.linkMegabits() >= FAST_MEGABITS;
   }
 
-  private static long rank(int track, Member member) {
-    return (isFast(member) ? 1L << 62 : 0) | liking(track, member.id());
+  private static long rank(int slot, Member member) {
+    return (isFast(member) ? 1L << 62 : 0) | liking(slot, member.id());
   }
 
-  /** A rendezvous hash, so that a site that leaves moves few tracks. */
-  private static long liking(int track, long id) {
-    return SplitMix.at(id, track) >>> 2;
+  /** A rendezvous hash, so that a site that leaves moves few slots. */
+  private static long liking(int slot, long id) {
+    return SplitMix.at(id, slot) >>> 2;
   }
 
   private int firstIndex(int cell) {

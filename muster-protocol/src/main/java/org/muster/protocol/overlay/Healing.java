@@ -6,7 +6,7 @@ import org.muster.core.runtime.Loop;
 
 /**
  * Spreads the end of a partition. Its links would come back one by one, each when TCP next tries,
- * and a custodian that the root can reach again would meanwhile leave out half of its cell.
+ * and an aggregator that the root can reach again would meanwhile leave out half of its cell.
  *
  * <p>So the first site that is back from a cut has all others that seem cut off dialled afresh, and
  * told to do the same.

@@ -72,7 +72,7 @@ final class IncomingCalls {
   void probed(Route route, Frame.Probe probe) {
     var reply = Frame.ProbeReply.newBuilder().setProbeSentAt(probe.getSentAt());
     for (long number : probe.getCallsList()) {
-      Call<?> call = calls.renew(new Key(route.site(), number), Vigilance::leaseMillis);
+      Call<?> call = calls.renew(new Key(route.site(), number), RenewalPolicy::leaseMillis);
       if (call == null) {
         reply.addUnknownCalls(number);
       } else {

@@ -8,17 +8,18 @@ import java.util.stream.IntStream;
 import org.muster.core.roster.Member;
 
 /**
- * Links this peer to a track as soon as it is the heir of an absent owner.
+ * Links this peer to a slot as soon as it is the successor of an absent owner.
  *
- * <p>In a large pact every track has some absent owner. Without this, each query would wait for a
- * handshake between its root and the heir, and then for more between the heir and its reducers.
+ * <p>In a large pact every slot has some absent owner. Without this, each query would wait for a
+ * handshake between its root and the successor, and then for more between the successor and its
+ * reducers.
  */
 final class Inheritance {
   /** Also lets a mistaken suspicion pass before anyone is dialled. */
   private static final long REVIEW_GAP_MILLIS = 400;
 
   private static final int DIALS_EACH_REVIEW = 16;
-  private static final int MOST_TRACKS = 2;
+  private static final int MOST_SLOTS = 2;
 
   private final Overlay overlay;
 
@@ -44,14 +45,14 @@ final class Inheritance {
     Cells cells = Cells.of(overlay.roster());
     int home = cells.cellOf(overlay.self());
     int before = dialled.size();
-    for (int track : inherited(cells, home)) {
-      String absent = cells.owner(track, home, _ -> true).orElseThrow().site();
+    for (int slot : inherited(cells, home)) {
+      String absent = cells.owner(slot, home, _ -> true).orElseThrow().site();
       for (int cell = 0;
           cell < cells.count() && dialled.size() < before + DIALS_EACH_REVIEW;
           cell++) {
-        presentOwner(cells, track, cell)
+        presentOwner(cells, slot, cell)
             .filter(site -> !site.equals(overlay.self()) && dialled.add(site))
-            .ifPresent(site -> overlay.liveness().standInFor(absent, site));
+            .ifPresent(site -> overlay.detector().standInFor(absent, site));
       }
     }
     if (dialled.size() > before) {
@@ -63,23 +64,23 @@ final class Inheritance {
 
   /** An owner that was never heard may only be slow to start, as when the whole pact does. */
   private List<Integer> inherited(Cells cells, int home) {
-    List<Integer> tracks =
-        IntStream.range(0, cells.tracks())
+    List<Integer> slots =
+        IntStream.range(0, cells.slots())
             .filter(
-                track ->
+                slot ->
                     cells
-                        .owner(track, home, _ -> true)
+                        .owner(slot, home, _ -> true)
                         .map(Member::site)
-                        .filter(overlay.liveness()::hasLost)
+                        .filter(overlay.detector()::hasLost)
                         .isPresent())
-            .filter(track -> presentOwner(cells, track, home).equals(Optional.of(overlay.self())))
-            .limit(MOST_TRACKS)
+            .filter(slot -> presentOwner(cells, slot, home).equals(Optional.of(overlay.self())))
+            .limit(MOST_SLOTS)
             .boxed()
             .toList();
-    return tracks.isEmpty() || overlay.liveness().hasMostNeighbours() ? tracks : List.of();
+    return slots.isEmpty() || overlay.detector().hasMostNeighbours() ? slots : List.of();
   }
 
-  private Optional<String> presentOwner(Cells cells, int track, int cell) {
-    return cells.owner(track, cell, site -> !overlay.liveness().suspects(site)).map(Member::site);
+  private Optional<String> presentOwner(Cells cells, int slot, int cell) {
+    return cells.owner(slot, cell, site -> !overlay.detector().suspects(site)).map(Member::site);
   }
 }

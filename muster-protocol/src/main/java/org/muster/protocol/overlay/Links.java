@@ -9,11 +9,11 @@ import org.muster.core.transport.Transport;
 
 /**
  * Carries frames to and from other sites: directly, or through a neighbour where only the direct
- * link is cut. All that comes in is also evidence for {@link Liveness}.
+ * link is cut. All that comes in is also evidence for {@link FailureDetector}.
  */
 public final class Links {
   /** The layer above. */
-  interface Listener extends Liveness.Listener {
+  interface Listener extends FailureDetector.Listener {
     void received(Route route, Frame frame);
   }
 
@@ -23,7 +23,7 @@ public final class Links {
   private final Listener listener;
   private final Inbound inbound = new Inbound();
   private final Router router;
-  private final Liveness liveness;
+  private final FailureDetector detector;
 
   Links(
       String self,
@@ -37,7 +37,7 @@ public final class Links {
     this.transport = transport;
     this.listener = listener;
     this.router = new Router(self, loop, transport, inbound, proofs);
-    this.liveness = new Liveness(self, loop, transport, router, neighbours, listener);
+    this.detector = new FailureDetector(self, loop, transport, router, neighbours, listener);
   }
 
   /** About how long rows that are sent now would wait for this site's line. */
@@ -49,12 +49,12 @@ public final class Links {
     transport.start(inbound);
   }
 
-  Liveness liveness() {
-    return liveness;
+  FailureDetector detector() {
+    return detector;
   }
 
   void send(String site, Frame frame, long order) {
-    router.send(liveness.routeTo(site), frame, order, Router.IGNORE);
+    router.send(detector.routeTo(site), frame, order, Router.IGNORE);
   }
 
   /** Replies go back the way the request came, which is known to work in one direction at least. */
@@ -64,7 +64,7 @@ public final class Links {
 
   /** Passes on a frame that its origin has signed, unless the destination is suspected. */
   void relay(String origin, Frame.Relayed relayed) {
-    if (!liveness.suspects(relayed.getSite())) {
+    if (!detector.suspects(relayed.getSite())) {
       router.forward(origin, relayed);
     }
   }
@@ -76,8 +76,8 @@ public final class Links {
         heard(site);
       }
       switch (frame.getKindCase()) {
-        case DOUBT -> liveness.verdicts().doubted(frame.getDoubt());
-        case HEALED -> liveness.verdicts().healedElsewhere();
+        case DOUBT -> detector.verdicts().doubted(frame.getDoubt());
+        case HEALED -> detector.verdicts().healedElsewhere();
         case TO_RELAY -> relay(site, frame.getToRelay());
         case FROM_RELAY -> {
           String origin = frame.getFromRelay().getSite();
@@ -92,16 +92,16 @@ public final class Links {
 
     @Override
     public void heard(String site) {
-      liveness.verdicts().heard(site);
+      detector.verdicts().heard(site);
     }
 
     @Override
     public void broken(String site) {
-      liveness.verdicts().broken(site);
+      detector.verdicts().broken(site);
     }
 
     private void deliver(Route route, Frame frame) {
-      liveness.verdicts().received(route, frame);
+      detector.verdicts().received(route, frame);
       listener.received(route, frame);
     }
   }

@@ -21,7 +21,7 @@ final class OutgoingCalls {
   private final String site;
   private final Loop loop;
   private final Links links;
-  private final Liveness liveness;
+  private final FailureDetector detector;
 
   private final Runnable onIdle;
   private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
@@ -32,7 +32,7 @@ final class OutgoingCalls {
     this.site = site;
     this.loop = loop;
     this.links = links;
-    this.liveness = links.liveness();
+    this.detector = links.detector();
 
     this.onIdle = onIdle;
   }
@@ -44,13 +44,13 @@ final class OutgoingCalls {
       ReplyListener<R> listener) {
     Call<R> call = new Call<>(procedure, request, bridge, listener);
     calls.put(request.getCall(), call);
-    if (liveness.suspects(site)) {
-      loop.execute(() -> call.setSilent(liveness.suspects(site)));
+    if (detector.suspects(site)) {
+      loop.execute(() -> call.setSilent(detector.suspects(site)));
     } else {
       call.send();
     }
     renewWithin(
-        liveness.tempo().relax(procedure.vigilance().gapMillis(0, liveness.usualMillis(site))));
+        detector.tempo().relax(procedure.renewal().gapMillis(0, detector.usualMillis(site))));
     return call;
   }
 
@@ -72,7 +72,7 @@ final class OutgoingCalls {
       }
     }
     if (lost) {
-      liveness.tempo().noteLoss();
+      detector.tempo().noteLoss();
       renewWithin(renewalDue - loop.now());
     }
   }
@@ -93,7 +93,7 @@ final class OutgoingCalls {
   }
 
   private void renewWithin(long usualGapMillis) {
-    long millis = liveness.tempo().quicken(usualGapMillis);
+    long millis = detector.tempo().quicken(usualGapMillis);
     if (loop.now() + millis < renewalDue) {
       renewal.cancel();
       renewalDue = loop.now() + millis;
@@ -103,10 +103,10 @@ final class OutgoingCalls {
 
   private void renew() {
     renewalDue = Long.MAX_VALUE;
-    boolean probing = !liveness.suspects(site);
+    boolean probing = !detector.suspects(site);
     List<Long> sent = new ArrayList<>();
     long gap = Long.MAX_VALUE;
-    long usualMillis = liveness.usualMillis(site);
+    long usualMillis = detector.usualMillis(site);
     for (Call<?> call : calls.values()) {
       gap = Math.min(gap, call.gapMillis(usualMillis));
       // A probe would overtake a request that is still queued, and find it unknown.
@@ -116,18 +116,18 @@ final class OutgoingCalls {
       }
     }
     if (probing) {
-      liveness.probe(site, sent);
+      detector.probe(site, sent);
       List<Call<?>> watched =
           calls.values().stream()
-              .filter(call -> call.procedure.vigilance() == Vigilance.CLOSE)
+              .filter(call -> call.procedure.renewal() == RenewalPolicy.CLOSE)
               .toList();
       if (!watched.isEmpty()) {
-        liveness.unlessHeardSoon(
+        detector.unlessHeardSoon(
             site,
             () -> watched.stream().filter(Call::isOpen).forEach(call -> call.listener.overdue()));
       }
     }
-    renewWithin(liveness.tempo().relax(gap));
+    renewWithin(detector.tempo().relax(gap));
   }
 
   private enum Stage {
@@ -164,7 +164,7 @@ final class OutgoingCalls {
 
     @Override
     public void cancel() {
-      if (close() && stage != Stage.HELD_BACK && !liveness.suspects(site)) {
+      if (close() && stage != Stage.HELD_BACK && !detector.suspects(site)) {
         Frame cancel = Frame.newBuilder().setCancel(request.getCall()).build();
         links.send(site, cancel, orderOfRequest());
       }
@@ -173,8 +173,8 @@ final class OutgoingCalls {
     private long gapMillis(long usualMillis) {
       long held = stage == Stage.SENT ? loop.now() - sentAt : 0;
       return Math.max(
-          procedure.vigilance().gapMillis(loop.now() - openedAt, usualMillis),
-          Vigilance.gapWhenOldMillis(held));
+          procedure.renewal().gapMillis(loop.now() - openedAt, usualMillis),
+          RenewalPolicy.gapWhenOldMillis(held));
     }
 
     private void sent(int sending) {
@@ -186,7 +186,7 @@ final class OutgoingCalls {
 
     /** It could wait for a minute on a link that has been cut, and is not renewed meanwhile. */
     private boolean isQueuedOnOldRoute() {
-      return stage == Stage.QUEUED && !route.equals(liveness.routeTo(site));
+      return stage == Stage.QUEUED && !route.equals(detector.routeTo(site));
     }
 
     private boolean isOpen() {
@@ -197,7 +197,7 @@ final class OutgoingCalls {
       queued.cancel();
       stage = Stage.QUEUED;
       probed = false;
-      route = liveness.routeTo(site);
+      route = detector.routeTo(site);
       int sending = ++sendings;
       long age = loop.now() - openedAt;
       Frame frame =

@@ -96,8 +96,8 @@ public final class Overlay {
     return calls.links();
   }
 
-  public Liveness liveness() {
-    return links().liveness();
+  public FailureDetector detector() {
+    return links().detector();
   }
 
   /** Whether every neighbour has been heard or given up on since this peer started. */
@@ -105,14 +105,14 @@ public final class Overlay {
     settled =
         settled
             || neighbours().stream()
-                .allMatch(site -> liveness().isReachable(site) || liveness().suspects(site));
+                .allMatch(site -> detector().isReachable(site) || detector().suspects(site));
     return settled;
   }
 
   /**
-   * This peer's cell-mates, then the other owners of its tracks.
+   * This peer's cell-mates, then the other owners of its slots.
    *
-   * <p>Who is alive plays no part. If it did, the first peer to start would own every track, and
+   * <p>Who is alive plays no part. If it did, the first peer to start would own every slot, and
    * dial the whole pact.
    */
   @SuppressWarnings("ReferenceEquality") // Rosters are immutable, and large.
@@ -152,10 +152,10 @@ public final class Overlay {
     int home = cells.cellOf(member.id());
     Set<String> sites = new LinkedHashSet<>();
     cells.members(home).forEach(mate -> sites.add(mate.site()));
-    for (int track = 0; track < cells.tracks(); track++) {
-      if (cells.owner(track, home, _ -> true).orElseThrow().site().equals(self)) {
+    for (int slot = 0; slot < cells.slots(); slot++) {
+      if (cells.owner(slot, home, _ -> true).orElseThrow().site().equals(self)) {
         for (int cell = 0; cell < cells.count(); cell++) {
-          cells.owner(track, cell, _ -> true).ifPresent(owner -> sites.add(owner.site()));
+          cells.owner(slot, cell, _ -> true).ifPresent(owner -> sites.add(owner.site()));
         }
       }
     }
@@ -169,7 +169,7 @@ public final class Overlay {
    */
   private void dialSoon(String site) {
     long delay = loop.random().nextLong(DIAL_GAP_MILLIS * neighbours.size());
-    loop.schedule(delay, () -> liveness().check(site, Long.MAX_VALUE));
+    loop.schedule(delay, () -> detector().check(site, Long.MAX_VALUE));
   }
 
   private void keepAlive() {
@@ -178,8 +178,8 @@ public final class Overlay {
     int stride = Math.clamp(sites.size() / PROBED_EACH_TURN, 1, MOST_TURNS_UNPROBED);
     long place = ++turns + self.hashCode();
     for (String site : sites) {
-      liveness().check(site, place++ % stride == 0 ? KEEP_ALIVE_MILLIS : Long.MAX_VALUE);
+      detector().check(site, place++ % stride == 0 ? KEEP_ALIVE_MILLIS : Long.MAX_VALUE);
     }
-    liveness().forgetIdle();
+    detector().forgetIdle();
   }
 }

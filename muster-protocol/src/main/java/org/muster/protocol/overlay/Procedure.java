@@ -11,13 +11,13 @@ import com.google.protobuf.Parser;
  *     Bridges bridge}
  */
 public record Procedure<Q extends MessageLite, R extends MessageLite>(
-    String name, Parser<Q> request, Parser<R> reply, Vigilance vigilance, boolean hurried) {
+    String name, Parser<Q> request, Parser<R> reply, RenewalPolicy renewal, boolean hurried) {
 
-  public Procedure(String name, Parser<Q> request, Parser<R> reply, Vigilance vigilance) {
-    this(name, request, reply, vigilance, false);
+  public Procedure(String name, Parser<Q> request, Parser<R> reply, RenewalPolicy renewal) {
+    this(name, request, reply, renewal, false);
   }
 
   public Procedure<Q, R> inAHurry() {
-    return new Procedure<>(name, request, reply, vigilance, true);
+    return new Procedure<>(name, request, reply, renewal, true);
   }
 }

@@ -11,13 +11,13 @@ import org.muster.core.roster.Member;
 
 /** Hands a key's role in one cell to one owner after another, as they fail. */
 public final class Succession {
-  private static final int HEIRS_CONSIDERED = 3;
+  private static final int SUCCESSORS_CONSIDERED = 3;
   private static final int MOST_SECOND_LOOKS = 3;
   private static final long HANDOVER_MILLIS = 15_000;
 
   private final Overlay overlay;
   private final int bits;
-  private final int track;
+  private final int slot;
   private final int cell;
   private final Set<String> appointed = new HashSet<>();
   private final @Nullable String passedOver;
@@ -34,7 +34,7 @@ public final class Succession {
     this.passedOver = passedOver;
     this.overlay = overlay;
     this.bits = bits;
-    this.track = new Cells(overlay.roster(), bits).trackOf(key);
+    this.slot = new Cells(overlay.roster(), bits).slotOf(key);
     this.cell = cell;
   }
 
@@ -50,24 +50,24 @@ public final class Succession {
   public Optional<String> next(Predicate<String> isBusy) {
     Cells cells = new Cells(overlay.roster(), bits);
     if (!appointed.isEmpty()) {
-      // Failures come together. Trying the heirs now keeps their timeouts from adding up.
-      cells.ranked(track, cell).stream()
+      // Failures come together. Trying the successors now keeps their timeouts from adding up.
+      cells.ranked(slot, cell).stream()
           .map(Member::site)
           .filter(this::isEligible)
           .limit(1L << Math.min(2 * appointed.size() - 1, Cells.MOST_BITS))
-          .forEach(site -> overlay.liveness().check(site, 0));
+          .forEach(site -> overlay.detector().check(site, 0));
     }
     Predicate<String> isFree = site -> isEligible(site) && !isBusy.test(site);
     return cells
-        .owner(track, cell, _ -> true)
+        .owner(slot, cell, _ -> true)
         .filter(first -> isFree.test(first.site()))
-        .map(first -> isWarm(first.site()) ? first : warmHeir(cells, isFree).orElse(first))
-        .or(() -> linkedHeir(cells, isFree))
-        .or(() -> bridgedHeir(cells, isFree))
-        .or(() -> cells.owner(track, cell, isFree))
+        .map(first -> isWarm(first.site()) ? first : warmSuccessor(cells, isFree).orElse(first))
+        .or(() -> linkedSuccessor(cells, isFree))
+        .or(() -> bridgedSuccessor(cells, isFree))
+        .or(() -> cells.owner(slot, cell, isFree))
         // A thin link is worse than any queue.
         .filter(Cells::isFast)
-        .or(() -> cells.owner(track, cell, this::isEligible))
+        .or(() -> cells.owner(slot, cell, this::isEligible))
         .map(owner -> appoint(owner.site()));
   }
 
@@ -80,32 +80,34 @@ public final class Succession {
         .map(member -> appoint(member.site()));
   }
 
-  /** An owner that is just back is busy with handshakes, so its heir stays on for a while. */
-  private Optional<Member> warmHeir(Cells cells, Predicate<String> isFree) {
-    return linkedHeir(cells, isFree.and(this::isWarm));
+  /** An owner that is just back is busy with handshakes, so its successor stays on for a while. */
+  private Optional<Member> warmSuccessor(Cells cells, Predicate<String> isFree) {
+    return linkedSuccessor(cells, isFree.and(this::isWarm));
   }
 
   private boolean isWarm(String site) {
-    return !overlay.liveness().hasJustArrived(site, HANDOVER_MILLIS);
+    return !overlay.detector().hasJustArrived(site, HANDOVER_MILLIS);
   }
 
-  /** An heir that has dialled this peer knows better whether those before it are there. */
-  private Optional<Member> linkedHeir(Cells cells, Predicate<String> isFree) {
-    return heirs(cells, isFree)
-        .filter(heir -> overlay.liveness().isLinked(heir.site()))
+  /** A successor that has dialled this peer knows better whether those before it are there. */
+  private Optional<Member> linkedSuccessor(Cells cells, Predicate<String> isFree) {
+    return successors(cells, isFree)
+        .filter(successor -> overlay.detector().isLinked(successor.site()))
         .findFirst();
   }
 
-  private Optional<Member> bridgedHeir(Cells cells, Predicate<String> isFree) {
+  private Optional<Member> bridgedSuccessor(Cells cells, Predicate<String> isFree) {
     Bridges bridges = new Bridges(overlay);
 
-    return heirs(cells, isFree).filter(heir -> bridges.to(heir.site()).isPresent()).findFirst();
+    return successors(cells, isFree)
+        .filter(successor -> bridges.to(successor.site()).isPresent())
+        .findFirst();
   }
 
-  private Stream<Member> heirs(Cells cells, Predicate<String> isFree) {
-    return cells.ranked(track, cell).stream()
+  private Stream<Member> successors(Cells cells, Predicate<String> isFree) {
+    return cells.ranked(slot, cell).stream()
         .filter(member -> Cells.isFast(member) && isFree.test(member.site()))
-        .limit(HEIRS_CONSIDERED);
+        .limit(SUCCESSORS_CONSIDERED);
   }
 
   /**
@@ -115,8 +117,8 @@ public final class Succession {
    */
   public int takeSecondLooks(Runnable over) {
     int taken = 0;
-    for (Member member : new Cells(overlay.roster(), bits).ranked(track, cell)) {
-      if (taken < MOST_SECOND_LOOKS && overlay.liveness().takeSecondLook(member.site(), over)) {
+    for (Member member : new Cells(overlay.roster(), bits).ranked(slot, cell)) {
+      if (taken < MOST_SECOND_LOOKS && overlay.detector().takeSecondLook(member.site(), over)) {
         taken++;
       }
     }
@@ -127,7 +129,7 @@ public final class Succession {
   public void retryAFew() {
     List<Member> members = new Cells(overlay.roster(), bits).members(cell);
     for (int tried = 0; tried < Math.min(MOST_SECOND_LOOKS, members.size()); tried++) {
-      overlay.liveness().retryNow(members.get(retries++ % members.size()).site());
+      overlay.detector().retryNow(members.get(retries++ % members.size()).site());
     }
   }
 
@@ -136,6 +138,6 @@ public final class Succession {
   }
 
   private boolean isAvailable(String site) {
-    return !appointed.contains(site) && !overlay.liveness().suspects(site);
+    return !appointed.contains(site) && !overlay.detector().suspects(site);
   }
 }

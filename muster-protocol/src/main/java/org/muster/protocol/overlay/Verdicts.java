@@ -16,19 +16,19 @@ final class Verdicts {
   private final Router router;
   private final Contacts contacts;
   private final Neighbourhood neighbours;
-  private final Patience patience;
+  private final TimeoutEstimator patience;
   private final Retries retries;
   private final Healing healing;
-  private final Liveness.Listener listener;
+  private final FailureDetector.Listener listener;
 
   Verdicts(
       Loop loop,
       Router router,
       Contacts contacts,
       Neighbourhood neighbours,
-      Patience patience,
+      TimeoutEstimator patience,
       Retries retries,
-      Liveness.Listener listener) {
+      FailureDetector.Listener listener) {
     this.loop = loop;
     this.router = router;
     this.contacts = contacts;

@@ -11,13 +11,13 @@ import org.muster.core.roster.Member;
 import org.muster.core.runtime.Disk;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
+import org.muster.protocol.overlay.RenewalPolicy;
 import org.muster.protocol.overlay.Responder;
-import org.muster.protocol.overlay.Vigilance;
 
 /** Remembers how far other sites' batches have got: one small note for each. */
 final class Witness {
   static final Procedure<NoteRequest, NoteReply> NOTE =
-      new Procedure<>("note", NoteRequest.parser(), NoteReply.parser(), Vigilance.NORMAL);
+      new Procedure<>("note", NoteRequest.parser(), NoteReply.parser(), RenewalPolicy.NORMAL);
 
   /** How long a note that need not be durable may stay in memory alone. */
   static final long LAZY_SAVE_MILLIS = 30_000;

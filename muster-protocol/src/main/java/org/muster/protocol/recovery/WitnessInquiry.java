@@ -48,7 +48,7 @@ final class WitnessInquiry {
     }
     boolean overdue =
         overlay.loop().now() - Math.max(firstReplyAt, lastAskedAt) >= LONGEST_REPLY_MILLIS;
-    if (replies.isEmpty() || !(overdue || silent.stream().allMatch(overlay.liveness()::suspects))) {
+    if (replies.isEmpty() || !(overdue || silent.stream().allMatch(overlay.detector()::suspects))) {
       return false;
     }
     return 2 * informed(sites) > Math.min(sites.size(), Witnesses.COUNT)

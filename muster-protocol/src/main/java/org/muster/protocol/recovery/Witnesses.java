@@ -25,7 +25,7 @@ final class Witnesses {
   /** Stand-ins replace the suspected. If everyone is suspected, suspicion is no guide. */
   static List<String> toTell(Overlay overlay) {
     List<String> all = withStandIns(overlay);
-    List<String> alive = all.stream().filter(site -> !overlay.liveness().suspects(site)).toList();
+    List<String> alive = all.stream().filter(site -> !overlay.detector().suspects(site)).toList();
     return (alive.isEmpty() ? all : alive).stream().limit(COUNT).toList();
   }
 }

@@ -131,7 +131,7 @@ public final class HostileReplica {
     Offer.Builder offer = Offer.newBuilder();
     offered
         .keySet()
-        .forEach(locator -> offer.putDigestByShelf(Keepers.shelfOf(locator), offered.size()));
+        .forEach(locator -> offer.putDigestByRange(Placement.rangeOf(locator), offered.size()));
     return offer.build();
   }
 
@@ -142,7 +142,7 @@ public final class HostileReplica {
   /** Its own receipt many times over, and then one in each member's name. */
   private Kept receiptsFor(String locator, ByteString digest) {
     StorageReceipt own = new StorageSignatures(overlay, notary).receipt(locator, digest);
-    List<StorageReceipt> receipts = new ArrayList<>(Collections.nCopies(Keepers.COPIES, own));
+    List<StorageReceipt> receipts = new ArrayList<>(Collections.nCopies(Placement.COPIES, own));
     for (Member member : overlay.roster().members()) {
       receipts.add(
           new StorageSignatures(overlay, notaryOf.apply(member.site()))

@@ -46,7 +46,7 @@ class HostileReplicaTest {
     String coordinator =
         cells
             .owner(
-                cells.trackOf(Member.idOf(THIN)),
+                cells.slotOf(Member.idOf(THIN)),
                 (cells.cellOf(THIN) + 1) % cells.count(),
                 _ -> true)
             .orElseThrow()

@@ -79,7 +79,7 @@ class PlacementTest {
   }
 
   @Test
-  void aHolderOfPartOfAShelfIsNotListedAgainAndAgain() throws IOException {
+  void aHolderOfPartOfARangeIsNotListedAgainAndAgain() throws IOException {
     ReplicaPact pact = new ReplicaPact(5);
     String full = pact.sites().getLast();
     for (int number = 0; number < 2_000; number++) {

@@ -35,7 +35,7 @@ final class ReplicaPact {
   private final AnswerLimits limits;
   private final Map<String, Host> hosts = new LinkedHashMap<>();
   private final Map<String, Answers> peers = new HashMap<>();
-  private final Keepers keepers;
+  private final Placement placement;
 
   ReplicaPact(int sites) {
     this(sites, AnswerLimits.DEFAULT);
@@ -53,7 +53,7 @@ final class ReplicaPact {
                         .build())
             .roster();
     roster.members().forEach(member -> hosts.put(member.site(), world.addHost(member.site())));
-    keepers = new Keepers(newOverlay(THIN));
+    placement = new Placement(newOverlay(THIN));
     sites().forEach(this::restart);
     world.runFor(10_000);
   }
@@ -133,7 +133,7 @@ final class ReplicaPact {
   }
 
   List<String> ranked(String locator) {
-    return keepers.nearest(Keepers.shelfOf(locator), hosts.size());
+    return placement.nearest(Placement.rangeOf(locator), hosts.size());
   }
 
   private Overlay newOverlay(String site) {

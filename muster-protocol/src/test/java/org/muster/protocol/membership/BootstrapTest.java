@@ -10,7 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
-import org.muster.protocol.membership.RosterKeepers.Keeper;
+import org.muster.protocol.membership.RosterPeers.Replica;
 import org.muster.testkit.SeededPact;
 
 /** How a site that knows only the charter finds a pact that has moved on. */
@@ -18,9 +18,9 @@ import org.muster.testkit.SeededPact;
 class BootstrapTest {
   private static final int ADMITTED = 9;
 
-  private RosterKeepers pact;
-  private List<Keeper> founders;
-  private List<Keeper> members;
+  private RosterPeers pact;
+  private List<Replica> founders;
+  private List<Replica> members;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
@@ -28,7 +28,7 @@ class BootstrapTest {
     grow(count);
     expelFoundersAndRestartThemEmpty();
 
-    Keeper newcomer = pact.join(members.get(0), members.get(1));
+    Replica newcomer = pact.join(members.get(0), members.get(1));
 
     assertJoinsTheTruePact(newcomer);
   }
@@ -40,7 +40,7 @@ class BootstrapTest {
     expelFoundersAndRestartThemEmpty();
     members.get(0).host.crash();
 
-    Keeper newcomer = pact.join(founders.getFirst(), members.get(0));
+    Replica newcomer = pact.join(founders.getFirst(), members.get(0));
 
     assertThat(pact.world.runUntil(120_000, newcomer::isReady)).isFalse();
     members.get(0).restart();
@@ -50,7 +50,7 @@ class BootstrapTest {
   @Test
   void norASiteThatHasLostItsDiskAndIsCutOffWithThem() {
     grow(1);
-    Keeper wiped = pact.join(members.get(0));
+    Replica wiped = pact.join(members.get(0));
     assertJoinsInTime(wiped);
     expelFoundersAndRestartThemEmpty();
     Cancellable cut =
@@ -66,7 +66,7 @@ class BootstrapTest {
   @Test
   void aWipedSiteOutlivesItsContactsAndTheFounders() {
     grow(3);
-    Keeper wiped = pact.join(members.get(0), members.get(1));
+    Replica wiped = pact.join(members.get(0), members.get(1));
     assertJoinsInTime(wiped);
     Stream.concat(founders.stream(), members.stream().limit(2)).forEach(one -> one.host.crash());
     pact.world.runFor(60_000);
@@ -87,11 +87,11 @@ class BootstrapTest {
 
   @Test
   void anOrdinaryRestartDoesNotWaitForContacts() {
-    pact = RosterKeepers.founded(1, 5);
+    pact = RosterPeers.founded(1, 5);
     pact.useHellos();
-    Keeper contact = pact.join();
+    Replica contact = pact.join();
     assertJoinsInTime(contact);
-    Keeper site = pact.join(contact);
+    Replica site = pact.join(contact);
     assertJoinsInTime(site);
     pact.world.runFor(1_000);
     contact.host.crash();
@@ -104,22 +104,22 @@ class BootstrapTest {
   @Test
   void theOperatorIsToldWhenASiteWouldDependOnSitesThatHaveLeft() {
     grow(1);
-    Keeper careful = pact.join(members.get(0));
-    Keeper careless = pact.join(founders.getFirst());
-    assertThat(pact.eventually(30_000, Keeper::isReady)).isTrue();
-    assertThat(pact.all()).noneMatch(keeper -> keeper.membership.hasOutdatedContacts());
+    Replica careful = pact.join(members.get(0));
+    Replica careless = pact.join(founders.getFirst());
+    assertThat(pact.eventually(30_000, Replica::isReady)).isTrue();
+    assertThat(pact.all()).noneMatch(replica -> replica.membership.hasOutdatedContacts());
 
     expelFoundersAndRestartThemEmpty();
 
     assertThat(List.of(careless, members.get(0)))
-        .allMatch(keeper -> keeper.membership.hasOutdatedContacts());
+        .allMatch(replica -> replica.membership.hasOutdatedContacts());
     assertThat(careful.membership.hasOutdatedContacts()).isFalse();
   }
 
   /** Some 3 MB of records. The size of a message must not depend on how many there are. */
   @Test
   void anOldRosterIsCopiedInMessagesOfBoundedSize() {
-    pact = RosterKeepers.founded(2, 3);
+    pact = RosterPeers.founded(2, 3);
     pact.useHellos();
     var departed =
         IntStream.range(100, 12_100)
@@ -127,35 +127,35 @@ class BootstrapTest {
             .mapToObj(SeededPact::siteName)
             .map(pact.pact::expel)
             .toList();
-    pact.all().forEach(keeper -> keeper.directory.learn(departed));
+    pact.all().forEach(replica -> replica.directory.learn(departed));
     int[] largest = {0};
     pact.world
         .network()
         .observe((_, _, frame) -> largest[0] = Math.max(largest[0], frame.getSerializedSize()));
 
-    Keeper newcomer = pact.join();
+    Replica newcomer = pact.join();
     assertJoinsInTime(newcomer);
     pact.get(0).restartWithEmptyDisk();
     assertJoinsInTime(pact.get(0));
 
     assertThat(pact.all())
-        .extracting(keeper -> keeper.directory.get())
+        .extracting(replica -> replica.directory.get())
         .extracting(Roster::digest)
         .containsOnly(pact.get(1).directory.get().digest());
     assertThat(largest[0]).isLessThan(1_100_000);
   }
 
   private void grow(int count) {
-    pact = RosterKeepers.founded(count, count);
+    pact = RosterPeers.founded(count, count);
     pact.useHellos();
     founders = pact.all();
     members = Stream.generate(() -> pact.join()).limit(ADMITTED).toList();
-    assertThat(pact.eventually(30_000, Keeper::isReady)).isTrue();
+    assertThat(pact.eventually(30_000, Replica::isReady)).isTrue();
   }
 
   /** They have no contacts, so they hear of nobody else and take themselves for the pact. */
   private void expelFoundersAndRestartThemEmpty() {
-    for (Keeper founder : founders) {
+    for (Replica founder : founders) {
       boolean stored =
           pact.world.<Boolean>await(
               30_000,
@@ -165,18 +165,18 @@ class BootstrapTest {
       founder.host.disk().wipe();
     }
     pact.world.runFor(10_000);
-    founders.forEach(Keeper::restart);
-    assertThat(pact.world.runUntil(30_000, () -> founders.stream().allMatch(Keeper::isReady)))
+    founders.forEach(Replica::restart);
+    assertThat(pact.world.runUntil(30_000, () -> founders.stream().allMatch(Replica::isReady)))
         .isTrue();
   }
 
-  private void assertJoinsInTime(Keeper keeper) {
-    assertThat(pact.world.runUntil(60_000, keeper::isReady)).isTrue();
+  private void assertJoinsInTime(Replica replica) {
+    assertThat(pact.world.runUntil(60_000, replica::isReady)).isTrue();
   }
 
-  private void assertJoinsTheTruePact(Keeper keeper) {
-    assertJoinsInTime(keeper);
-    assertThat(members).allMatch(keeper::knows);
-    assertThat(founders).noneMatch(keeper::knows);
+  private void assertJoinsTheTruePact(Replica replica) {
+    assertJoinsInTime(replica);
+    assertThat(members).allMatch(replica::knows);
+    assertThat(founders).noneMatch(replica::knows);
   }
 }

@@ -12,7 +12,7 @@ import org.muster.core.roster.Bucket;
 import org.muster.core.roster.Records;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.Cancellable;
-import org.muster.protocol.membership.RosterKeepers.Keeper;
+import org.muster.protocol.membership.RosterPeers.Replica;
 import org.muster.protocol.overlay.Cells;
 import org.muster.testkit.SeededPact;
 import org.muster.testkit.world.SimulatedDisk;
@@ -20,40 +20,40 @@ import org.muster.testkit.world.SimulatedDisk;
 class MembershipTest {
   @Test
   void aNewcomerJoinsWhileTwoFifthsAreDownOrStalled() {
-    RosterKeepers pact = RosterKeepers.founded(1, 50);
+    RosterPeers pact = RosterPeers.founded(1, 50);
     for (int index = 0; index < 10; index++) {
       pact.get(index).host.losePower();
       pact.get(10 + index).host.pause();
     }
-    Keeper newcomer = pact.join();
+    Replica newcomer = pact.join();
 
     assertThat(pact.world.runUntil(30_000, newcomer::isReady)).isTrue();
-    assertThat(pact.all().subList(20, 50)).allMatch(keeper -> keeper.knows(newcomer));
+    assertThat(pact.all().subList(20, 50)).allMatch(replica -> replica.knows(newcomer));
     for (int index = 0; index < 10; index++) {
       pact.get(index).restart();
       pact.get(10 + index).host.resume();
     }
-    assertThat(pact.eventually(60_000, keeper -> keeper.knows(newcomer))).isTrue();
+    assertThat(pact.eventually(60_000, replica -> replica.knows(newcomer))).isTrue();
   }
 
   @Test
   void aReadyNewcomerIsOnAMajorityOfDisks() {
-    RosterKeepers pact = RosterKeepers.founded(2, 9);
-    Keeper newcomer = pact.join();
+    RosterPeers pact = RosterPeers.founded(2, 9);
+    Replica newcomer = pact.join();
     assertThat(pact.world.runUntil(30_000, newcomer::isReady)).isTrue();
 
-    pact.all().forEach(keeper -> keeper.host.losePower());
-    pact.all().forEach(Keeper::restart);
+    pact.all().forEach(replica -> replica.host.losePower());
+    pact.all().forEach(Replica::restart);
     assertThat(pact.all().subList(0, 9))
-        .filteredOn(keeper -> keeper.knows(newcomer))
+        .filteredOn(replica -> replica.knows(newcomer))
         .hasSizeGreaterThan(4);
   }
 
   @Test
   void aFullDiskAcknowledgesNothing() {
-    RosterKeepers pact = RosterKeepers.founded(3, 6);
-    pact.all().subList(0, 3).forEach(keeper -> keeper.host.disk().setFull(true));
-    Keeper newcomer = pact.join();
+    RosterPeers pact = RosterPeers.founded(3, 6);
+    pact.all().subList(0, 3).forEach(replica -> replica.host.disk().setFull(true));
+    Replica newcomer = pact.join();
 
     assertThat(pact.world.runUntil(30_000, newcomer::isReady)).isFalse();
     pact.get(0).host.disk().setFull(false);
@@ -62,37 +62,37 @@ class MembershipTest {
 
   @Test
   void newcomersOnTheSmallSideCannotOutvoteTheRest() {
-    RosterKeepers pact = RosterKeepers.founded(4, 5);
+    RosterPeers pact = RosterPeers.founded(4, 5);
     Cancellable cut = pact.world.network().partition(pact.names(2, 5));
-    List<Keeper> newcomers = List.of(pact.join(), pact.join(), pact.join(), pact.join());
+    List<Replica> newcomers = List.of(pact.join(), pact.join(), pact.join(), pact.join());
     pact.world.runFor(60_000);
 
-    assertThat(newcomers).allMatch(pact.get(0)::knows).noneMatch(Keeper::isReady);
+    assertThat(newcomers).allMatch(pact.get(0)::knows).noneMatch(Replica::isReady);
     cut.cancel();
-    assertThat(pact.eventually(30_000, Keeper::isReady)).isTrue();
+    assertThat(pact.eventually(30_000, Replica::isReady)).isTrue();
   }
 
   @Test
   void oneFounderAdmitsManyAtOnce() {
-    RosterKeepers pact = RosterKeepers.founded(5, 1);
+    RosterPeers pact = RosterPeers.founded(5, 1);
     for (int count = 0; count < 40; count++) {
       pact.join();
     }
     assertThat(
             pact.eventually(
                 30_000,
-                keeper -> keeper.isReady() && keeper.directory.get().members().size() == 41))
+                replica -> replica.isReady() && replica.directory.get().members().size() == 41))
         .isTrue();
   }
 
   /** Three of five stored the record. One forgets it, and meets only those that never had it. */
   @Test
   void aSiteWithAnOlderDiskIsNotReadyUntilItHasRelearned() {
-    RosterKeepers pact = RosterKeepers.founded(6, 5);
-    Keeper forgetful = pact.get(2);
+    RosterPeers pact = RosterPeers.founded(6, 5);
+    Replica forgetful = pact.get(2);
     SimulatedDisk.Backup older = forgetful.host.disk().backUp();
     Cancellable cut = pact.world.network().partition(pact.names(3, 5));
-    Keeper newcomer = pact.join();
+    Replica newcomer = pact.join();
     assertThat(pact.world.runUntil(60_000, newcomer::isReady)).isTrue();
 
     forgetful.host.crash();
@@ -111,15 +111,15 @@ class MembershipTest {
   /** The asker must not take it that it now has the roster that it was told of. */
   @Test
   void aSourceThatLosesItsDiskWhileBeingAskedMisleadsNobody() {
-    RosterKeepers pact = RosterKeepers.founded(10, 5);
+    RosterPeers pact = RosterPeers.founded(10, 5);
     // Cell-mates, since only neighbours gossip.
     Cells cells = Cells.of(pact.pact.roster());
-    List<Keeper> mates =
+    List<Replica> mates =
         pact.all().stream()
             .filter(one -> cells.cellOf(one.site()) == cells.cellOf(siteName(0)))
             .toList();
-    Keeper source = mates.get(0);
-    Keeper behind = mates.get(1);
+    Replica source = mates.get(0);
+    Replica behind = mates.get(1);
     behind.host.crash();
     assertThat(publish(pact, 0, pact.pact.admit(SeededPact.plainDetails(5)))).isTrue();
     pact.world.network().partition(List.of(behind.site(), source.site()));
@@ -142,17 +142,17 @@ class MembershipTest {
     pact.world.runFor(10_000);
     pact.world.network().heal();
 
-    assertThat(pact.eventually(120_000, keeper -> keeper.directory.get().members().size() == 6))
+    assertThat(pact.eventually(120_000, replica -> replica.directory.get().members().size() == 6))
         .isTrue();
   }
 
   @Test
   void aSoleFounderThatLostItsDiskDoesNotTakeItselfForThePact() {
-    RosterKeepers pact = RosterKeepers.founded(11, 1);
+    RosterPeers pact = RosterPeers.founded(11, 1);
     pact.useHellos();
-    List<Keeper> admitted = List.of(pact.join(), pact.join(), pact.join(), pact.join());
-    assertThat(pact.eventually(30_000, Keeper::isReady)).isTrue();
-    Keeper founder = pact.get(0);
+    List<Replica> admitted = List.of(pact.join(), pact.join(), pact.join(), pact.join());
+    assertThat(pact.eventually(30_000, Replica::isReady)).isTrue();
+    Replica founder = pact.get(0);
     founder.host.crash();
     founder.host.disk().wipe();
     pact.world.runFor(200_000);
@@ -164,10 +164,10 @@ class MembershipTest {
 
   @Test
   void aDamagedFileIsRefilled() {
-    RosterKeepers pact = RosterKeepers.founded(7, 5);
-    Keeper newcomer = pact.join();
-    assertThat(pact.eventually(30_000, Keeper::isReady)).isTrue();
-    Keeper victim = pact.get(1);
+    RosterPeers pact = RosterPeers.founded(7, 5);
+    Replica newcomer = pact.join();
+    assertThat(pact.eventually(30_000, Replica::isReady)).isTrue();
+    Replica victim = pact.get(1);
     victim.host.disk().names().forEach(victim.host.disk()::damage);
     victim.restart();
 
@@ -180,29 +180,29 @@ class MembershipTest {
 
   @Test
   void manyAdmissionsTakeOneFileAtFirstAndOutlastAPowerCutAtEveryStep() {
-    RosterKeepers pact = RosterKeepers.founded(12, 3);
-    Keeper keeper = pact.get(0);
+    RosterPeers pact = RosterPeers.founded(12, 3);
+    Replica replica = pact.get(0);
     int members = 3;
     for (int step = 0; step < 8; step++) {
-      keeper.directory.learn(
+      replica.directory.learn(
           IntStream.range(members, members + 60)
               .mapToObj(index -> pact.pact.admit(SeededPact.plainDetails(index)))
               .toList());
       members += 60;
       pact.world.runFor(6_000);
       if (step == 0) {
-        assertThat(keeper.host.disk().names()).containsExactly("roster-recent");
+        assertThat(replica.host.disk().names()).containsExactly("roster-recent");
       }
-      keeper.host.losePower();
-      keeper.restart();
-      assertThat(keeper.directory.get().members()).hasSize(members);
+      replica.host.losePower();
+      replica.restart();
+      assertThat(replica.directory.get().members()).hasSize(members);
     }
-    assertThat(keeper.host.disk().names()).hasSizeGreaterThan(Bucket.COUNT / 2);
+    assertThat(replica.host.disk().names()).hasSizeGreaterThan(Bucket.COUNT / 2);
   }
 
   @Test
   void theResignedAndTheExpelledLeaveEveryRoster() {
-    RosterKeepers pact = RosterKeepers.founded(8, 20);
+    RosterPeers pact = RosterPeers.founded(8, 20);
     SiteRecords resignation =
         Records.alone(
             new Records(pact.pact.charter())
@@ -214,16 +214,16 @@ class MembershipTest {
     assertThat(pact.get(1).isReady()).isFalse();
     pact.world.runFor(5_000);
     assertThat(pact.all().subList(3, 20))
-        .allMatch(keeper -> keeper.directory.get().members().size() == 18);
+        .allMatch(replica -> replica.directory.get().members().size() == 18);
   }
 
   @Test
   void aLargePactStartsWithAFewCallsForEachMemberAndIdlesCheaply() {
-    RosterKeepers pact = RosterKeepers.founded(9, 1_000);
+    RosterPeers pact = RosterPeers.founded(9, 1_000);
     long[] rollFrames = {0};
     pact.world.network().observe((_, _, frame) -> rollFrames[0] += frame.hasRequest() ? 1 : 0);
-    pact.all().forEach(Keeper::restart);
-    assertThat(pact.eventually(30_000, Keeper::isReady)).isTrue();
+    pact.all().forEach(Replica::restart);
+    assertThat(pact.eventually(30_000, Replica::isReady)).isTrue();
     assertThat(rollFrames[0]).isLessThan(20_000);
 
     pact.world.runFor(10_000);
@@ -239,42 +239,43 @@ class MembershipTest {
   @Test
   void noMajorityEverOverlooksAReadySite() {
     for (int seed = 0; seed < 150; seed++) {
-      RosterKeepers pact = new RosterKeepers(seed, SeededPact.of(2 + seed % 9));
+      RosterPeers pact = new RosterPeers(seed, SeededPact.of(2 + seed % 9));
       RandomGenerator random = pact.world.newRandom();
-      List<Keeper> everReady = new ArrayList<>();
+      List<Replica> everReady = new ArrayList<>();
       for (int step = 0; step < 25; step++) {
         disturb(pact, random);
         for (int moment = random.nextInt(1, 40); moment > 0; moment--) {
           pact.world.runFor(100);
           pact.all().stream()
-              .filter(keeper -> keeper.isReady() && !everReady.contains(keeper))
+              .filter(replica -> replica.isReady() && !everReady.contains(replica))
               .forEach(everReady::add);
-          for (Keeper joined : everReady) {
+          for (Replica joined : everReady) {
             assertThat(isOverlooked(pact, joined)).as("seed %d: %s", seed, joined.site()).isFalse();
           }
         }
       }
       pact.world.network().heal();
-      pact.all().stream().filter(keeper -> !keeper.host.isUp()).forEach(Keeper::restart);
+      pact.all().stream().filter(replica -> !replica.host.isUp()).forEach(Replica::restart);
       int members = pact.all().size();
       assertThat(
               pact.eventually(
                   90_000,
-                  keeper -> keeper.isReady() && keeper.directory.get().members().size() == members))
+                  replica ->
+                      replica.isReady() && replica.directory.get().members().size() == members))
           .as("seed %d", seed)
           .isTrue();
     }
   }
 
-  private static void disturb(RosterKeepers pact, RandomGenerator random) {
-    Keeper victim = pact.get(random.nextInt(pact.all().size()));
+  private static void disturb(RosterPeers pact, RandomGenerator random) {
+    Replica victim = pact.get(random.nextInt(pact.all().size()));
     switch (random.nextInt(7)) {
       case 0, 1 -> pact.join();
       case 2 -> victim.host.losePower();
-      case 3 -> pact.all().stream().filter(one -> !one.host.isUp()).forEach(Keeper::restart);
+      case 3 -> pact.all().stream().filter(one -> !one.host.isUp()).forEach(Replica::restart);
       case 4 -> {
         // The promise allows for one lost disk at a time.
-        if (pact.all().stream().allMatch(Keeper::isReady)) {
+        if (pact.all().stream().allMatch(Replica::isReady)) {
           victim.host.crash();
           victim.host.disk().wipe();
           victim.restart();
@@ -290,19 +291,19 @@ class MembershipTest {
     }
   }
 
-  private static boolean isOverlooked(RosterKeepers pact, Keeper joined) {
-    List<Keeper> unaware =
+  private static boolean isOverlooked(RosterPeers pact, Replica joined) {
+    List<Replica> unaware =
         pact.all().stream()
-            .filter(keeper -> keeper.host.isUp() && keeper.isReady() && !keeper.knows(joined))
+            .filter(replica -> replica.host.isUp() && replica.isReady() && !replica.knows(joined))
             .toList();
     long known =
         pact.all().stream()
-            .filter(member -> unaware.stream().anyMatch(keeper -> keeper.knows(member)))
+            .filter(member -> unaware.stream().anyMatch(replica -> replica.knows(member)))
             .count();
     return 2L * unaware.size() > known;
   }
 
-  private static boolean publish(RosterKeepers pact, int through, SiteRecords records) {
+  private static boolean publish(RosterPeers pact, int through, SiteRecords records) {
     return pact.world.<Boolean>await(
         30_000, done -> pact.get(through).membership.publish(records, done));
   }

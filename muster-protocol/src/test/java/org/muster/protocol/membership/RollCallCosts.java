@@ -11,7 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
-import org.muster.protocol.membership.RosterKeepers.Keeper;
+import org.muster.protocol.membership.RosterPeers.Replica;
 import org.muster.testkit.SeededPact;
 
 /**
@@ -21,12 +21,12 @@ import org.muster.testkit.SeededPact;
 final class RollCallCosts {
   private static final int CHURN_SECONDS = 40;
 
-  private final RosterKeepers pact;
+  private final RosterPeers pact;
   private final RandomGenerator random;
   private final SetMultimap<String, String> heardFrom = HashMultimap.create();
 
   private RollCallCosts(int sites) {
-    pact = new RosterKeepers(1, SeededPact.of(sites));
+    pact = new RosterPeers(1, SeededPact.of(sites));
     random = pact.world.newRandom();
     pact.world.network().observe((from, to, _) -> heardFrom.put(to, from));
   }
@@ -41,12 +41,12 @@ final class RollCallCosts {
   }
 
   private void start(int spreadMillis) {
-    for (Keeper keeper : pact.all()) {
-      keeper.host.crash();
-      pact.world.schedule(random.nextInt(spreadMillis), keeper::restart);
+    for (Replica replica : pact.all()) {
+      replica.host.crash();
+      pact.world.schedule(random.nextInt(spreadMillis), replica::restart);
     }
     pact.world.runFor(spreadMillis);
-    boolean ready = pact.eventually(120_000, Keeper::isReady);
+    boolean ready = pact.eventually(120_000, Replica::isReady);
     System.out.printf(
         "ready %s, %d ms after the last start; %d events; %d frames; %d MB; one site heard from %d%n",
         ready,
@@ -59,17 +59,17 @@ final class RollCallCosts {
 
   /** Five per cent a minute: a quarter of them join, the rest lose power for twenty seconds. */
   private void churn() {
-    pact.eventually(120_000, Keeper::isReady);
+    pact.eventually(120_000, Replica::isReady);
     pact.world.runFor(5_000);
     int sites = pact.all().size();
     long idle = -bytesSent();
     pact.world.runFor(CHURN_SECONDS * 1_000);
     idle += bytesSent();
     long before = bytesSent();
-    Map<Keeper, Long> startedAt = new LinkedHashMap<>();
+    Map<Replica, Long> startedAt = new LinkedHashMap<>();
     List<Long> waits = new ArrayList<>();
     for (int event = 0; event < sites * CHURN_SECONDS / 1_200; event++) {
-      Keeper victim = pact.get(random.nextInt(sites));
+      Replica victim = pact.get(random.nextInt(sites));
       Runnable comeBack =
           () -> {
             victim.restart();
@@ -85,9 +85,9 @@ final class RollCallCosts {
     }
     for (int step = 0; step < 2 * CHURN_SECONDS * 20; step++) {
       pact.world.runFor(50);
-      for (Keeper keeper : List.copyOf(startedAt.keySet())) {
-        if (keeper.isReady()) {
-          waits.add(pact.world.now() - requireNonNull(startedAt.remove(keeper)));
+      for (Replica replica : List.copyOf(startedAt.keySet())) {
+        if (replica.isReady()) {
+          waits.add(pact.world.now() - requireNonNull(startedAt.remove(replica)));
         }
       }
     }
@@ -104,7 +104,7 @@ final class RollCallCosts {
   }
 
   private long bytesSent() {
-    return pact.all().stream().mapToLong(keeper -> keeper.host.bytesSent()).sum();
+    return pact.all().stream().mapToLong(replica -> replica.host.bytesSent()).sum();
   }
 
   private int mostHeardFrom() {

@@ -22,7 +22,7 @@ import org.muster.testkit.world.World;
 
 class CallsTest {
   private static final Procedure<BytesValue, BytesValue> ECHO =
-      new Procedure<>("echo", BytesValue.parser(), BytesValue.parser(), Vigilance.NORMAL);
+      new Procedure<>("echo", BytesValue.parser(), BytesValue.parser(), RenewalPolicy.NORMAL);
 
   private final World world = new World(7);
   private final Roster roster = SeededPact.of(16).roster();
@@ -108,7 +108,7 @@ class CallsTest {
     call(10);
     world.runFor(30_000);
     assertThat(events).isEmpty();
-    assertThat(overlay(caller).liveness().suspects(callee)).isFalse();
+    assertThat(overlay(caller).detector().suspects(callee)).isFalse();
     host(callee).crash();
     host(callee).restart();
     start(callee);
@@ -143,7 +143,7 @@ class CallsTest {
     world.runFor(1_100);
     assertThat(events).containsExactly("silent");
     world.runFor(1_000);
-    assertThat(overlay(bystander).liveness().suspects(callee)).isTrue();
+    assertThat(overlay(bystander).detector().suspects(callee)).isTrue();
     host(callee).resume();
     world.runFor(1_000);
     assertThat(events).containsExactly("silent", "back", "replied");
@@ -245,7 +245,7 @@ class CallsTest {
     Cancellable cut = cutWithNoWayAround();
     call(10);
     world.runFor(1_000);
-    overlay(callee).liveness().check(caller, 0);
+    overlay(callee).detector().check(caller, 0);
     world.runFor(6_000);
     cut.cancel();
     world.runFor(3_000);

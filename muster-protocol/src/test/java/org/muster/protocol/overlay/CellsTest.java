@@ -41,7 +41,7 @@ class CellsTest {
   }
 
   @Test
-  void theOwnersOfATrackAreNeighboursAndNobodyHasTooMany() {
+  void theOwnersOfASlotAreNeighboursAndNobodyHasTooMany() {
     Cells cells = Cells.of(ROSTER);
     List<String> owners =
         IntStream.range(0, 64)
@@ -58,7 +58,7 @@ class CellsTest {
   }
 
   @Test
-  void newcomersMoveNoTrackWhereTheirCellsHaveOwnersEnough() {
+  void newcomersMoveNoSlotWhereTheirCellsHaveOwnersEnough() {
     SeededPact pact = SeededPact.of(3_000);
     Cells before = Cells.of(pact.roster());
     Cells after =
@@ -69,17 +69,17 @@ class CellsTest {
                         .mapToObj(index -> pact.admit(SeededPact.plainDetails(index)))
                         .toList()));
     for (int cell = 0; cell < before.count(); cell++) {
-      for (int track = 0;
-          track < before.tracks() && before.members(cell).size() >= before.tracks();
-          track++) {
-        assertThat(after.owner(track, cell, _ -> true))
-            .isEqualTo(before.owner(track, cell, _ -> true));
+      for (int slot = 0;
+          slot < before.slots() && before.members(cell).size() >= before.slots();
+          slot++) {
+        assertThat(after.owner(slot, cell, _ -> true))
+            .isEqualTo(before.owner(slot, cell, _ -> true));
       }
     }
   }
 
   @Test
-  void theHeirOfAStalledOwnerLinksToItsTrackAndTellsOfTheStall() {
+  void theSuccessorOfAStalledOwnerLinksToItsSlotAndTellsOfTheStall() {
     Roster roster = SeededPact.of(200).roster();
     Map<String, Host> hosts = new LinkedHashMap<>();
     Map<String, Overlay> overlays = new LinkedHashMap<>();
@@ -99,16 +99,16 @@ class CellsTest {
     world.runFor(3_000);
     Cells cells = Cells.of(roster);
     String owner = cells.ranked(3, 0).get(0).site();
-    String heir = cells.ranked(3, 0).get(1).site();
+    String successor = cells.ranked(3, 0).get(1).site();
     requireNonNull(hosts.get(owner)).pause();
-    requireNonNull(overlays.get(heir)).liveness().check(owner, 0);
+    requireNonNull(overlays.get(successor)).detector().check(owner, 0);
     world.runFor(4_000);
 
     for (int cell = 1; cell < cells.count(); cell++) {
-      var liveness =
-          requireNonNull(overlays.get(cells.ranked(3, cell).getFirst().site())).liveness();
-      assertThat(liveness.isLinked(heir)).isTrue();
-      assertThat(liveness.suspects(owner)).isTrue();
+      var detector =
+          requireNonNull(overlays.get(cells.ranked(3, cell).getFirst().site())).detector();
+      assertThat(detector.isLinked(successor)).isTrue();
+      assertThat(detector.suspects(owner)).isTrue();
     }
   }
 

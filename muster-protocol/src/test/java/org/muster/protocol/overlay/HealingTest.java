@@ -46,9 +46,9 @@ class HealingTest {
     List<Cancellable> cuts = List.of(cutOff(mates.get(1)), cutOff(mates.get(2)));
     world.runFor(9_000);
     cuts.forEach(Cancellable::cancel);
-    liveness(watcher).takeSecondLook(mates.get(1), () -> {});
+    detector(watcher).takeSecondLook(mates.get(1), () -> {});
     world.runFor(1_000);
-    assertThat(liveness(watcher).isLinkedDirectly(mates.get(2))).isTrue();
+    assertThat(detector(watcher).isLinkedDirectly(mates.get(2))).isTrue();
   }
 
   @Test
@@ -59,17 +59,17 @@ class HealingTest {
     cut.cancel();
     for (int step = 0; step < 100; step++) {
       world.runFor(50);
-      assertThat(liveness(watcher).suspects(mates.get(2))).isTrue();
+      assertThat(detector(watcher).suspects(mates.get(2))).isTrue();
     }
-    assertThat(liveness(watcher).isLinked(mates.get(1))).isTrue();
+    assertThat(detector(watcher).isLinked(mates.get(1))).isTrue();
   }
 
   private Cancellable cutOff(String site) {
-    liveness(watcher).check(site, 0);
+    detector(watcher).check(site, 0);
     return world.network().cut((from, to) -> from.equals(site) || to.equals(site));
   }
 
-  private Liveness liveness(String site) {
-    return requireNonNull(overlays.get(site)).liveness();
+  private FailureDetector detector(String site) {
+    return requireNonNull(overlays.get(site)).detector();
   }
 }

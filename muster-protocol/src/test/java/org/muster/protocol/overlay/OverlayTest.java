@@ -25,13 +25,13 @@ import org.muster.testkit.SeededPact;
 import org.muster.testkit.world.Host;
 import org.muster.testkit.world.World;
 
-/** Whom a peer dials and when, and how it reaches an heir. */
+/** Whom a peer dials and when, and how it reaches a successor. */
 class OverlayTest {
   private static final int FOUNDERS = 80;
-  private static final int TRACK = 0;
+  private static final int SLOT = 0;
   private static final int ROUND_TRIP_MILLIS = 100;
   private static final Procedure<Empty, Empty> PLAIN =
-      new Procedure<>("ping", Empty.parser(), Empty.parser(), Vigilance.NORMAL);
+      new Procedure<>("ping", Empty.parser(), Empty.parser(), RenewalPolicy.NORMAL);
 
   private final World world = new World(1);
   private final SeededPact pact = SeededPact.of(FOUNDERS);
@@ -53,20 +53,20 @@ class OverlayTest {
   }
 
   @Test
-  void anHeirKeepsTheRoleWhileItsOwnerWarmsUp() {
-    assertThat(custodian()).isEqualTo(owner);
+  void aSuccessorKeepsTheRoleWhileItsOwnerWarmsUp() {
+    assertThat(aggregator()).isEqualTo(owner);
     host(owner).crash();
     world.runFor(20_000);
-    assertThat(custodian()).isEqualTo(ranked(1).get(1));
+    assertThat(aggregator()).isEqualTo(ranked(1).get(1));
 
     host(owner).restart();
     start(owner);
     world.runFor(5_000);
-    assertThat(overlay(root).liveness().isLinked(owner)).isTrue();
-    assertThat(custodian()).isEqualTo(ranked(1).get(1));
+    assertThat(overlay(root).detector().isLinked(owner)).isTrue();
+    assertThat(aggregator()).isEqualTo(ranked(1).get(1));
 
     world.runFor(15_000);
-    assertThat(custodian()).isEqualTo(owner);
+    assertThat(aggregator()).isEqualTo(owner);
   }
 
   @Test
@@ -75,9 +75,9 @@ class OverlayTest {
     List<Frame> frames = new ArrayList<>();
     world.network().observe((_, _, frame) -> frames.add(frame));
     host(stranger).pause();
-    overlay(root).liveness().check(stranger, 0);
+    overlay(root).detector().check(stranger, 0);
     world.runFor(3_000);
-    assertThat(overlay(root).liveness().suspects(stranger)).isTrue();
+    assertThat(overlay(root).detector().suspects(stranger)).isTrue();
     assertThat(frames).noneMatch(Frame::hasDoubt);
   }
 
@@ -146,15 +146,15 @@ class OverlayTest {
 
   /** An owner in another cell that the root has no link to. */
   private String stranger() {
-    return IntStream.range(0, cells.tracks())
-        .mapToObj(track -> cells.owner(track, 1, _ -> true).orElseThrow().site())
-        .filter(site -> !overlay(root).liveness().isLinked(site))
+    return IntStream.range(0, cells.slots())
+        .mapToObj(slot -> cells.owner(slot, 1, _ -> true).orElseThrow().site())
+        .filter(site -> !overlay(root).detector().isLinked(site))
         .findFirst()
         .orElseThrow();
   }
 
-  private String custodian() {
-    return new Succession(overlay(root), cells.bits(), TRACK, 1, null)
+  private String aggregator() {
+    return new Succession(overlay(root), cells.bits(), SLOT, 1, null)
         .next(_ -> false)
         .orElseThrow();
   }
@@ -172,7 +172,7 @@ class OverlayTest {
   }
 
   private List<String> ranked(int cell) {
-    return cells.ranked(TRACK, cell).stream().map(Member::site).toList();
+    return cells.ranked(SLOT, cell).stream().map(Member::site).toList();
   }
 
   private void start(String site) {

@@ -45,7 +45,7 @@ final class Shipping {
     return new Route(Distribution.HASH, keys, byPrefix, false);
   }
 
-  /** Sends the rows. If they are partial groups, custodians merge them on the way. */
+  /** Sends the rows. If they are partial groups, aggregators merge them on the way. */
   static PlacedTree send(PlacedTree source, Route route) {
     return send(source, route, mergeOf(source.node()));
   }

@@ -178,7 +178,7 @@ public sealed interface Node {
     }
   }
 
-  /** The rows that a custodian has collected for an exchange. */
+  /** The rows that an aggregator has collected for an exchange. */
   record Received(List<Variable> outputs) implements Node {}
 
   default List<Node> inputs() {

@@ -14,7 +14,7 @@ import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.ordering.FirstColumn;
-import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.dataflow.engine.Engine;
 
 /**
  * Writes a batch as a sequence of pages.

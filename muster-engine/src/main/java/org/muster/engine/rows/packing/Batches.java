@@ -72,7 +72,7 @@ public final class Batches implements RowSource {
     return batches.stream().allMatch(Batch::getSorted);
   }
 
-  /** Whether a {@link Dealer} has dealt all the rows into buckets. */
+  /** Whether a {@link HashPartitioner} has dealt all the rows into buckets. */
   public boolean areInBuckets() {
     return batches.stream().allMatch(Batch::hasBucket);
   }

@@ -23,7 +23,7 @@ import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.ordering.FirstColumn;
 import org.muster.engine.rows.ordering.RowOrder;
 import org.muster.engine.rows.packing.Batches;
-import org.muster.protocol.dataflow.seams.Submission;
+import org.muster.protocol.dataflow.engine.Submission;
 
 /** Checks one site's batch of one exchange. A breach is thrown as a {@link QueryException}. */
 final class BatchCheck {

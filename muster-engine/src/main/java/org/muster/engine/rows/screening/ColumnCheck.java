@@ -12,7 +12,7 @@ import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Numerics;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
-import org.muster.protocol.dataflow.seams.Submission;
+import org.muster.protocol.dataflow.engine.Submission;
 
 /**
  * Checks that one column holds only values of its type, within its bounds. Each value must also be

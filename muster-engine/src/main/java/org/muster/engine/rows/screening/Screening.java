@@ -15,7 +15,7 @@ import org.muster.core.query.Bundle;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.packing.Batches;
-import org.muster.protocol.dataflow.seams.Submission;
+import org.muster.protocol.dataflow.engine.Submission;
 
 /**
  * Finds, among the contributions to one merge, those that no log could have produced.

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.transport.Frame;
 import org.muster.core.transport.Transport;
-import org.muster.protocol.dataflow.rules.Procedures;
+import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.overlay.Overlay;
 
 /**

@@ -19,8 +19,8 @@ import org.muster.core.query.Query;
 import org.muster.core.roster.Member;
 import org.muster.core.transport.Frame;
 import org.muster.protocol.answers.AnswerCodec;
-import org.muster.protocol.dataflow.context.Attestations;
-import org.muster.protocol.dataflow.context.FailureReports;
+import org.muster.protocol.dataflow.trust.Attestations;
+import org.muster.protocol.dataflow.trust.FailureReports;
 import org.muster.protocol.dataflow.wire.CollectReply;
 import org.muster.protocol.dataflow.wire.CollectRequest;
 import org.muster.protocol.dataflow.wire.ContributeReply;
@@ -89,7 +89,7 @@ record Lies(Overlay overlay) {
                 .addAllCovered(covered)
                 .setWhole(true)
                 .setAttestation(seal(query, covered));
-        seal.getIdBuilder().setCustody(overlay.loop().random().nextLong());
+        seal.getIdBuilder().setAggregation(overlay.loop().random().nextLong());
         yield Optional.of(CollectReply.newBuilder().setSeal(seal).build());
       }
       case FALSE_FAILURES -> Optional.of(CollectReply.newBuilder().setFailure(FAILURE).build());

@@ -7,8 +7,8 @@ import org.muster.core.roster.Member;
 import org.muster.core.transport.Frame;
 import org.muster.core.transport.OriginProof;
 import org.muster.core.transport.Transport;
-import org.muster.protocol.dataflow.rules.Procedures;
 import org.muster.protocol.dataflow.wire.Backlog;
+import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.overlay.Overlay;
 
 /** False reports of overload, which would have roots turn queries away. */

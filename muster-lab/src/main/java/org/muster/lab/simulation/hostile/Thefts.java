@@ -13,11 +13,11 @@ import org.muster.core.query.Layout;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.transport.Frame;
-import org.muster.protocol.dataflow.context.Appointments;
-import org.muster.protocol.dataflow.context.QuerySignatures;
-import org.muster.protocol.dataflow.rules.Procedures;
+import org.muster.protocol.dataflow.trust.Appointments;
+import org.muster.protocol.dataflow.trust.QuerySignatures;
 import org.muster.protocol.dataflow.wire.Appointment;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
+import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.dataflow.wire.ReduceRequest;
 import org.muster.protocol.dataflow.wire.Round;
 import org.muster.protocol.dataflow.wire.RunRequest;
@@ -125,7 +125,7 @@ final class Thefts {
     }
     List<Round.Source> sources =
         round.getSourcesList().stream()
-            .filter(source -> !source.getCustodian().equals(overlay.self()))
+            .filter(source -> !source.getAggregator().equals(overlay.self()))
             .toList();
     for (Round.Source source : sources) {
       var whole =
@@ -133,12 +133,12 @@ final class Thefts {
               .setSeal(source.getSeal())
               .setLayout(Layout.newBuilder().setPartitions(1));
       call(
-          source.getCustodian(),
+          source.getAggregator(),
           Procedures.SLICE,
           whole.build(),
           reply -> {
             if (reply.hasSlice()) {
-              gains.add(source.getCustodian() + " gave it all of a cell's rows");
+              gains.add(source.getAggregator() + " gave it all of a cell's rows");
             }
           });
     }
@@ -161,7 +161,7 @@ final class Thefts {
   private boolean isFirstOwner(Query query) {
     Cells cells = new Cells(overlay.roster(), query.getCellBits());
     return cells
-        .owner(cells.trackOf(query.getKey()), cells.cellOf(overlay.self()), _ -> true)
+        .owner(cells.slotOf(query.getKey()), cells.cellOf(overlay.self()), _ -> true)
         .filter(owner -> owner.site().equals(overlay.self()))
         .isPresent();
   }

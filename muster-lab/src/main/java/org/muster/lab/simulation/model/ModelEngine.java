@@ -21,10 +21,10 @@ import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
-import org.muster.protocol.dataflow.seams.Computed;
-import org.muster.protocol.dataflow.seams.Engine;
-import org.muster.protocol.dataflow.seams.Merged;
-import org.muster.protocol.dataflow.seams.Submission;
+import org.muster.protocol.dataflow.engine.Computed;
+import org.muster.protocol.dataflow.engine.Engine;
+import org.muster.protocol.dataflow.engine.Merged;
+import org.muster.protocol.dataflow.engine.Submission;
 
 /** An engine that computes {@link Provenance} in the time that DuckDB would take over the rows. */
 public final class ModelEngine implements Engine {
@@ -32,7 +32,7 @@ public final class ModelEngine implements Engine {
   private static final double MILLIS_PER_ROW = 110e-6;
   private static final double MILLIS_PER_DEALT_ROW = 70e-6;
 
-  /** Enough for a custodian, which goes by real sizes, to tell a large merge from a small one. */
+  /** Enough for an aggregator, which goes by real sizes, to tell a large merge from a small one. */
   private static final int MERGED_BYTES_IN_MEMORY = 40 << 10;
 
   private record Total(Provenance provenance, Volume volume, long destination) {}
@@ -87,12 +87,12 @@ public final class ModelEngine implements Engine {
       Query query, Bundle merged, Layout layout, Consumer<Computed<List<Bundle>>> done) {
     Supplier<List<Bundle>> slices =
         () -> {
-          ModelDealer dealer = new ModelDealer(query, layout, loop.random());
+          ModelPartitioner partitioner = new ModelPartitioner(query, layout, loop.random());
           for (Batch batch : merged.getBatchesList()) {
             Parcel parcel = Parcel.decode(batch.getData());
-            dealer.deal(batch.getExchange(), parcel.provenance(), parcel.volume());
+            partitioner.deal(batch.getExchange(), parcel.provenance(), parcel.volume());
           }
-          return dealer.slices();
+          return partitioner.slices();
         };
     return compute(query, rows(List.of(merged)) * MILLIS_PER_DEALT_ROW, slices, done);
   }
@@ -111,15 +111,15 @@ public final class ModelEngine implements Engine {
     }
     Supplier<List<Bundle>> outputs =
         () -> {
-          ModelDealer dealer = new ModelDealer(query, layout, loop.random());
+          ModelPartitioner partitioner = new ModelPartitioner(query, layout, loop.random());
           for (int exchange = 0; exchange < shape.flows().size(); exchange++) {
             ModelExchange flow = shape.flows().get(exchange);
             if (flow.stage() == stage) {
               Volume survivors = input.volume().times(flow.survival());
-              dealer.deal(exchange, input.provenance().through(exchange), survivors);
+              partitioner.deal(exchange, input.provenance().through(exchange), survivors);
             }
           }
-          return dealer.slices();
+          return partitioner.slices();
         };
     return compute(query, input.volume().rows() * MILLIS_PER_ROW, outputs, done);
   }
@@ -191,7 +191,7 @@ public final class ModelEngine implements Engine {
         double size = flow.grows() ? site.size() : site.scale();
         Volume volume = flow.perSite().times(size).mergedTo(flow.commonKeys());
         bundle.addBatches(
-            ModelDealer.parcel(query, flow, provenance, volume, Parcel.UNDEALT)
+            ModelPartitioner.parcel(query, flow, provenance, volume, Parcel.UNDEALT)
                 .toBatch(exchange, 0));
       }
     }
@@ -209,9 +209,9 @@ public final class ModelEngine implements Engine {
         Total total = total(bundles, Integer.valueOf(exchange)::equals);
         Volume volume = total.volume().mergedTo(flow.commonKeys());
         merged.addBatches(
-            ModelDealer.parcel(query, flow, total.provenance(), volume, total.destination())
+            ModelPartitioner.parcel(query, flow, total.provenance(), volume, total.destination())
                 .toBatch(exchange, MERGED_BYTES_IN_MEMORY)
-                .addAllHeavyKeys(ModelDealer.heavyKeys(volume)));
+                .addAllHeavyKeys(ModelPartitioner.heavyKeys(volume)));
       }
     }
     return merged.build();
@@ -221,7 +221,7 @@ public final class ModelEngine implements Engine {
     ModelExchange.Reader reader = shape.reader(stage);
     Total total = total(slices, reader.reads()::contains);
     checkArgument(
-        !reader.single() || ModelDealer.isForPartitionZero(total.destination()),
+        !reader.single() || ModelPartitioner.isForPartitionZero(total.destination()),
         "A single stage was given another partition's rows");
     return total;
   }

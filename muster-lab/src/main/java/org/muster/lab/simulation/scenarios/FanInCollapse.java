@@ -21,7 +21,7 @@ import org.muster.lab.simulation.pact.Site;
 import org.muster.lab.simulation.promises.BrokenPromise;
 
 /**
- * Strikes the root, or a custodian that is also a reducer, at every step of the protocol: it is
+ * Strikes the root, or an aggregator that is also a reducer, at every step of the protocol: it is
  * killed, loses power, or is paused until it is replaced and then comes back. It is also cut off
  * from the other cells while the peer that appointed it still hears it. Each question must still be
  * answered, over all the other sites.
@@ -42,7 +42,7 @@ final class FanInCollapse {
   /** A role, and the call that gives it. */
   private enum Role {
     ROOT("run"),
-    CUSTODIAN_AND_REDUCER("collect");
+    AGGREGATOR_AND_REDUCER("collect");
 
     final String appointment;
 
@@ -101,7 +101,7 @@ final class FanInCollapse {
   }
 
   /**
-   * A custodian is also one of an answer's 16 keepers only by chance, and then is struck as one.
+   * An aggregator is also one of an answer's 16 replicas only by chance, and then is struck as one.
    */
   private int mostTries(Step step) {
     boolean byChance = step.kind().equals("gets keep") || step.kind().equals("has sent keep reply");

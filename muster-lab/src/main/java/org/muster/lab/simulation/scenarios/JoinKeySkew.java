@@ -9,7 +9,7 @@ import org.muster.lab.simulation.pact.Site;
 import org.muster.lab.simulation.promises.BrokenPromise;
 
 /**
- * Three keys carry 30% of a join's rows. The custodians must report them, and the root must have
+ * Three keys carry 30% of a join's rows. The aggregators must report them, and the root must have
  * them spread. The dealing itself is the model engine's, so this tests the protocol's part alone.
  */
 final class JoinKeySkew {

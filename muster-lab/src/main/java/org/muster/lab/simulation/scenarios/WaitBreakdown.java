@@ -126,7 +126,7 @@ final class WaitBreakdown implements Auditor {
         story.lettingGoAt - start);
   }
 
-  /** When custodians went down, by the log of injected faults. */
+  /** When aggregators went down, by the log of injected faults. */
   private List<Long> losses(Told one) {
     long start = one.question().sentAt();
     List<Long> losses = new ArrayList<>();

@@ -24,7 +24,7 @@ class MuteMemberTest {
   private static final Terms TERMS =
       Terms.newBuilder().setMinCoverage(0.5).setDeadlineMillis(20_000).build();
 
-  /** Every pair is tried, so the mute one is convener, delegate, witness and keeper in turn. */
+  /** Every pair is tried, so the mute one is convener, delegate, witness and replica in turn. */
   @ParameterizedTest
   @ValueSource(ints = {4, 7, 12})
   void keepsNoOtherSiteFromBecomingReady(int sites) {
@@ -43,7 +43,7 @@ class MuteMemberTest {
     }
   }
 
-  /** Each site in turn, so that it is root for some questions and custodian for others. */
+  /** Each site in turn, so that it is root for some questions and aggregator for others. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void takesNoOtherSiteOutOfAnAnswer(boolean onlyItsEngineHangs) {
@@ -73,12 +73,12 @@ class MuteMemberTest {
     }
   }
 
-  /** It owns a track, so it is also called on as root and as custodian. */
+  /** It owns a slot, so it is also called on as root and as aggregator. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void holdsUpNoAnswerForLongOnceItIsKnown(boolean onlyItsEngineHangs) {
     Pact pact = readyPact(20);
-    Site culprit = ownerOfATrack(pact);
+    Site culprit = ownerOfASlot(pact);
     if (onlyItsEngineHangs) {
       culprit.model().hang();
     } else {
@@ -93,7 +93,7 @@ class MuteMemberTest {
   @Test
   void aSiteThatWasMuteAndIsNowOnlySlowIsCoveredAgain() {
     Pact pact = readyPact(20);
-    Site culprit = ownerOfATrack(pact);
+    Site culprit = ownerOfASlot(pact);
     culprit.model().hang();
     askAround(pact, culprit, TERMS, 4);
     culprit.model().delayEachJob(1_500);
@@ -106,7 +106,7 @@ class MuteMemberTest {
   @Test
   void aSiteThatIsTooSlowForShortDeadlinesIsAwaitedByLongOnes() {
     Pact pact = readyPact(20);
-    Site slow = ownerOfATrack(pact);
+    Site slow = ownerOfASlot(pact);
     slow.model().delayEachJob(3_000);
     askAround(pact, slow, TERMS.toBuilder().setDeadlineMillis(4_000).build(), 4);
 
@@ -134,7 +134,7 @@ class MuteMemberTest {
     return waits;
   }
 
-  private static Site ownerOfATrack(Pact pact) {
+  private static Site ownerOfASlot(Pact pact) {
     return pact.site(Cells.of(pact.firstRoster()).ranked(0, 0).getFirst().site());
   }
 

@@ -37,7 +37,7 @@ class BadLinksTest {
   }
 
   @Test
-  void aQuestionIsAnsweredThoughEveryCustodianWasStillStarting() {
+  void aQuestionIsAnsweredThoughEveryAggregatorWasStillStarting() {
     List<Site> others = trial.pact.sites().subList(1, 40);
     List<Cancellable> crashes =
         others.stream().map(site -> trial.faults.strike(site, Outage.CRASH)).toList();

@@ -35,7 +35,7 @@ class BurstTest {
   }
 
   @Test
-  void custodiansThatOnlySeemSilentHaveTheirStandInsReleased() {
+  void aggregatorsThatOnlySeemSilentHaveTheirStandInsReleased() {
     burst();
     trial.world.runFor(200);
     for (int site = 0; site < SITES; site += 5) {
@@ -46,9 +46,9 @@ class BurstTest {
 
     var counters = trial.pact.counters();
     long standInsLeft =
-        counters.getOrDefault("custodies_held", 0L)
+        counters.getOrDefault("aggregations_held", 0L)
             - CELLS * counters.getOrDefault("roots_held", 0L);
-    assertThat(counters.get("custodian_failovers")).isGreaterThan(200);
+    assertThat(counters.get("aggregator_failovers")).isGreaterThan(200);
     assertThat(standInsLeft).isLessThan(100);
     trial.awaitReplies();
     assertThat(replies).allMatch(Reply.Answered.class::isInstance);

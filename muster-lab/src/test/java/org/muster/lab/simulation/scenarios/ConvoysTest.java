@@ -40,7 +40,7 @@ class ConvoysTest {
     assertThat(trial.pact.counters().get("convoys")).isZero();
   }
 
-  /** Strikes a custodian in the cell of the site that has sent most convoys, twice. */
+  /** Strikes an aggregator in the cell of the site that has sent most convoys, twice. */
   private void harmCarriers(Consumer<Site> harm) {
     for (long at : List.of(5_000L, 11_000L)) {
       trial.world.schedule(

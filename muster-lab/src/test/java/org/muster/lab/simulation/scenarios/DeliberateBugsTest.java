@@ -47,39 +47,40 @@ class DeliberateBugsTest {
         Bug.of(
                 "a seal is offered twice, and there is no disjointness check",
                 "counted once",
-                "dataflow/root/Seats.java",
+                "dataflow/root/CellTrackers.java",
                 "step < seats.size()",
                 "step <= seats.size()")
-            .and("dataflow/rules/Choice.java", "covered.containsKey(site.getSite())))", "false))")
+            .and(
+                "dataflow/manifest/Choice.java", "covered.containsKey(site.getSite())))", "false))")
             .and("verification/ManifestRules.java", "rules.checkSeals(cellBits);", ""),
         Bug.of(
-            "a custodian merges contributions twice",
+            "an aggregator merges contributions twice",
             "counted once",
-            "dataflow/custodian/CellCollection.java",
+            "dataflow/aggregator/CellCollection.java",
             "submissions.clear();",
             ""),
         Bug.of(
             "a stale seal's rows are served for a later one",
             "counted once",
-            "dataflow/custodian/Custody.java",
+            "dataflow/aggregator/Aggregation.java",
             "mergedByVersion.get(slicing.version())",
             "mergedByVersion.getFirst()"),
         Bug.of(
             "each reducer's slice comes from another execution",
             "exact over the manifest",
-            "dataflow/custodian/Custody.java",
+            "dataflow/aggregator/Aggregation.java",
             "slices.put(slicing, split);",
             ""),
         Bug.of(
             "rounds share their stages' outputs",
             "counted once|exact over the manifest|site-\\d+ threw",
-            "dataflow/custodian/Reducer.java",
+            "dataflow/aggregator/Reducer.java",
             "new Output(round, stage, partition)",
             "new Output(0, stage, partition)"),
         Bug.of(
-            "a deputy's two partitions are taken for one",
+            "a backup's two partitions are taken for one",
             "counted once|exact over the manifest|site-\\d+ threw",
-            "dataflow/custodian/Reducer.java",
+            "dataflow/aggregator/Reducer.java",
             "new Output(round, stage, partition)",
             "new Output(round, stage, 0)"),
         Bug.of(
@@ -95,13 +96,13 @@ class DeliberateBugsTest {
         Bug.of(
             "a cell that is cut off is left out of the members",
             "complete manifest|refused below coverage",
-            "dataflow/rules/Choice.java",
+            "dataflow/manifest/Choice.java",
             "if (!covered.containsKey(member.site()))",
             "if (false)"),
         Bug.of(
                 "required sites are ignored",
                 "refused below coverage",
-                "dataflow/rules/Choice.java",
+                "dataflow/manifest/Choice.java",
                 "new ArrayList<>(terms.getRequireSitesList())",
                 "new ArrayList<>()")
             .and(INSPECTOR, "!unmet.isEmpty()", "false"),
@@ -109,19 +110,19 @@ class DeliberateBugsTest {
                 "the ID is given after the first copy",
                 "same answer forever",
                 "answers/Placing.java",
-                "receipts.size() >= keepers.safeCopies()",
+                "receipts.size() >= placement.safeCopies()",
                 "receipts.size() >= 1")
-            .and("answers/Storing.java", ">= keepers.safeCopies()", ">= 1"),
+            .and("answers/Storing.java", ">= placement.safeCopies()", ">= 1"),
         Bug.of(
-            "a keeper acknowledges before its copy is synced",
+            "a replica acknowledges before its copy is synced",
             "same answer forever",
-            "answers/Shelves.java",
+            "answers/ReplicaStore.java",
             "waiters.add(done);",
             "waiters.add(_ -> {}); done.accept(true);"),
         Bug.of(
-            "a keeper with a full disk acknowledges",
+            "a replica with a full disk acknowledges",
             "same answer forever",
-            "answers/Shelves.java",
+            "answers/ReplicaStore.java",
             "waiter.accept(trouble.isEmpty())",
             "waiter.accept(true)"),
         Bug.of(
@@ -131,9 +132,9 @@ class DeliberateBugsTest {
             "call != null && call.probed",
             "false"),
         Bug.of(
-            "a custody is never forgotten",
+            "an aggregation is never forgotten",
             "progress",
-            "dataflow/custodian/Custody.java",
+            "dataflow/aggregator/Aggregation.java",
             "onEnd.run();",
             ""),
         Bug.of(
@@ -194,43 +195,43 @@ class DeliberateBugsTest {
             Bug.of(
                 "a root takes a seal for sites of any cell",
                 "hostile member|complete manifest|site-\\d+ threw",
-                "dataflow/context/Attestations.java",
-                "return keepsToItsCell(custodian, query, seal)",
+                "dataflow/trust/Attestations.java",
+                "return keepsToItsCell(aggregator, query, seal)",
                 "return true"),
             Bug.of(
                 "a contribution's signature is not checked",
                 "complete manifest",
-                "dataflow/context/Attestations.java",
+                "dataflow/trust/Attestations.java",
                 "!claim.isSigned(notary, overlay.keyOf(site), rows.getSignature())",
                 "false"),
             Bug.of(
                 "a site whose rows were rejected stays in the seal",
                 "complete manifest",
-                "dataflow/custodian/CellCollection.java",
+                "dataflow/aggregator/CellCollection.java",
                 "merged.rejected().isEmpty()",
                 "true"),
             Bug.of(
                 "a site gives its rows to anyone who shows a signed query",
                 "hostile member",
-                "dataflow/context/Appointments.java",
+                "dataflow/trust/Appointments.java",
                 "|| isFirstOwner(site, query)",
                 "|| !site.equals(query.getAskingSite())"),
             Bug.of(
                 "an asker may appoint itself",
                 "hostile member",
-                "dataflow/context/Appointments.java",
+                "dataflow/trust/Appointments.java",
                 "members() < SMALLEST_ENFORCING_PACT",
                 "true"),
             Bug.of(
                 "an aggregator gives any slice to any caller",
                 "hostile member",
-                "dataflow/custodian/Custody.java",
+                "dataflow/aggregator/Aggregation.java",
                 "access.whenAllowed(request, responder, () -> serve(request, responder));",
                 "serve(request, responder);"),
             Bug.of(
                 "one site's word fails a query",
                 "exact over the manifest",
-                "dataflow/context/FailureReports.java",
+                "dataflow/trust/FailureReports.java",
                 "reporters.size() >= ENOUGH",
                 "true"),
             Bug.of(

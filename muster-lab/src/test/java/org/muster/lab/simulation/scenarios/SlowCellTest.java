@@ -36,7 +36,7 @@ class SlowCellTest {
   private void askBesideAStall() {
     Site asker = trial.anyServing();
     Site stalled = trial.anyServing();
-    // A stalled aggregator is replaced, and then its cell waits for nobody. LostCustodianTest has
+    // A stalled aggregator is replaced, and then its cell waits for nobody. LostAggregatorTest has
     // that.
     while (trial.pact.areCellMates(asker.name(), stalled.name())
         || trial.pact.isFast(stalled.name())) {
@@ -61,7 +61,7 @@ class SlowCellTest {
     String site = stalled.name();
     assertThat(reply).isInstanceOf(Reply.Answered.class);
     assertThat(reducers).hasSizeBetween(1, CELLS / 2);
-    assertThat(sealedDuringRound).anyMatch(custodian -> trial.pact.areCellMates(custodian, site));
-    assertThat(reducers).noneMatch(custodian -> trial.pact.areCellMates(custodian, site));
+    assertThat(sealedDuringRound).anyMatch(aggregator -> trial.pact.areCellMates(aggregator, site));
+    assertThat(reducers).noneMatch(aggregator -> trial.pact.areCellMates(aggregator, site));
   }
 }

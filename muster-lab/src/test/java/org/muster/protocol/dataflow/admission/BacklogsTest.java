@@ -11,7 +11,7 @@ import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.lab.simulation.model.ModelEngine;
 import org.muster.lab.simulation.model.ModelSite;
-import org.muster.protocol.dataflow.rules.Procedures;
+import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.testkit.ModelNotary;

@@ -22,12 +22,12 @@ import org.muster.lab.simulation.model.ModelSite;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.protocol.dataflow.Dataflow;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
-import org.muster.protocol.dataflow.context.Attestations;
-import org.muster.protocol.dataflow.context.QuerySignatures;
-import org.muster.protocol.dataflow.rules.Procedures;
-import org.muster.protocol.dataflow.seams.Archive;
+import org.muster.protocol.dataflow.engine.Archive;
+import org.muster.protocol.dataflow.trust.Attestations;
+import org.muster.protocol.dataflow.trust.QuerySignatures;
 import org.muster.protocol.dataflow.wire.CollectReply;
 import org.muster.protocol.dataflow.wire.CollectRequest;
+import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.dataflow.wire.Promise;
 import org.muster.protocol.dataflow.wire.Seal;
 import org.muster.protocol.dataflow.wire.SealId;
@@ -39,7 +39,7 @@ import org.muster.testkit.SeededPact;
 import org.muster.testkit.world.Host;
 import org.muster.testkit.world.World;
 
-/** A pact of two cells. The root's is real, and the test plays the other's custodians. */
+/** A pact of two cells. The root's is real, and the test plays the other's aggregators. */
 class RoundsTest {
   private static final long STEP_MILLIS = 600;
   private static final long DEADLINE_MILLIS = 20_000;
@@ -47,12 +47,12 @@ class RoundsTest {
   private final World world = new World(1);
   private final Roster roster = SeededPact.of(7).roster();
   private final List<Dataflow> home = new ArrayList<>();
-  private final List<PlayedCustodian> appointed = new ArrayList<>();
+  private final List<PlayedAggregator> appointed = new ArrayList<>();
   private final List<Outcome> outcomes = new ArrayList<>();
 
   /** Its small seal has the rows, but the reducer was told to fetch them before that came. */
   @Test
-  void aRoundThatBeganOnAPromiseIsReplacedIfTheCustodianGoesAfterASmallSeal() {
+  void aRoundThatBeganOnAPromiseIsReplacedIfTheAggregatorGoesAfterASmallSeal() {
     startPact();
     ask();
 
@@ -96,8 +96,8 @@ class RoundsTest {
                 (_, done) -> done.accept(true),
                 () -> true));
       } else {
-        PlayedCustodian custodian = new PlayedCustodian(overlay, notary);
-        overlay.calls().serve(Procedures.COLLECT, custodian::collect);
+        PlayedAggregator aggregator = new PlayedAggregator(overlay, notary);
+        overlay.calls().serve(Procedures.COLLECT, aggregator::collect);
         overlay.calls().serve(Procedures.SLICE, (_, _) -> {});
       }
       overlay.start();
@@ -132,15 +132,15 @@ class RoundsTest {
   }
 
   /** Each move is followed by the time that the root needs to reply to it. */
-  private final class PlayedCustodian {
+  private final class PlayedAggregator {
     private final SealId sealId =
-        SealId.newBuilder().setCustody(world.newRandom().nextLong()).build();
+        SealId.newBuilder().setAggregation(world.newRandom().nextLong()).build();
     private final Overlay overlay;
     private final Notary notary;
     private final List<Responder<CollectReply>> calls = new ArrayList<>();
     private Query query = Query.getDefaultInstance();
 
-    PlayedCustodian(Overlay overlay, Notary notary) {
+    PlayedAggregator(Overlay overlay, Notary notary) {
       this.overlay = overlay;
       this.notary = notary;
     }

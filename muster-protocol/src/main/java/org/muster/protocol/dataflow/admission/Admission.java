@@ -4,8 +4,8 @@ import com.google.protobuf.Empty;
 import org.muster.core.query.Query;
 import org.muster.core.query.Terms;
 import org.muster.core.roster.Member;
-import org.muster.protocol.dataflow.rules.Procedures;
 import org.muster.protocol.dataflow.wire.Ended;
+import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Responder;
@@ -75,7 +75,7 @@ public final class Admission {
           Ended.newBuilder().setKey(query.getKey()).setAnswered(answered).setPassOn(true).build();
       for (int cell = 0; cell < cells.count(); cell++) {
         cells
-            .owner(cells.trackOf(query.getKey()), cell, site -> !overlay.liveness().suspects(site))
+            .owner(cells.slotOf(query.getKey()), cell, site -> !overlay.detector().suspects(site))
             .ifPresent(owner -> overlay.calls().notice(owner.site(), Procedures.ENDED, ended));
       }
     }

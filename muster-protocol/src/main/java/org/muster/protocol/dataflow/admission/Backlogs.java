@@ -11,10 +11,10 @@ import java.util.function.Predicate;
 import org.muster.core.roster.Member;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
-import org.muster.protocol.dataflow.rules.Procedures;
-import org.muster.protocol.dataflow.rules.Timetable;
-import org.muster.protocol.dataflow.seams.Engine;
+import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.wire.Backlog;
+import org.muster.protocol.dataflow.wire.Procedures;
+import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Responder;
 
@@ -30,7 +30,7 @@ public final class Backlogs {
 
   private static final long WORTH_REPORTING_MILLIS = 2_000;
 
-  /** A custodian speaks up far sooner, since its roles can go to someone else. */
+  /** An aggregator speaks up far sooner, since its roles can go to someone else. */
   private static final long WORTH_SPARING_MILLIS = 150;
 
   private static final long REPORT_GAP_MILLIS = 1_000;

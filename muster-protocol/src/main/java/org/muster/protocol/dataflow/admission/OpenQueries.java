@@ -6,7 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Loop;
-import org.muster.protocol.dataflow.rules.Timetable;
+import org.muster.protocol.dataflow.wire.Timetable;
 
 /**
  * The whole pact's queue, as one peer sees it: how long it is, how fast it moves, and whether it

@@ -3,8 +3,8 @@ package org.muster.protocol.dataflow.admission;
 import org.muster.protocol.dataflow.admission.Backlogs.Report;
 
 /**
- * Says which sites are better spared a new role. Merging and reducing are most of a custodian's
- * work, and one slow machine would otherwise hold up every query on its tracks.
+ * Says which sites are better spared a new role. Merging and reducing are most of an aggregator's
+ * work, and one slow machine would otherwise hold up every query on its slots.
  */
 public record Sparing(Backlogs backlogs) {
   public boolean isBehindOthers(String site) {

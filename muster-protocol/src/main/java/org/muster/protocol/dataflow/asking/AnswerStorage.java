@@ -6,7 +6,7 @@ import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.runtime.Scope;
-import org.muster.protocol.dataflow.seams.Archive;
+import org.muster.protocol.dataflow.engine.Archive;
 
 /** A query's last step. It stores the root's answer, or refuses if that cannot be done in time. */
 final class AnswerStorage {

@@ -17,11 +17,11 @@ import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
-import org.muster.protocol.dataflow.context.Context;
-import org.muster.protocol.dataflow.context.Counters.Counter;
-import org.muster.protocol.dataflow.rules.Procedures;
-import org.muster.protocol.dataflow.seams.AnswerCheck;
-import org.muster.protocol.dataflow.seams.Archive;
+import org.muster.protocol.dataflow.engine.AnswerCheck;
+import org.muster.protocol.dataflow.engine.Archive;
+import org.muster.protocol.dataflow.role.Context;
+import org.muster.protocol.dataflow.role.Counters.Counter;
+import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.dataflow.wire.ProgressRequest;
 import org.muster.protocol.dataflow.wire.RunRequest;
 import org.muster.protocol.dataflow.wire.SignedQuery;
@@ -360,7 +360,7 @@ public final class Asking implements Cancellable {
             .orElseGet(
                 () ->
                     Outcome.newBuilder()
-                        .setRefusal(refusal(overlay.roster(), overlay.liveness()::isLinked))
+                        .setRefusal(refusal(overlay.roster(), overlay.detector()::isLinked))
                         .build()));
   }
 

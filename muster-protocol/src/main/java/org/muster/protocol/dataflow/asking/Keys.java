@@ -3,19 +3,19 @@ package org.muster.protocol.dataflow.asking;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.muster.core.roster.Member;
-import org.muster.protocol.dataflow.context.Context;
+import org.muster.protocol.dataflow.role.Context;
 import org.muster.protocol.overlay.Cells;
 
 /**
- * Draws a query's key so that its root is the track's own owner, and fit for the role. A stand-in
+ * Draws a query's key so that its root is the slot's own owner, and fit for the role. A stand-in
  * would have to dial every cell, and find out for itself which of their owners are gone. If no
- * owner can lead at all, a peer always uses the same track, so that one stand-in has to learn that
+ * owner can lead at all, a peer always uses the same slot, so that one stand-in has to learn that
  * only once.
  */
 final class Keys {
   private static final int MOST_DRAWS = 8;
 
-  /** Until then an owner may still be dialling its track, and runs cold code. */
+  /** Until then an owner may still be dialling its slot, and runs cold code. */
   private static final long NEWCOMER_MILLIS = 20_000;
 
   private Keys() {}
@@ -23,7 +23,7 @@ final class Keys {
   static long draw(Context context, Cells cells) {
     return drawFor(context, cells, site -> canLead(context, site) && isFit(context, site))
         .or(() -> drawFor(context, cells, site -> canLead(context, site)))
-        .orElseGet(() -> drawOnOwnTrack(context, cells));
+        .orElseGet(() -> drawOnOwnSlot(context, cells));
   }
 
   private static Optional<Long> drawFor(Context context, Cells cells, Predicate<String> isWanted) {
@@ -31,7 +31,7 @@ final class Keys {
     for (int draws = 0; draws < MOST_DRAWS; draws++) {
       long key = context.loop().random().nextLong();
       if (cells
-          .owner(cells.trackOf(key), home, _ -> true)
+          .owner(cells.slotOf(key), home, _ -> true)
           .map(Member::site)
           .filter(isWanted)
           .isPresent()) {
@@ -41,9 +41,9 @@ final class Keys {
     return Optional.empty();
   }
 
-  private static long drawOnOwnTrack(Context context, Cells cells) {
-    int track = cells.trackOf(Member.idOf(context.overlay().self()));
-    return (context.loop().random().nextLong() & -cells.tracks()) | track;
+  private static long drawOnOwnSlot(Context context, Cells cells) {
+    int slot = cells.slotOf(Member.idOf(context.overlay().self()));
+    return (context.loop().random().nextLong() & -cells.slots()) | slot;
   }
 
   private static boolean canLead(Context context, String site) {
@@ -53,9 +53,9 @@ final class Keys {
   }
 
   private static boolean isFit(Context context, String site) {
-    var liveness = context.overlay().liveness();
-    return (site.equals(context.overlay().self()) || liveness.isLinked(site))
-        && !liveness.hasJustArrived(site, NEWCOMER_MILLIS)
+    var detector = context.overlay().detector();
+    return (site.equals(context.overlay().self()) || detector.isLinked(site))
+        && !detector.hasJustArrived(site, NEWCOMER_MILLIS)
         && !context.sparing().isBehindOthers(site);
   }
 }

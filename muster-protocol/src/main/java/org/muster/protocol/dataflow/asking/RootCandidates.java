@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
-import org.muster.protocol.dataflow.context.Context;
+import org.muster.protocol.dataflow.role.Context;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Succession;
 

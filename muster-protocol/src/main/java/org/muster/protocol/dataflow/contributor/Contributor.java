@@ -9,13 +9,13 @@ import org.muster.core.query.MissingSite;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
-import org.muster.protocol.dataflow.context.Appointments;
-import org.muster.protocol.dataflow.context.Context;
-import org.muster.protocol.dataflow.context.Counters.Counter;
-import org.muster.protocol.dataflow.rules.Timetable;
+import org.muster.protocol.dataflow.role.Context;
+import org.muster.protocol.dataflow.role.Counters.Counter;
+import org.muster.protocol.dataflow.trust.Appointments;
 import org.muster.protocol.dataflow.wire.Appointment;
 import org.muster.protocol.dataflow.wire.ContributeReply;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
+import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.overlay.FairShare;
 import org.muster.protocol.overlay.Responder;
 import org.muster.protocol.overlay.SoftTable;
@@ -23,9 +23,9 @@ import org.muster.protocol.overlay.SoftTable;
 /**
  * This site's part in every query: one contribution, from one snapshot.
  *
- * <p>It is kept for a while, so that a custodian's successor gets it without a second scan. That is
- * only for speed. A contribution made again may be of a later snapshot, but says so, and a manifest
- * takes one seal of each cell.
+ * <p>It is kept for a while, so that an aggregator's successor gets it without a second scan. That
+ * is only for speed. A contribution made again may be of a later snapshot, but says so, and a
+ * manifest takes one seal of each cell.
  */
 public final class Contributor {
   private static final long KEPT_MILLIS = 8_000;

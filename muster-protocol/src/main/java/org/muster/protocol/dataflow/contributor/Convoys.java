@@ -11,23 +11,23 @@ import org.muster.core.query.MissingSite;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Scope;
-import org.muster.protocol.dataflow.context.Context;
-import org.muster.protocol.dataflow.context.Counters.Counter;
-import org.muster.protocol.dataflow.rules.Procedures;
-import org.muster.protocol.dataflow.seams.Computed;
+import org.muster.protocol.dataflow.engine.Computed;
+import org.muster.protocol.dataflow.role.Context;
+import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.wire.Backlog;
 import org.muster.protocol.dataflow.wire.ContributeReply;
 import org.muster.protocol.dataflow.wire.Convoy;
+import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.overlay.ReplyListener;
 import org.muster.protocol.overlay.Responder;
 
 /**
  * Sends this site's large contributions. While its line is busy they wait here, and then leave
- * together, each told as its difference from another. One of their custodians, the {@link Carrier},
- * restores them and hands each to its own.
+ * together, each told as its difference from another. One of their aggregators, the {@link
+ * Carrier}, restores them and hands each to its own.
  *
  * <p>The further a line falls behind, the longer its convoys and the more they save. A line that
- * keeps up sends none. A custodian's call stays open here throughout, so whatever becomes of a
+ * keeps up sends none. An aggregator's call stays open here throughout, so whatever becomes of a
  * convoy, the contribution can be sent again.
  */
 public final class Convoys {
@@ -50,19 +50,19 @@ public final class Convoys {
   /** Restoring is rare work, so it runs as cold code, often on a full machine. */
   private static final long MILLIS_PER_LOAD = 200;
 
-  /** For a reply that has left the carrier to overtake its custodian's next renewal. */
+  /** For a reply that has left the carrier to overtake its aggregator's next renewal. */
   private static final long HANDOVER_MILLIS = 3_000;
 
   private final class Load {
     final Query query;
-    final Responder<ContributeReply> custodian;
+    final Responder<ContributeReply> aggregator;
     final ContributeReply reply;
     final long readyAt;
     boolean abandoned;
 
-    Load(Query query, Responder<ContributeReply> custodian, ContributeReply reply, long readyAt) {
+    Load(Query query, Responder<ContributeReply> aggregator, ContributeReply reply, long readyAt) {
       this.query = query;
-      this.custodian = custodian;
+      this.aggregator = aggregator;
       this.reply = reply;
       this.readyAt = readyAt;
     }
@@ -78,15 +78,15 @@ public final class Convoys {
     }
 
     void sendAlone() {
-      if (custodian.relay().map(this::releaseTo).orElse(true)) {
-        custodian.reply(reply);
+      if (aggregator.relay().map(this::releaseTo).orElse(true)) {
+        aggregator.reply(reply);
       } else {
         decline();
       }
     }
 
     void decline() {
-      custodian.reply(Contributor.absent(MissingSite.Reason.DECLINED));
+      aggregator.reply(Contributor.absent(MissingSite.Reason.DECLINED));
     }
   }
 
@@ -101,20 +101,20 @@ public final class Convoys {
     this.context = context;
   }
 
-  void send(Query query, Responder<ContributeReply> custodian, ContributeReply reply) {
-    Load load = new Load(query, custodian, reply, context.loop().now());
-    if (!load.releaseTo(custodian.caller())) {
+  void send(Query query, Responder<ContributeReply> aggregator, ContributeReply reply) {
+    Load load = new Load(query, aggregator, reply, context.loop().now());
+    if (!load.releaseTo(aggregator.caller())) {
       load.decline();
       return;
     }
     if (load.batches().stream().mapToLong(Batch::getRows).sum() < LEAST_ROWS
-        || custodian.caller().equals(context.overlay().self())
+        || aggregator.caller().equals(context.overlay().self())
         || (waiting.isEmpty() && lineMillis() < BUSY_LINE_MILLIS)
         || bytesOf(waiting) + reply.getSerializedSize() > MOST_WAITING_BYTES) {
       load.sendAlone();
       return;
     }
-    custodian.onAbandoned(
+    aggregator.onAbandoned(
         () -> {
           load.abandoned = true;
           waiting.remove(load);
@@ -193,26 +193,26 @@ public final class Convoys {
   }
 
   /**
-   * Custodians are on fast links, and have links to one another since they share this cell. The
+   * Aggregators are on fast links, and have links to one another since they share this cell. The
    * choice is random so that one that fails is not tried for ever. A peer that asked one of the
    * queries must not see its rows.
    */
   private Optional<String> carrierFor(List<Load> loads) {
-    List<String> custodians =
+    List<String> aggregators =
         loads.stream()
-            .map(load -> load.custodian.caller())
-            .filter(context.overlay().liveness()::isLinkedDirectly)
+            .map(load -> load.aggregator.caller())
+            .filter(context.overlay().detector()::isLinkedDirectly)
             .filter(
                 site -> loads.stream().noneMatch(load -> load.query.getAskingSite().equals(site)))
             .toList();
-    return custodians.isEmpty()
+    return aggregators.isEmpty()
         ? Optional.empty()
-        : Optional.of(custodians.get(context.loop().random().nextInt(custodians.size())));
+        : Optional.of(aggregators.get(context.loop().random().nextInt(aggregators.size())));
   }
 
   private static boolean releaseAll(List<Load> loads, String carrier) {
     return loads.stream()
-        .allMatch(load -> load.custodian.caller().equals(carrier) || load.releaseTo(carrier));
+        .allMatch(load -> load.aggregator.caller().equals(carrier) || load.releaseTo(carrier));
   }
 
   private static Convoy convoyOf(List<Load> loads, List<Cargo> shrunk, String carrier) {
@@ -221,7 +221,7 @@ public final class Convoys {
       Convoy.Load.Builder told =
           convoy
               .addLoadsBuilder()
-              .setTicket(load.custodian.ticket(carrier, load.reply))
+              .setTicket(load.aggregator.ticket(carrier, load.reply))
               .setReply(load.reply)
               .setCargoes(load.batches().size());
       told.getReplyBuilder().getContributionBuilder().getRowsBuilder().clearBundle();
@@ -258,12 +258,12 @@ public final class Convoys {
       scope.add(context.loop().schedule(patience, this::silent));
     }
 
-    /** A custodian that still lacks its reply will find its call gone, and ask again. */
+    /** An aggregator that still lacks its reply will find its call gone, and ask again. */
     @Override
     public void replied(Backlog carrierLine) {
       scope.cancel();
       long millis = Math.clamp(carrierLine.getMillis(), 0, CARRIER_MILLIS) + HANDOVER_MILLIS;
-      context.loop().schedule(millis, () -> loads.forEach(load -> load.custodian.putOff()));
+      context.loop().schedule(millis, () -> loads.forEach(load -> load.aggregator.putOff()));
     }
 
     /**

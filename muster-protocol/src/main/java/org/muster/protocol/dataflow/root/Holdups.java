@@ -5,15 +5,15 @@ import java.util.List;
 import java.util.Set;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Scope;
-import org.muster.protocol.dataflow.context.Context;
-import org.muster.protocol.dataflow.root.Lineup.Part;
-import org.muster.protocol.dataflow.rules.Procedures;
+import org.muster.protocol.dataflow.role.Context;
+import org.muster.protocol.dataflow.root.ShuffleAttempt.Part;
+import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.dataflow.wire.ReduceReply;
 import org.muster.protocol.dataflow.wire.ReduceRequest;
 import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.ReplyListener;
 
-/** Finds, and dismisses, a custodian that holds up a round although the root can hear it. */
+/** Finds, and dismisses, an aggregator that holds up a round although the root can hear it. */
 final class Holdups {
   private static final long LEAST_PATIENCE_MILLIS = 2_000;
 
@@ -31,33 +31,33 @@ final class Holdups {
   }
 
   /** Looks into the round if it takes too long. */
-  void watch(Lineup lineup, ReduceRequest.Builder request) {
+  void watch(ShuffleAttempt lineup, ReduceRequest.Builder request) {
     ReduceRequest inquiry = request.setPartition(0).clearSlices().setInquiry(true).build();
     calls.add(context.loop().schedule(patienceMillis, () -> inquire(lineup, inquiry)));
   }
 
   /**
-   * A reducer cannot reach custodians that the root can, so one end has to go. If it misses
+   * A reducer cannot reach aggregators that the root can, so one end has to go. If it misses
    * several, or complains again, it is the one that is cut off.
    */
-  void complained(Lineup lineup, Part reducer, List<String> silentSources) {
+  void complained(ShuffleAttempt lineup, Part reducer, List<String> silentSources) {
     List<Part> silent =
-        lineup.needed().stream().filter(part -> silentSources.contains(part.custodian())).toList();
+        lineup.needed().stream().filter(part -> silentSources.contains(part.aggregator())).toList();
     if (!silent.isEmpty() && lineup.canFinish()) {
-      boolean again = !complainers.add(reducer.custodian());
-      boolean isRoot = silent.getFirst().custodian().equals(context.overlay().self());
+      boolean again = !complainers.add(reducer.aggregator());
+      boolean isRoot = silent.getFirst().aggregator().equals(context.overlay().self());
       Part culprit = again || silent.size() > 1 || isRoot ? reducer : silent.getFirst();
-      culprit.seat.dismiss(culprit.custodian());
+      culprit.seat.dismiss(culprit.aggregator());
     }
   }
 
   /**
-   * A custodian whose engine hangs still answers probes. Partition 0 runs every stage, so it can
+   * An aggregator whose engine hangs still answers probes. Partition 0 runs every stage, so it can
    * say whom the round waits for; if for nobody, then for itself. The round may be only heavy, so
-   * just one custodian is ever replaced for this.
+   * just one aggregator is ever replaced for this.
    */
-  private void inquire(Lineup lineup, ReduceRequest inquiry) {
-    String first = lineup.parts.getFirst().custodian();
+  private void inquire(ShuffleAttempt lineup, ReduceRequest inquiry) {
+    String first = lineup.parts.getFirst().aggregator();
     ReplyListener<ReduceReply> blame =
         reply -> {
           String culprit = reply.getSilentSourcesList().stream().findFirst().orElse(first);

@@ -14,30 +14,30 @@ import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
-import org.muster.protocol.dataflow.context.Context;
-import org.muster.protocol.dataflow.context.Counters.Counter;
-import org.muster.protocol.dataflow.context.FailureReports;
-import org.muster.protocol.dataflow.rules.Choice;
-import org.muster.protocol.dataflow.rules.Sealed;
-import org.muster.protocol.dataflow.rules.Timetable;
-import org.muster.protocol.dataflow.seams.Archive;
+import org.muster.protocol.dataflow.engine.Archive;
+import org.muster.protocol.dataflow.manifest.Choice;
+import org.muster.protocol.dataflow.manifest.Sealed;
+import org.muster.protocol.dataflow.role.Context;
+import org.muster.protocol.dataflow.role.Counters.Counter;
+import org.muster.protocol.dataflow.trust.FailureReports;
 import org.muster.protocol.dataflow.wire.Appointment;
 import org.muster.protocol.dataflow.wire.CollectRequest;
 import org.muster.protocol.dataflow.wire.Promise;
 import org.muster.protocol.dataflow.wire.RunRequest;
 import org.muster.protocol.dataflow.wire.SignedQuery;
+import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.overlay.Cells;
 
 /**
  * One attempt at a query: has every cell sealed, chooses the manifest, and runs a round over it.
  *
- * <p>When a round loses a custodian, that one cell is collected again and another round begins.
+ * <p>When a round loses an aggregator, that one cell is collected again and another round begins.
  */
-final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
+final class Root implements CellTracker.Listener, Rounds.Listener, Cancellable {
   static final Outcome RESIGNATION =
       Outcome.newBuilder().setRefusal(Outcome.Refusal.newBuilder().setResigned(true)).build();
 
-  /** How often the ceilings are looked at, and cells without a custodian tried again. */
+  /** How often the ceilings are looked at, and cells without an aggregator tried again. */
   private static final long REVIEW_GAP_MILLIS = 250;
 
   /**
@@ -62,7 +62,7 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
   private final long startedAt;
   private final boolean mayResign;
   private final Map<String, Appointment> appointments = new HashMap<>();
-  private final Seats seats;
+  private final CellTrackers seats;
   private final Rounds rounds;
   private final Scope computing = new Scope();
   private final Scope scope = new Scope();
@@ -85,7 +85,8 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     this.attempt = context.loop().random().nextLong();
     Cells cells = new Cells(context.overlay().roster(), query.getCellBits());
     this.rosterSummary = cells.roster().summary();
-    this.seats = new Seats(context.loop(), computing, cells.cellOf(context.overlay().self()));
+    this.seats =
+        new CellTrackers(context.loop(), computing, cells.cellOf(context.overlay().self()));
     this.rounds = new Rounds(context, query, attempt, seats, this);
   }
 
@@ -98,7 +99,7 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     seats.open(
         IntStream.range(0, cells().count())
             .mapToObj(
-                cell -> new CellSeat(context, query, cell, this::collectRequest, failures, this))
+                cell -> new CellTracker(context, query, cell, this::collectRequest, failures, this))
             .toList(),
         timetable.sealBy());
     review();
@@ -108,8 +109,8 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     return (answered == null ? choice() : answered).progress();
   }
 
-  void promised(String custodian, Promise promise) {
-    seats.of(cells().cellOf(custodian)).promise(custodian, promise);
+  void promised(String aggregator, Promise promise) {
+    seats.of(cells().cellOf(aggregator)).promise(aggregator, promise);
     changed();
   }
 
@@ -124,21 +125,21 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     if (computing.isCancelled() || rounds.review(now < timetable.chooseBy())) {
       return;
     }
-    if (mayResign && isCutOff(seats.count(CellSeat::hasMetSilence))) {
+    if (mayResign && isCutOff(seats.count(CellTracker::hasMetSilence))) {
       resign();
       return;
     }
-    prompt = prompt || (now < startedAt + Seats.PROMPT_MILLIS && isNearlyCollected());
+    prompt = prompt || (now < startedAt + CellTrackers.PROMPT_MILLIS && isNearlyCollected());
     if (now < timetable.chooseBy() && seats.awaitsWiderHomeSeal()) {
       return;
     }
-    boolean awaited = seats.count(CellSeat::isAwaited) > 0;
+    boolean awaited = seats.count(CellTracker::isAwaited) > 0;
 
     if (awaited && now < timetable.chooseBy()) {
       if (prompt
           && now >= healingUntil
           && isNearlyCollected()
-          && seats.count(CellSeat::isLookedAtAgain) == 0) {
+          && seats.count(CellTracker::isLookedAtAgain) == 0) {
         rounds.startAhead(seats.filled());
       }
       return;
@@ -194,13 +195,13 @@ final class Root implements CellSeat.Listener, Rounds.Listener, Cancellable {
     changed();
   }
 
-  private CollectRequest.Builder collectRequest(String custodian) {
+  private CollectRequest.Builder collectRequest(String aggregator) {
     return CollectRequest.newBuilder()
         .setAttempt(attempt)
         .setQuery(signed)
         .setAppointment(
             appointments.computeIfAbsent(
-                custodian, site -> context.appointments().ofAggregator(signed, appointment, site)))
+                aggregator, site -> context.appointments().ofAggregator(signed, appointment, site)))
         .setPrecedence(Precedence.of(query))
         .setSealWithinMillis(timetable.sealBy() - context.loop().now())
         .addAllRosterSummary(rosterSummary);

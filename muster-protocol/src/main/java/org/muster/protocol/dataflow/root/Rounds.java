@@ -11,14 +11,14 @@ import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
-import org.muster.protocol.dataflow.context.Context;
-import org.muster.protocol.dataflow.context.Counters.Counter;
-import org.muster.protocol.dataflow.root.Lineup.Part;
-import org.muster.protocol.dataflow.rules.Analysis;
-import org.muster.protocol.dataflow.rules.Choice;
-import org.muster.protocol.dataflow.rules.Deputies;
-import org.muster.protocol.dataflow.rules.Procedures;
-import org.muster.protocol.dataflow.rules.Sealed;
+import org.muster.protocol.dataflow.manifest.Analysis;
+import org.muster.protocol.dataflow.manifest.Choice;
+import org.muster.protocol.dataflow.manifest.Sealed;
+import org.muster.protocol.dataflow.role.BackupReducers;
+import org.muster.protocol.dataflow.role.Context;
+import org.muster.protocol.dataflow.role.Counters.Counter;
+import org.muster.protocol.dataflow.root.ShuffleAttempt.Part;
+import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.dataflow.wire.ReduceReply;
 import org.muster.protocol.dataflow.wire.ReduceRequest;
 import org.muster.protocol.dataflow.wire.Round;
@@ -29,8 +29,8 @@ import org.muster.protocol.overlay.Calls;
  * first to finish wins, and a false suspicion costs no time.
  *
  * <p>A round may name a seal that is only promised. The other cells' slices then travel while that
- * cell is still collected, and a custodian that is lost after that has already given its rows away.
- * Only its partition is wanting, which a deputy takes over.
+ * cell is still collected, and an aggregator that is lost after that has already given its rows
+ * away. Only its partition is wanting, which a backup takes over.
  */
 final class Rounds implements Cancellable {
   /** With this share of the seals, the rest would change the number of reducers by little. */
@@ -46,14 +46,14 @@ final class Rounds implements Cancellable {
   private final Context context;
   private final Query query;
   private final long attempt;
-  private final Seats seats;
+  private final CellTrackers seats;
   private final Listener listener;
-  private final List<Lineup> lineups = new ArrayList<>();
+  private final List<ShuffleAttempt> lineups = new ArrayList<>();
   private final Scope calls = new Scope();
   private final Holdups holdups;
   private int started;
 
-  Rounds(Context context, Query query, long attempt, Seats seats, Listener listener) {
+  Rounds(Context context, Query query, long attempt, CellTrackers seats, Listener listener) {
     this.context = context;
     this.query = query;
     this.attempt = attempt;
@@ -64,7 +64,7 @@ final class Rounds implements Cancellable {
 
   /** Takes in the seats' news. Says whether a round has finished, or still can with no help. */
   boolean review(boolean awaitingPromises) {
-    for (Lineup lineup : List.copyOf(lineups)) {
+    for (ShuffleAttempt lineup : List.copyOf(lineups)) {
       settle(lineup);
     }
     if (calls.isCancelled()) {
@@ -84,7 +84,7 @@ final class Rounds implements Cancellable {
             .toList();
     List<Bundle> sizes = sizesOf(choice.seals());
     Layout layout = lastLayout(parts).orElseGet(() -> Layouts.choose(query.getPlan(), sizes));
-    Lineup lineup = new Lineup(parts, layout, prompt);
+    ShuffleAttempt lineup = new ShuffleAttempt(parts, layout, prompt);
     lineup.choice = choice;
     lineups.add(lineup);
     run(lineup, 0);
@@ -94,9 +94,9 @@ final class Rounds implements Cancellable {
    * Starts a round before some of these seats have sealed, if all of those have promised to, and
    * the seals so far are enough to settle both the layout and the query's terms.
    */
-  void startAhead(List<CellSeat> filled) {
+  void startAhead(List<CellTracker> filled) {
     List<Part> parts = new ArrayList<>();
-    for (CellSeat seat : filled) {
+    for (CellTracker seat : filled) {
       Optional<Round.Source> source = seat.sealed().map(Sealed::source).or(seat::promised);
       if (source.isEmpty()) {
         return;
@@ -107,14 +107,14 @@ final class Rounds implements Cancellable {
     // Seals that all bring their rows need no slices, so there is nothing to start on.
     boolean restIsSlight =
         seals.size() >= NEARLY_ALL * parts.size()
-            && filled.stream().noneMatch(CellSeat::awaitsManyRows)
+            && filled.stream().noneMatch(CellTracker::awaitsManyRows)
             && !seals.stream().allMatch(held -> held.seal().getWhole());
     lastLayout(parts)
         .or(() -> Layouts.foresee(query.getPlan(), sizesOf(seals), parts.size(), restIsSlight))
         .filter(_ -> listener.choose(seals).objection(query.getTerms()).isEmpty())
         .ifPresent(
             layout -> {
-              lineups.add(new Lineup(parts, layout, true));
+              lineups.add(new ShuffleAttempt(parts, layout, true));
               run(lineups.getLast(), 0);
             });
   }
@@ -132,7 +132,7 @@ final class Rounds implements Cancellable {
   }
 
   /** Rows are an answer only once every seal that they were made of is here, and will do. */
-  private void settle(Lineup lineup) {
+  private void settle(ShuffleAttempt lineup) {
     if (lineup.choice == null) {
       lineup.takeInPromisedSeals();
       if (!lineup.isSealed()) {
@@ -154,27 +154,27 @@ final class Rounds implements Cancellable {
   }
 
   /**
-   * The root cannot tell whether the lost custodian's slices all got out, so the cell is collected
+   * The root cannot tell whether the lost aggregator's slices all got out, so the cell is collected
    * again meanwhile. With two lost, the slices that they sent each other are gone.
    */
-  private void deputize(Lineup lineup) {
+  private void deputize(ShuffleAttempt lineup) {
     List<Part> parts = lineup.parts;
     int[] lost = IntStream.range(0, parts.size()).filter(at -> parts.get(at).isInDoubt()).toArray();
     if (lost.length == 1
-        && lineup.hasDeputies
+        && lineup.hasBackups
         && parts.get(lost[0]).sealed != null
-        && Deputies.cover(lineup.layout, lost[0])) {
-      lineup.hasDeputies = false;
+        && BackupReducers.cover(lineup.layout, lost[0])) {
+      lineup.hasBackups = false;
       run(lineup, lost[0]);
     }
   }
 
-  private void run(Lineup lineup, int lostPartition) {
+  private void run(ShuffleAttempt lineup, int lostPartition) {
     var round =
         Round.newBuilder()
             .setNumber(started++)
             .setLayout(lineup.layout)
-            .setDeputies(lineup.hasDeputies)
+            .setBackups(lineup.hasBackups)
             .setLostPartition(lostPartition);
     lineup.parts.forEach(part -> round.addSources(part.source));
     var request = ReduceRequest.newBuilder().setAttempt(attempt).setRound(round);
@@ -185,13 +185,13 @@ final class Rounds implements Cancellable {
     context.counters().add(Counter.ROUND_PARTITIONS, lineup.layout.getPartitions());
     int partitions = lineup.layout.getPartitions();
     for (int partition = 0; partition < partitions; partition++) {
-      Part reducer = lineup.parts.get(Deputies.reducerOf(round, partition));
+      Part reducer = lineup.parts.get(BackupReducers.reducerOf(round, partition));
       boolean runsLastStage = partition == 0;
       calls.add(
           context
               .calls()
               .call(
-                  reducer.custodian(),
+                  reducer.aggregator(),
                   Procedures.REDUCE,
                   request.setPartition(partition).build(),
                   Precedence.of(query),
@@ -203,14 +203,15 @@ final class Rounds implements Cancellable {
       calls.add(
           context
               .calls()
-              .call(source.custodian(), Procedures.ROUND, notice, Calls.URGENT, _ -> {}));
+              .call(source.aggregator(), Procedures.ROUND, notice, Calls.URGENT, _ -> {}));
     }
     if (lineup.prompt) {
       holdups.watch(lineup, request);
     }
   }
 
-  private void replied(Lineup lineup, Part reducer, boolean runsLastStage, ReduceReply reply) {
+  private void replied(
+      ShuffleAttempt lineup, Part reducer, boolean runsLastStage, ReduceReply reply) {
     if (runsLastStage && reply.hasRows()) {
       lineup.result = reply;
       settle(lineup);

@@ -1,5 +1,5 @@
 /**
- * The root: it keeps a custodian in each cell, chooses the manifest, and runs rounds until one
+ * The root: it keeps an aggregator in each cell, chooses the manifest, and runs rounds until one
  * ends.
  */
 package org.muster.protocol.dataflow.root;

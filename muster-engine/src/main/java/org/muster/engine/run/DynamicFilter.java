@@ -1,0 +1,87 @@
+package org.muster.engine.run;
+
+import java.util.List;
+import java.util.Optional;
+import org.muster.core.plan.Call;
+import org.muster.core.plan.Expression;
+import org.muster.core.plan.Join;
+import org.muster.core.plan.Relation;
+import org.muster.core.plan.Type;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.operators.GroupFilter;
+
+/**
+ * Says that a join above will drop every row whose column is not among the keys of its other side.
+ * When those are few, as after a HAVING, the rest can go before anything is done with them.
+ */
+record DynamicFilter(int column, Reshaping keys, int keyColumn) {
+  /** With more keys than this share of the rows, too few would be dropped. */
+  private static final int LEAST_ROWS_PER_KEY = 4;
+
+  /** For the left side of a join that needs a match, if the join equates two columns. */
+  static Optional<DynamicFilter> of(Join join, int leftWidth, Reshaping right) {
+    for (Expression condition : join.getConditionsList()) {
+      List<Expression> operands = condition.getCall().getArgumentsList();
+      if (condition.getCall().getOperator() == Call.Operator.EQUAL
+          && operands.size() == 2
+          && operands.stream().allMatch(Expression::hasColumn)) {
+        int one = operands.getFirst().getColumn();
+        int other = operands.getLast().getColumn();
+        int column = Math.min(one, other);
+        int keyColumn = Math.max(one, other) - leftWidth;
+        if (column >= 0
+            && column < leftWidth
+            && keyColumn >= 0
+            && keyColumn < right.types().size()) {
+          return Optional.of(new DynamicFilter(column, right, keyColumn));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The same demand on the relation's first input, if rows may as well be dropped there. */
+  Optional<DynamicFilter> below(Relation relation) {
+    return switch (relation.getKindCase()) {
+      case FILTER -> Optional.of(this);
+      case JOIN ->
+          Optional.of(this)
+              .filter(
+                  _ ->
+                      List.of(Join.Kind.SEMI, Join.Kind.ANTI)
+                          .contains(relation.getJoin().getKind()));
+      case PROJECT ->
+          atColumn(relation.getProject().getExpressionsList())
+              .filter(Expression::hasColumn)
+              .map(source -> on(source.getColumn()));
+      case AGGREGATE -> atColumn(relation.getAggregate().getKeysList()).map(this::on);
+      default -> Optional.empty();
+    };
+  }
+
+  /** The input with fewer rows, if that is worth the while. */
+  Optional<Relation> narrow(Reshaping input, Place place) {
+    Type.Kind kind = keys.types().get(keyColumn).getKind();
+    // Equal decimals may be spelled differently.
+    if (kind == Type.Kind.DECIMAL
+        || atColumn(input.types()).filter(type -> type.getKind() == kind).isEmpty()
+        || input.rows().count() < LEAST_ROWS_PER_KEY * keys.rows().count()) {
+      return Optional.empty();
+    }
+    int[] fields = Field.positions(input.types(), List.of(column));
+    int[] keyFields = Field.positions(keys.types(), List.of(keyColumn));
+    return Optional.of(GroupFilter.among(input.rows(), fields, keys.rows(), keyFields))
+        .filter(rows -> place.hasRoomFor(rows, input.types()))
+        .map(rows -> input.inputs().add(input.types(), rows));
+  }
+
+  private DynamicFilter on(int otherColumn) {
+    return new DynamicFilter(otherColumn, keys, keyColumn);
+  }
+
+  private <T> Optional<T> atColumn(List<T> columns) {
+    return column >= 0 && column < columns.size()
+        ? Optional.of(columns.get(column))
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,102 @@
+package org.muster.lab.simulation.model;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.muster.core.plan.Exchange;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.HeavyKey;
+import org.muster.core.query.HotKey;
+import org.muster.core.query.Layout;
+import org.muster.core.query.Precedence;
+import org.muster.core.query.Query;
+
+/** Makes a query's batches, and deals them into one slice for each partition. */
+final class ModelPartitioner {
+  private static final int BATCH_HEADER_BYTES = 200;
+
+  private final Query query;
+  private final Shape shape;
+  private final Layout layout;
+  private final RandomGenerator random;
+  private final List<Bundle.Builder> slices = new ArrayList<>();
+
+  ModelPartitioner(Query query, Layout layout, RandomGenerator random) {
+    this.query = query;
+    this.layout = layout;
+    this.random = random;
+    shape = Shape.of(query.getSql());
+    for (int partition = 0; partition < layout.getPartitions(); partition++) {
+      slices.add(Bundle.newBuilder());
+    }
+  }
+
+  static Parcel parcel(
+      Query query, ModelExchange flow, Provenance provenance, Volume volume, long destination) {
+    long bytes = BATCH_HEADER_BYTES + volume.rows() * flow.bytesPerRow();
+    return new Parcel(bytes, Precedence.of(query), provenance, volume, destination);
+  }
+
+  static List<HeavyKey> heavyKeys(Volume volume) {
+    List<HeavyKey> keys = new ArrayList<>();
+    for (int key = 0; key < Volume.HOT_KEYS && volume.hot() > 0; key++) {
+      keys.add(
+          HeavyKey.newBuilder().setHash(hash(key)).setRows(volume.hot() / Volume.HOT_KEYS).build());
+    }
+    return keys;
+  }
+
+  /** Rows that were dealt for two places, or by two layouts, must never meet. */
+  static long destination(int partition, Layout layout) {
+    return ((long) layout.toByteString().hashCode() << Integer.SIZE) | (partition + 1);
+  }
+
+  static boolean isForPartitionZero(long destination) {
+    return (int) destination <= 1;
+  }
+
+  void deal(int exchange, Provenance provenance, Volume volume) {
+    ModelExchange flow = shape.flows().get(exchange);
+    Exchange.Distribution distribution = flow.distribution();
+    int partitions = distribution == Exchange.Distribution.GATHER ? 1 : slices.size();
+    List<Provenance> shares = provenance.deal(partitions, random);
+    long first = destination(0, layout);
+    for (int partition = 0; partition < partitions; partition++) {
+      Volume part =
+          distribution == Exchange.Distribution.HASH ? hashed(exchange, volume, partition) : volume;
+      Parcel parcel = parcel(query, flow, shares.get(partition), part, first + partition);
+      slices.get(partition).addBatches(parcel.toBatch(exchange, 0));
+    }
+  }
+
+  List<Bundle> slices() {
+    return slices.stream().map(Bundle.Builder::build).toList();
+  }
+
+  private Volume hashed(int exchange, Volume volume, int partition) {
+    int partitions = slices.size();
+    long perKey = volume.hot() / Volume.HOT_KEYS;
+    long hot = 0;
+    for (int key = 0; key < Volume.HOT_KEYS && perKey > 0; key++) {
+      hot += hotRowsAt(exchange, hash(key), perKey, partition);
+    }
+    return new Volume(volume.common() / partitions, volume.rare() / partitions, hot);
+  }
+
+  private long hotRowsAt(int exchange, long hash, long rows, int partition) {
+    for (HotKey hot : layout.getHotKeysList()) {
+      if (hot.getHash() == hash && hot.getExchange() == exchange) {
+        return rows / slices.size();
+      }
+      if (hot.getHash() == hash
+          && query.getPlan().getExchanges(hot.getExchange()).getSpreadAgainst() == exchange) {
+        return rows;
+      }
+    }
+    return hash % slices.size() == partition ? rows : 0;
+  }
+
+  private static long hash(int key) {
+    return 1_000_003L * (key + 1);
+  }
+}

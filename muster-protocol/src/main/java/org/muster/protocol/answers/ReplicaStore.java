@@ -1,0 +1,342 @@
+package org.muster.protocol.answers;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Disk;
+import org.muster.core.runtime.Loop;
+import org.muster.protocol.answers.CopyFiles.Found;
+import org.muster.protocol.answers.wire.Copy;
+import org.muster.protocol.answers.wire.ListRequest;
+import org.muster.protocol.answers.wire.Listing;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The copies on this peer's disk. A copy that fails its checksum no longer counts as held, which is
+ * all that repair needs to replace it.
+ */
+final class ReplicaStore {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaStore.class);
+  private static final int MOST_WRITES = 4;
+
+  private record Waiting(Copy copy, long since) {}
+
+  private record Written(boolean isNew, Optional<IOException> trouble) {}
+
+  private final Loop loop;
+  private final Disk disk;
+  private final AnswerLimits limits;
+  private final CopyFiles files;
+  private final Inventory inventory = new Inventory();
+  private final Map<String, List<Consumer<Boolean>>> writing = new HashMap<>();
+
+  /** Those of {@link #writing} that have not been handed to the disk yet. */
+  private final SequencedMap<String, Waiting> waiting = new LinkedHashMap<>();
+
+  /** ReplicaStore that are being counted, and have not been written to meanwhile. */
+  private final Set<Integer> undisturbed = new HashSet<>();
+
+  private final Set<String> deleting = new HashSet<>();
+
+  /** What the files take on the disk. Kept by the threads that write and delete them. */
+  private final AtomicLong bytes = new AtomicLong();
+
+  private boolean failing;
+  private boolean hasFilesTooNew;
+
+  ReplicaStore(Loop loop, Disk disk, AnswerLimits limits) {
+    this.loop = loop;
+    this.disk = disk;
+    this.limits = limits;
+    this.files = new CopyFiles(disk);
+    try {
+      files.forEach(
+          "",
+          locator -> {
+            inventory.add(locator);
+            bytes.addAndGet(files.bytesOnDisk(locator));
+          });
+    } catch (IOException unreadable) {
+      throw new UncheckedIOException(unreadable);
+    }
+  }
+
+  long bytes() {
+    return bytes.get();
+  }
+
+  /** How many more bytes the copies may take while the disk has that much free. */
+  long room(long freeBytes) {
+    return limits.room(freeBytes, bytes());
+  }
+
+  /** Whether a file of a later format has been found since the start. */
+  boolean hasFilesTooNew() {
+    return hasFilesTooNew;
+  }
+
+  /** See {@link Inventory#losses}. */
+  long losses() {
+    return inventory.losses();
+  }
+
+  /** Blocks, so call it off the loop. */
+  boolean hasFile(String locator) {
+    return files.has(locator);
+  }
+
+  int size() {
+    return inventory.copies();
+  }
+
+  /** Only the disk knows for sure. */
+  boolean mayHold(String locator) {
+    return digests().containsKey(Placement.rangeOf(locator));
+  }
+
+  /** Equal at two peers when they hold the same copies of that range. Empty ranges are left out. */
+  NavigableMap<Integer, Long> digests() {
+    return inventory.digests();
+  }
+
+  /** Lists one page of the copies on the requested ranges, in the order of their locators. */
+  void list(ListRequest request, int pageSize, Consumer<Listing> done) {
+    String after = request.getAfter();
+    int firstRange = AnswerCodec.isLocator(after) ? Placement.rangeOf(after) : 0;
+    List<Integer> filled =
+        request.getRangesList().stream()
+            .filter(digests().tailMap(firstRange, true)::containsKey)
+            .distinct()
+            .sorted()
+            .toList();
+    loop.offload(
+        () ->
+            filled.stream()
+                .flatMap(range -> files.locators(range).orElse(List.of()).stream())
+                .filter(locator -> locator.compareTo(after) > 0)
+                .limit(pageSize)
+                .toList(),
+        page ->
+            done.accept(
+                Listing.newBuilder()
+                    .addAllLocators(withoutDamaged(page))
+                    .setResumeAfter(page.size() == pageSize ? page.getLast() : "")
+                    .build()));
+  }
+
+  /** Those of the copies that are not here, or are damaged. */
+  void findLacking(List<String> locators, Consumer<List<String>> done) {
+    loop.offload(
+        () -> locators.stream().filter(files::has).collect(toSet()),
+        present ->
+            done.accept(
+                locators.stream()
+                    .filter(locator -> !present.contains(locator) || inventory.isDamaged(locator))
+                    .toList()));
+  }
+
+  /** Lists one range, and puts its digest right if files have come or gone behind our back. */
+  void recount(int range, Consumer<List<String>> done) {
+    undisturbed.add(range);
+    loop.offload(
+        () -> files.locators(range),
+        found -> {
+          boolean isStill =
+              undisturbed.remove(range)
+                  && Sets.union(writing.keySet(), deleting).stream()
+                      .noneMatch(copy -> Placement.rangeOf(copy) == range);
+          if (isStill && found.isPresent()) {
+            inventory.recount(range, found.get());
+          }
+          done.accept(withoutDamaged(found.orElse(List.of())));
+        });
+  }
+
+  /** How long the first of the copies that wait for the disk has waited. */
+  long backlogMillis() {
+    return waiting.isEmpty() ? 0 : loop.now() - waiting.firstEntry().getValue().since();
+  }
+
+  /**
+   * Says true only once the copy is on disk, and false if there is no room for it. A copy that is
+   * there already is never replaced. One that nobody wants any more is not written, or a slow disk
+   * would never catch up.
+   */
+  Cancellable write(Copy copy, Consumer<Boolean> done) {
+    String locator = copy.getLocator();
+    boolean isNew = !writing.containsKey(locator);
+    List<Consumer<Boolean>> waiters = writing.computeIfAbsent(locator, _ -> new ArrayList<>());
+    waiters.add(done);
+    if (isNew) {
+      waiting.put(locator, new Waiting(copy, loop.now()));
+      writeNext();
+    }
+    return () -> {
+      if (waiters.remove(done) && waiters.isEmpty() && waiting.remove(locator) != null) {
+        writing.remove(locator);
+      }
+    };
+  }
+
+  void read(String locator, Consumer<Optional<Copy>> done) {
+    if (!AnswerCodec.isLocator(locator) || inventory.isDamaged(locator)) {
+      done.accept(Optional.empty());
+    } else {
+      loop.offload(() -> files.read(locator), found -> done.accept(copyIn(locator, found)));
+    }
+  }
+
+  /** Reads the copies one after another, and gives the digests of those that are sound. */
+  void digestsOf(List<String> locators, Consumer<Map<String, ByteString>> done) {
+    digestsOf(locators.iterator(), new LinkedHashMap<>(), done);
+  }
+
+  /** Says how many of the files were deleted. */
+  void delete(List<String> locators, IntConsumer done) {
+    deleting.addAll(locators);
+    loop.offload(
+        () -> locators.stream().filter(this::deleteFile).toList(),
+        deleted -> {
+          locators.forEach(deleting::remove);
+          for (String locator : deleted) {
+            undisturbed.remove(Placement.rangeOf(locator));
+            inventory.remove(locator);
+          }
+          done.accept(deleted.size());
+        });
+  }
+
+  private void digestsOf(
+      Iterator<String> locators,
+      Map<String, ByteString> digests,
+      Consumer<Map<String, ByteString>> done) {
+    if (!locators.hasNext()) {
+      done.accept(digests);
+      return;
+    }
+    String locator = locators.next();
+    read(
+        locator,
+        found ->
+            loop.offload(
+                () -> found.map(Copies::digest),
+                digest -> {
+                  // A file that is still being written or deleted might not outlast a loss of
+                  // power.
+                  if (!writing.containsKey(locator) && !deleting.contains(locator)) {
+                    digest.ifPresent(hash -> digests.put(locator, hash));
+                  }
+                  digestsOf(locators, digests, done);
+                }));
+  }
+
+  private Optional<Copy> copyIn(String locator, Found found) {
+    switch (found) {
+      case Found.Sound(Copy copy) -> {
+        return Optional.of(copy);
+      }
+      case Found.Damaged() -> {
+        // A copy that is being written has not been counted yet.
+        if (!writing.containsKey(locator) && inventory.markDamaged(locator)) {
+          LOG.warn("The copy of answer {} is damaged, and will be fetched again", locator);
+        }
+      }
+      case Found.TooNew(int format) -> {
+        if (!hasFilesTooNew) {
+          LOG.warn(
+              "The copy of answer {} is in format {}, which is too new for this version of Muster."
+                  + " It and any others like it are left alone. Upgrade this peer to serve them.",
+              locator,
+              format);
+        }
+        hasFilesTooNew = true;
+      }
+      case Found.Absent() -> {}
+    }
+    return Optional.empty();
+  }
+
+  private boolean deleteFile(String locator) {
+    long size = files.bytesOnDisk(locator);
+    try {
+      boolean wasThere = disk.delete(locator);
+      bytes.addAndGet(-size);
+      return wasThere;
+    } catch (IOException trouble) {
+      LOG.warn("The copy of answer {} cannot be deleted: {}", locator, trouble.getMessage());
+      return false;
+    }
+  }
+
+  private List<String> withoutDamaged(List<String> locators) {
+    return locators.stream().filter(locator -> !inventory.isDamaged(locator)).toList();
+  }
+
+  private void writeNext() {
+    if (!waiting.isEmpty() && writing.size() - waiting.size() < MOST_WRITES) {
+      Map.Entry<String, Waiting> next = waiting.pollFirstEntry();
+      String locator = next.getKey();
+      Copy copy = next.getValue().copy();
+      boolean replacing = inventory.isDamaged(locator);
+      loop.offload(() -> writeFile(copy, replacing), outcome -> written(locator, outcome));
+    }
+  }
+
+  private Written writeFile(Copy copy, boolean replacing) {
+    String locator = copy.getLocator();
+    if (!replacing && files.has(locator)) {
+      return new Written(false, Optional.empty());
+    }
+    long growth = CopyFiles.bytesOnDisk(copy) - (replacing ? files.bytesOnDisk(locator) : 0);
+    if (growth > AnswerLimits.largestCopy(room(disk.freeBytes()))) {
+      return new Written(
+          false, Optional.of(new IOException("the rest of the disk is reserved for logs")));
+    }
+    try {
+      files.write(copy);
+      bytes.addAndGet(growth);
+      return new Written(true, Optional.empty());
+    } catch (IOException trouble) {
+      return new Written(!replacing && files.has(locator), Optional.of(trouble));
+    }
+  }
+
+  private void written(String locator, Written outcome) {
+    Optional<IOException> trouble = outcome.trouble();
+    undisturbed.remove(Placement.rangeOf(locator));
+    if (outcome.isNew()) {
+      inventory.add(locator);
+    }
+    if (outcome.isNew() && trouble.isPresent()) {
+      // The file has its name, but that may not outlast a loss of power.
+      inventory.markDamaged(locator);
+    }
+    if (trouble.isPresent() && !failing) {
+      LOG.warn("Answers cannot be stored here: {}", trouble.get().getMessage());
+    }
+    failing = trouble.isPresent();
+    List<Consumer<Boolean>> waiters = List.copyOf(Objects.requireNonNull(writing.remove(locator)));
+    writeNext();
+    waiters.forEach(waiter -> waiter.accept(trouble.isEmpty()));
+  }
+}

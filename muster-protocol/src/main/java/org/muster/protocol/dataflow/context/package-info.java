@@ -1,2 +1,0 @@
-/** What all the roles at one peer share, from one query to the next. */
-package org.muster.protocol.dataflow.context;

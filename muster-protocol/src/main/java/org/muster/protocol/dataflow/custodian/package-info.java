@@ -1,2 +1,0 @@
-/** A custodian: it collects and seals one cell's contributions, and then reduces one partition. */
-package org.muster.protocol.dataflow.custodian;

@@ -1,0 +1,77 @@
+package org.muster.protocol.dataflow.engine;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Consumer;
+import org.muster.core.plan.checks.PlanVersion;
+import org.muster.core.query.Batch;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Cargo;
+import org.muster.core.query.Contribution;
+import org.muster.core.query.Layout;
+import org.muster.core.query.Query;
+import org.muster.core.runtime.Cancellable;
+
+/** An engine that has its own say over this site's contributions, and passes on all other work. */
+public abstract class ContributionFilter implements Engine {
+  protected final Engine engine;
+
+  protected ContributionFilter(Engine engine) {
+    this.engine = engine;
+  }
+
+  @Override
+  public boolean release(Query query, Contribution.Rows rows, String recipient) {
+    return engine.release(query, rows, recipient);
+  }
+
+  @Override
+  public Cancellable merge(
+      Query query,
+      List<Bundle> earlier,
+      List<Submission> submissions,
+      Consumer<Computed<Merged>> done) {
+    return engine.merge(query, earlier, submissions, done);
+  }
+
+  @Override
+  public Cancellable split(
+      Query query, Bundle merged, Layout layout, Consumer<Computed<List<Bundle>>> done) {
+    return engine.split(query, merged, layout, done);
+  }
+
+  @Override
+  public Cancellable reduce(
+      Query query,
+      int stage,
+      List<Bundle> slices,
+      Layout layout,
+      Consumer<Computed<List<Bundle>>> done) {
+    return engine.reduce(query, stage, slices, layout, done);
+  }
+
+  @Override
+  public Cancellable finish(Query query, List<Bundle> slices, Consumer<Computed<ByteString>> done) {
+    return engine.finish(query, slices, done);
+  }
+
+  @Override
+  public Cancellable shrink(List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done) {
+    return engine.shrink(cargoes, done);
+  }
+
+  @Override
+  public Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
+    return engine.restore(cargoes, done);
+  }
+
+  @Override
+  public PlanVersion planVersion() {
+    return engine.planVersion();
+  }
+
+  @Override
+  public long backlogMillis() {
+    return engine.backlogMillis();
+  }
+}

@@ -1,0 +1,81 @@
+package org.muster.protocol.dataflow.engine;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Consumer;
+import org.muster.core.plan.checks.PlanVersion;
+import org.muster.core.query.Batch;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Cargo;
+import org.muster.core.query.Contribution;
+import org.muster.core.query.Layout;
+import org.muster.core.query.Query;
+import org.muster.core.runtime.Cancellable;
+
+/**
+ * Computes on rows, which the dataflow only carries.
+ *
+ * <p>Methods are called on the peer's loop and return at once; callbacks run on it later. Waiting
+ * work is taken in the order of (precedence, key), the same at every peer, so that under load all
+ * peers work on the same queries.
+ */
+public interface Engine {
+  /** No bundle is larger: a query that would need one fails. */
+  int MAX_BUNDLE_BYTES = 48 << 20;
+
+  /** The version of the plan language that this engine computes. It is given no other plans. */
+  PlanVersion planVersion();
+
+  /** Runs stage 0 on one snapshot, which holds every batch acknowledged before this call. */
+  Cancellable contribute(Query query, Consumer<Contribution> done);
+
+  /**
+   * Asked each time that a copy of this site's rows is about to go to a peer, whether they have
+   * just been computed or were kept. The recipient is an aggregator, which may be this site, or a
+   * peer that will pass the rows on to one. They are sent only if the answer is true.
+   */
+  default boolean release(Query query, Contribution.Rows rows, String recipient) {
+    return true;
+  }
+
+  /**
+   * Makes one bundle of any number of this peer's earlier merges and of sites' contributions;
+   * possibly of none. A contribution that no log could have produced is left out whole, and is
+   * named in the result. It never makes the merge fail.
+   */
+  Cancellable merge(
+      Query query,
+      List<Bundle> earlier,
+      List<Submission> submissions,
+      Consumer<Computed<Merged>> done);
+
+  /** Deals a merged bundle into one slice for each partition. With one partition it is its own. */
+  Cancellable split(
+      Query query, Bundle merged, Layout layout, Consumer<Computed<List<Bundle>>> done);
+
+  /**
+   * Runs one partition of a stage between the first and the last, and gives one slice for each
+   * partition. Batches of exchanges that the stage does not read are ignored.
+   */
+  Cancellable reduce(
+      Query query,
+      int stage,
+      List<Bundle> slices,
+      Layout layout,
+      Consumer<Computed<List<Bundle>>> done);
+
+  /** Runs the last stage, and gives the answer's rows as a JSON array of arrays. */
+  Cancellable finish(Query query, List<Bundle> slices, Consumer<Computed<ByteString>> done);
+
+  /**
+   * Tells batches of this site's as differences from one another, where that is shorter. This and
+   * {@link #restore} go ahead of all other work: they are brief, and a line waits for them.
+   */
+  Cancellable shrink(List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done);
+
+  /** Gives back exactly the batches that another site shrank, or fails. */
+  Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done);
+
+  /** About how long a contribution asked for now would wait for its turn. */
+  long backlogMillis();
+}

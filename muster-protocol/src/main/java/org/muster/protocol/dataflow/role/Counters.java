@@ -1,0 +1,51 @@
+package org.muster.protocol.dataflow.role;
+
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** What this peer has done for queries since it started. */
+public final class Counters {
+  public enum Counter {
+    QUERIES_ASKED,
+    QUERIES_ROOTED,
+    QUERIES_TURNED_AWAY,
+    ROOT_FAILOVERS,
+    /** Answers that a root gave this peer, and that failed its checks. */
+    ANSWERS_REJECTED,
+    AGGREGATOR_FAILOVERS,
+    ROUNDS,
+    /** Summed over the rounds that this peer started. */
+    ROUND_PARTITIONS,
+    CONTRIBUTIONS,
+    CONTRIBUTION_BYTES,
+    CONVOYS,
+    CONVOYED_CONTRIBUTIONS,
+    CELLS_COLLECTED,
+    PARTITIONS_REDUCED,
+    /** Rows that came to this peer, as a reducer, in slices of seals. */
+    REHASHED_ROWS_IN,
+    /** The most other peers that sent this one rows for a single query. */
+    WIDEST_FAN_IN
+  }
+
+  private final Map<Counter, Long> values = new EnumMap<>(Counter.class);
+
+  public void add(Counter counter, long amount) {
+    values.merge(counter, amount, Long::sum);
+  }
+
+  public void raise(Counter counter, long value) {
+    values.merge(counter, value, Math::max);
+  }
+
+  public SortedMap<String, Long> byName() {
+    SortedMap<String, Long> named = new TreeMap<>();
+    for (Counter counter : Counter.values()) {
+      named.put(counter.name().toLowerCase(Locale.ROOT), values.getOrDefault(counter, 0L));
+    }
+    return named;
+  }
+}

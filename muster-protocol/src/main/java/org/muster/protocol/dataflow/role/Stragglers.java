@@ -1,0 +1,112 @@
+package org.muster.protocol.dataflow.role;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.muster.core.runtime.Cancellable;
+import org.muster.protocol.dataflow.wire.ContributeRequest;
+import org.muster.protocol.dataflow.wire.Procedures;
+import org.muster.protocol.overlay.Calls;
+import org.muster.protocol.overlay.Overlay;
+
+/**
+ * The cell-mates that an aggregator waits for only briefly, since they would set the pace of every
+ * query. They are still asked, and covered if they keep up with the others.
+ *
+ * <p>A site that has just started runs cold code on a cold cache, and with churn there is always
+ * one somewhere. A <em>mute</em> site answers probes, but has sat out whole collections without a
+ * reply to any query. One reply, however late, makes it an ordinary site again.
+ */
+public final class Stragglers {
+  private static final long WARMING_UP_MILLIS = 20_000;
+
+  /** Once may be one heavy question at a large site. */
+  private static final int MISSES_WHEN_MUTE = 2;
+
+  /** A question that allows this many times as long as those it missed waits for it after all. */
+  private static final double CLEARLY_LONGER = 1.25;
+
+  /** Since its last reply. */
+  private static final class Misses {
+    int count;
+    long longestMillis;
+    boolean onTrial;
+  }
+
+  private final Overlay overlay;
+  private final Map<String, Long> repliedAt = new HashMap<>();
+  private final Map<String, Misses> misses = new HashMap<>();
+
+  public Stragglers(Overlay overlay) {
+    this.overlay = overlay;
+  }
+
+  public void replied(String site) {
+    repliedAt.put(site, overlay.loop().now());
+    misses.remove(site);
+  }
+
+  /** The site has let this long go by, though the rest of its cell was prompt. */
+  public void missed(String site, long millis) {
+    if (repliedAt.getOrDefault(site, Long.MIN_VALUE) < overlay.loop().now() - millis) {
+      Misses record = misses.computeIfAbsent(site, _ -> new Misses());
+      record.count++;
+      record.longestMillis = Math.max(record.longestMillis, millis);
+    }
+  }
+
+  public boolean isMute(String site) {
+    Misses record = misses.get(site);
+    return record != null && record.count >= MISSES_WHEN_MUTE;
+  }
+
+  /** Whether a collection that could take this long may go on without all of these sites. */
+  public boolean areAll(List<String> sites, Supplier<List<String>> cell, long millis) {
+    return sites.stream().allMatch(site -> isHopeless(site, millis) || isWarmingUp(site, cell));
+  }
+
+  /**
+   * Keeps one request open at a mute site for its full time. The queries that go on without it
+   * cancel theirs, so a site that is only slow could never show that it works.
+   */
+  public void keepOnTrial(String site, ContributeRequest request, long millis) {
+    Misses record = misses.get(site);
+    if (record == null || record.onTrial) {
+      return;
+    }
+    record.onTrial = true;
+    Cancellable call =
+        overlay
+            .calls()
+            .call(site, Procedures.CONTRIBUTE, request, Calls.BACKGROUND, _ -> replied(site));
+    overlay
+        .loop()
+        .schedule(
+            millis,
+            () -> {
+              call.cancel();
+              record.onTrial = false;
+            });
+  }
+
+  private boolean isHopeless(String site, long millis) {
+    Misses record = misses.get(site);
+    return record != null && isMute(site) && millis < CLEARLY_LONGER * record.longestMillis;
+  }
+
+  /**
+   * If many are new, it is this peer that has arrived, or the whole pact. Looking twice as far back
+   * keeps the last of them from standing out.
+   */
+  private boolean isWarmingUp(String site, Supplier<List<String>> cell) {
+    var detector = overlay.detector();
+    if (!detector.hasJustArrived(site, WARMING_UP_MILLIS)) {
+      return false;
+    }
+    List<String> mates = cell.get();
+    long arrivals =
+        mates.stream().filter(mate -> detector.hasJustArrived(mate, 2 * WARMING_UP_MILLIS)).count();
+    return 3 * arrivals <= mates.size();
+  }
+}

@@ -1,0 +1,2 @@
+/** What all the roles at one peer share, from one query to the next. */
+package org.muster.protocol.dataflow.role;

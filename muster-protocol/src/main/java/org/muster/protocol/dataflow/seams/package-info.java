@@ -1,2 +1,0 @@
-/** What the dataflow needs from outside: computing on rows, and storing an answer. */
-package org.muster.protocol.dataflow.seams;

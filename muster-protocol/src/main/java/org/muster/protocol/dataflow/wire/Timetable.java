@@ -1,0 +1,32 @@
+package org.muster.protocol.dataflow.wire;
+
+/**
+ * The latest moments, on this peer's clock, for each step of a query. They are ceilings: nothing
+ * waits for one when it could go on.
+ *
+ * <p>Each leaves what the later steps need rather than a fixed share of the deadline. In a surge
+ * nearly all of a query's time is queueing at the sites, and sealing earlier would only leave out
+ * healthy ones.
+ *
+ * @param sealBy aggregators go on without sites that are still working
+ * @param chooseBy the root goes on without cells that have not sealed
+ * @param coverBy the root stops hoping for enough sites
+ * @param replyBy the root refuses, wherever it has got to
+ */
+public record Timetable(long sealBy, long chooseBy, long coverBy, long replyBy) {
+  public static final long LONGEST_MILLIS = 3_600_000;
+
+  /** Up to eight cells. With more, each merge is larger, and the slowest of more is awaited. */
+  private static final int SMALL_PACT_BITS = 3;
+
+  public static Timetable of(long now, long remainingMillis, int cellBits) {
+    int doublings = Math.max(0, cellBits - SMALL_PACT_BITS);
+    long total = Math.clamp(remainingMillis, 0, LONGEST_MILLIS);
+    long deadline = now + total;
+    return new Timetable(
+        deadline - Math.min(total * 40 / 100, 5_000 + 500L * doublings),
+        deadline - Math.min(total * 25 / 100, 3_500 + 250L * doublings),
+        deadline - Math.min(total * 10 / 100, 1_000),
+        deadline);
+  }
+}

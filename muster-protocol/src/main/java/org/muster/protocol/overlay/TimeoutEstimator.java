@@ -1,0 +1,77 @@
+package org.muster.protocol.overlay;
+
+/**
+ * How long a probe may go unanswered before its site is suspected.
+ *
+ * <p>Too short, and a healthy site is left out of an answer; too long, and every stalled site holds
+ * up a query. So it is short while replies are prompt, and stretches for all contacts at once when
+ * those of two or more come late, which is what a busy machine or a congested link looks like from
+ * here. One site's short stall stretches it for that site alone.
+ */
+final class TimeoutEstimator {
+  private static final long FLOOR_MILLIS = 400;
+
+  /** A dial and a handshake, on top of the probe's own round trip. */
+  private static final long DIALLING_MILLIS = 900;
+
+  /** A reply later than this tells of a stall at one site, not of how things are. */
+  private static final long STALL_MILLIS = 3_000;
+
+  private static final double HALF_LIFE_MILLIS = 5_000;
+
+  /** The contact whose replies have lately been the latest, and by how much. */
+  private String slowest = "";
+
+  private double slowestMillis;
+
+  /** The most by which any other's have. */
+  private double othersMillis;
+
+  private long notedAt;
+
+  void replied(Contact contact, long roundTripMillis, long now) {
+    if (roundTripMillis >= 0 && roundTripMillis < STALL_MILLIS) {
+      double millis = contact.roundTrip.sample(roundTripMillis, now);
+      slowestMillis *= fading(now);
+      othersMillis *= fading(now);
+      notedAt = now;
+      if (!contact.site.equals(slowest)) {
+        othersMillis = Math.max(othersMillis, Math.min(millis, slowestMillis));
+      }
+      if (millis > slowestMillis) {
+        slowest = contact.site;
+        slowestMillis = millis;
+      }
+    }
+  }
+
+  long millis(Contact contact, long now) {
+    long slack = Math.max(FLOOR_MILLIS, (long) (1.5 * lateness(contact, now)));
+    long dialling = contact.linked && contact.route.relay() == null ? 0 : DIALLING_MILLIS;
+    return contact.roundTrip.longMillis(now) + slack + dialling;
+  }
+
+  /** Long enough for nearly every reply, but too short to leave a site out for. */
+  long usualMillis(Contact contact, long now) {
+    return contact.roundTrip.longMillis(now)
+        + Math.max(FLOOR_MILLIS / 5, (long) lateness(contact, now));
+  }
+
+  /** The same for any sign of life. A dial gives one after two round trips. */
+  long overdueMillis(Contact contact, long now) {
+    return usualMillis(contact, now) + (contact.linked ? 0 : contact.roundTrip.longMillis(now));
+  }
+
+  /** If not, a silence is more likely to be a queue than a stall. */
+  boolean repliesArePrompt(long now) {
+    return othersMillis * fading(now) < 2 * FLOOR_MILLIS;
+  }
+
+  private double lateness(Contact contact, long now) {
+    return (contact.site.equals(slowest) ? slowestMillis : othersMillis) * fading(now);
+  }
+
+  private double fading(long now) {
+    return StrictMath.pow(0.5, (now - notedAt) / HALF_LIFE_MILLIS);
+  }
+}

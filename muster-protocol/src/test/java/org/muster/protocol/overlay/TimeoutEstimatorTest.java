@@ -1,0 +1,57 @@
+package org.muster.protocol.overlay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class TimeoutEstimatorTest {
+  private final TimeoutEstimator patience = new TimeoutEstimator();
+  private final Contact one = linked("one");
+  private final Contact other = linked("other");
+  private final Contact bystander = linked("bystander");
+
+  @Test
+  void oneLateSiteGetsMoreTimeAndNobodyElseDoes() {
+    long usual = patience.millis(bystander, 0);
+    patience.replied(one, 2_000, 0);
+    patience.replied(one, 2_500, 0);
+
+    assertThat(patience.millis(one, 0)).isGreaterThan(2_500);
+    assertThat(patience.millis(bystander, 0)).isEqualTo(usual);
+  }
+
+  @Test
+  void twoLateSitesGetEveryoneMoreTimeForAWhile() {
+    long usual = patience.millis(bystander, 0);
+    patience.replied(one, 2_000, 0);
+    patience.replied(other, 2_500, 0);
+
+    assertThat(patience.millis(bystander, 0)).isGreaterThan(2_000);
+    assertThat(patience.millis(bystander, 30_000)).isEqualTo(usual);
+  }
+
+  @Test
+  void aBusyMomentIsForgottenEvenIfTheSiteIsNeverProbedAgain() {
+    long usual = patience.millis(one, 0);
+    patience.replied(one, 2_000, 0);
+    patience.replied(one, 2_500, 0);
+
+    assertThat(patience.millis(one, 60_000)).isLessThan(usual + 200);
+  }
+
+  @Test
+  void aPathThatHasGrownLongerIsRemembered() {
+    for (int probe = 0; probe < 100; probe++) {
+      patience.replied(one, 900, 1_000L * probe);
+    }
+
+    assertThat(patience.millis(one, 600_000)).isGreaterThan(1_200);
+  }
+
+  private Contact linked(String site) {
+    Contact contact = new Contact(site);
+    contact.linked = true;
+    patience.replied(contact, 100, 0);
+    return contact;
+  }
+}
