@@ -3,6 +3,7 @@ package org.muster.testkit.synthetic;
 import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Set;
+import org.muster.testkit.questions.QuestionClass;
 
 /** The kinds of question that analysts ask, and how many in a hundred are of each kind. */
 public enum QuestionKind {
@@ -27,6 +28,16 @@ public enum QuestionKind {
 
   int percent() {
     return percent;
+  }
+
+  QuestionClass questionClass() {
+    return switch (this) {
+      case FLAGSHIP, FLAGSHIP_ANY_BLOCKLIST -> QuestionClass.FLAGSHIP;
+      case TOP_TALKERS -> QuestionClass.RANKING;
+      case HISTOGRAM -> QuestionClass.BREAKDOWN;
+      case LOOKUP, HOT_JOIN -> QuestionClass.LOOKUP;
+      case SKEWED_JOIN -> QuestionClass.HEAVY;
+    };
   }
 
   public String label() {

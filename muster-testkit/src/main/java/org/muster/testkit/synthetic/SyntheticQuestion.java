@@ -1,9 +1,13 @@
 package org.muster.testkit.synthetic;
 
 import java.util.List;
+import java.util.Optional;
+import org.muster.testkit.questions.BenchQuestion;
+import org.muster.testkit.questions.QuestionClass;
+import org.muster.testkit.questions.Recipe;
 
 /** An analyst's question: its SQL, and its parameters for a checker that reads no SQL. */
-public sealed interface SyntheticQuestion {
+public sealed interface SyntheticQuestion extends BenchQuestion {
   /** A few that between them use most of the engine, and find rows in the smallest of pacts. */
   static List<SyntheticQuestion> samples() {
     return List.of(
@@ -19,7 +23,20 @@ public sealed interface SyntheticQuestion {
   /** How far back from {@code now()} it looks. */
   int windowSeconds();
 
-  String sql();
+  @Override
+  default String shapeName() {
+    return shape().label();
+  }
+
+  @Override
+  default QuestionClass questionClass() {
+    return shape().questionClass();
+  }
+
+  @Override
+  default Optional<Recipe> recipe() {
+    return Optional.of(AttackRecipes.of(this));
+  }
 
   default String windowStart() {
     int seconds = windowSeconds();

@@ -51,7 +51,7 @@ final class TwoWayTraffic implements TrafficModel {
   private final int number;
   private final long key;
   private final Population population;
-  private final long serviceKey;
+  private final long seed;
   private final LongTail popularServices;
   private final Slots scanners;
   private final Slots localScanners;
@@ -67,7 +67,7 @@ final class TwoWayTraffic implements TrafficModel {
     this.key = key;
     this.population = population;
     double size = SiteLogs.size(number);
-    serviceKey = Dice.roll(scenario.seed(), -4);
+    seed = scenario.seed();
     popularServices = new LongTail(4, 16 + scenario.scaled(2_000));
     scanners = new Slots(Dice.roll(key, -4), scenario.scaled(2_560 * size));
     localScanners = new Slots(Dice.roll(key, -5), scenario.scaled(2_400 * size));
@@ -225,13 +225,17 @@ final class TwoWayTraffic implements TrafficModel {
     exchange(conversation, servedPort(server), how);
   }
 
+  /** The address of an outside service that all sites use. Those of low rank are used most. */
+  static long popularService(long seed, int rank) {
+    long network = Dice.roll(Dice.roll(seed, -4), rank) >>> 32;
+    return rank % 10 == 9 ? Addresses.version6(network, 1) : Addresses.version4(network, rank);
+  }
+
   /** Three quarters of these go to services that all sites use. */
   private void browse(Conversation conversation, long who, long how, long since) {
     long address;
     if ((who >>> 32 & 3) != 0) {
-      int rank = popularServices.rank(who);
-      long network = Dice.roll(serviceKey, rank) >>> 32;
-      address = rank % 10 == 9 ? Addresses.version6(network, 1) : Addresses.version4(network, rank);
+      address = popularService(seed, popularServices.rank(who));
     } else {
       address = Population.stranger(Slots.tenant(rareServices.pick(who), since));
     }
