@@ -25,6 +25,7 @@ import org.muster.testkit.questions.ShapeFile;
  */
 public final class HuntQuestions {
   private static final List<String> CAMPAIGNS = List.of("heron", "stoat", "vole");
+  private static final List<PlantedAttack> PLANTED = List.of(PlantedAttack.values());
 
   private final LogDesign logs;
   private final Population population;
@@ -67,7 +68,7 @@ public final class HuntQuestions {
   private long suspect(RandomGenerator random) {
     return switch (random.nextInt(8)) {
       case 0, 1 -> population.attacker(random.nextInt(Population.ATTACKERS));
-      case 2 -> PlantedAttack.values()[random.nextInt(PlantedAttack.values().length)].outsider();
+      case 2 -> PLANTED.get(random.nextInt(PLANTED.size())).outsider();
       default -> population.scanner(random.nextLong());
     };
   }
