@@ -1,5 +1,5 @@
 /**
- * Computes on rows for the dataflow. {@link org.muster.engine.DuckDbEngine} is one peer's engine,
+ * Computes on rows for the dataflow. {@link org.muster.engine.LocalEngine} is one peer's engine,
  * and {@link org.muster.engine.Workers} are the threads that all engines of a process share.
  *
  * <p>A step ({@code run}) first takes what it can from the site's recent rows ({@code memory}). It

@@ -34,7 +34,7 @@ public final class LocalPact implements AutoCloseable {
   private final Workers workers;
   private final List<SiteProfile> profiles;
   private final List<SiteStore> stores = new ArrayList<>();
-  private final List<DuckDbEngine> engines = new ArrayList<>();
+  private final List<LocalEngine> engines = new ArrayList<>();
 
   public LocalPact(Path directory, int sites) throws IOException {
     this(directory, sites, 256 << 20);
@@ -69,7 +69,7 @@ public final class LocalPact implements AutoCloseable {
     for (SiteProfile profile : sites) {
       String site = profile.site();
       stores.add(SiteStore.open(directory.resolve(site), site));
-      engines.add(new DuckDbEngine(loops.newLoop(), workers, stores.getLast(), profile));
+      engines.add(new LocalEngine(loops.newLoop(), workers, stores.getLast(), profile));
     }
   }
 
@@ -86,7 +86,7 @@ public final class LocalPact implements AutoCloseable {
     return workers;
   }
 
-  public DuckDbEngine engine(int site) {
+  public LocalEngine engine(int site) {
     return engines.get(site);
   }
 

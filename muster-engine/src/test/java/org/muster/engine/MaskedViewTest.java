@@ -28,9 +28,9 @@ import org.muster.core.schema.BlockedNetwork;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
+import org.muster.engine.duckdb.sql.HomeSite;
+import org.muster.engine.duckdb.sql.Statements;
 import org.muster.engine.rows.QueryException;
-import org.muster.engine.sql.HomeSite;
-import org.muster.engine.sql.Statements;
 import org.muster.sql.Planner;
 import org.muster.store.LogBatch;
 

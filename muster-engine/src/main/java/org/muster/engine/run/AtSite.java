@@ -9,13 +9,13 @@ import org.muster.core.plan.Relation;
 import org.muster.core.plan.Table;
 import org.muster.engine.duckdb.Execution;
 import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.duckdb.sql.HomeSite;
 import org.muster.engine.memory.RecentRows;
 import org.muster.engine.memory.Selection;
 import org.muster.engine.memory.SlidingTotals;
 import org.muster.engine.memory.TableCopy;
 import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.operators.Combiner;
-import org.muster.engine.sql.HomeSite;
 import org.muster.store.SiteStore;
 
 /**

@@ -16,8 +16,8 @@ import org.muster.core.plan.Relation;
 import org.muster.core.plan.RelationTrees;
 import org.muster.core.plan.Type;
 import org.muster.core.runtime.Interruption;
+import org.muster.engine.duckdb.sql.Statements;
 import org.muster.engine.rows.operators.NetworkSet;
-import org.muster.engine.sql.Statements;
 
 /** Computes some relations of one stage, in one statement and whatever must come before it. */
 final class Evaluation {

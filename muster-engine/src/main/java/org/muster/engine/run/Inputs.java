@@ -7,13 +7,13 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Type;
 import org.muster.engine.duckdb.Execution;
+import org.muster.engine.duckdb.sql.HomeSite;
+import org.muster.engine.duckdb.sql.Input;
+import org.muster.engine.duckdb.sql.Statements;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.RowSource;
 import org.muster.engine.rows.operators.NetworkSet;
-import org.muster.engine.sql.HomeSite;
-import org.muster.engine.sql.Input;
-import org.muster.engine.sql.Statements;
 
 /** What one statement reads besides tables. In a rewritten relation, Receive(i) is input i. */
 final class Inputs {

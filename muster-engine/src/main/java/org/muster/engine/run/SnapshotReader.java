@@ -12,6 +12,7 @@ import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
 import org.muster.core.schema.Schema;
 import org.muster.engine.duckdb.Execution;
+import org.muster.engine.duckdb.sql.HomeSite;
 import org.muster.engine.memory.Selection;
 import org.muster.engine.memory.TableCopy;
 import org.muster.engine.rows.Field;
@@ -19,7 +20,6 @@ import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.Masking;
-import org.muster.engine.sql.HomeSite;
 import org.muster.store.HeldBatch;
 import org.muster.store.Snapshot;
 

@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import org.muster.core.runtime.Disk;
-import org.muster.engine.DuckDbEngine;
+import org.muster.engine.LocalEngine;
 import org.muster.engine.SiteProfile;
 import org.muster.peer.access.Callers;
 import org.muster.peer.access.ClientTls;
@@ -59,7 +59,7 @@ final class Peer implements Closeable {
   private final PeerHooks hooks;
   private final NettyLoop loop;
   private final PeerLogs logs;
-  private final DuckDbEngine engine;
+  private final LocalEngine engine;
   private final PeerQuestions questions;
 
   /** Starts the peer. After a failure, nothing of it is left running. */
@@ -75,7 +75,7 @@ final class Peer implements Closeable {
       SiteProfile profile =
           new SiteProfile(
               configuration.site(), identity.kind(), identity.region(), identity.pseudonyms());
-      engine = new DuckDbEngine(loop, commons.workers, store, profile);
+      engine = new LocalEngine(loop, commons.workers, store, profile);
       Bookkeeper books = SiteRules.openBooks(configuration, loop);
       closer.register(books::close);
       logs = closer.register(new PeerLogs(configuration, store, commons));

@@ -21,7 +21,7 @@ import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Query;
-import org.muster.engine.DuckDbEngine;
+import org.muster.engine.LocalEngine;
 import org.muster.engine.SiteProfile;
 import org.muster.protocol.dataflow.engine.Computed;
 import org.muster.protocol.dataflow.engine.Engine;
@@ -64,7 +64,7 @@ final class Rehearsal {
       try (SiteStore store = SiteStore.open(scratchFolder, SITE.site())) {
         Instant now = Instant.now();
         RehearsalLogs.fill(store, now);
-        var rehearsal = new Rehearsal(loop, new DuckDbEngine(loop, commons.workers, store, SITE));
+        var rehearsal = new Rehearsal(loop, new LocalEngine(loop, commons.workers, store, SITE));
         for (String question : questions()) {
           if (Instant.now().isBefore(now.plus(allowed))) {
             answers.add(rehearsal.answer(WarmUp.query(commons.planner, question, now)));

@@ -21,7 +21,7 @@ import org.muster.core.query.Contribution;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Query;
 import org.muster.core.schema.Timestamps;
-import org.muster.engine.DuckDbEngine;
+import org.muster.engine.LocalEngine;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.JsonRows;
 import org.muster.engine.rows.QueryException;
@@ -38,7 +38,7 @@ import org.muster.protocol.verification.SignedAnswer;
 import org.muster.sql.InvalidQueryException;
 
 /** Shows an operator what their site put into an answer, by computing it again. Nothing leaves. */
-record Replays(String site, Questions questions, DuckDbEngine engine, Commons commons) {
+record Replays(String site, Questions questions, LocalEngine engine, Commons commons) {
   void addTo(Routes routes) {
     routes.add("GET /v1/contributions/{id}", Right.ADMINISTER, this::serve);
   }

@@ -59,7 +59,7 @@ import org.muster.core.schema.IpAddress;
 import org.muster.engine.rows.QueryException;
 import org.muster.store.LogBatch;
 
-class DuckDbEngineTest {
+class LocalEngineTest {
   private static final int SITES = 3;
   private static final int FLOWS = 40_000;
   private static final IpAddress HOT = IpAddress.parse("192.0.2.1");
@@ -72,8 +72,7 @@ class DuckDbEngineTest {
       pact.store(site)
           .append(
               LogBatch.of(
-                  Table.FLOWS,
-                  IntStream.range(0, FLOWS).mapToObj(DuckDbEngineTest::flow).toList()));
+                  Table.FLOWS, IntStream.range(0, FLOWS).mapToObj(LocalEngineTest::flow).toList()));
     }
   }
 

@@ -1,4 +1,4 @@
-package org.muster.engine.sql;
+package org.muster.engine.duckdb.sql;
 
 import java.util.List;
 import org.muster.core.plan.Type;

@@ -1,4 +1,4 @@
-package org.muster.engine.sql;
+package org.muster.engine.duckdb.sql;
 
 import java.util.function.Function;
 import org.muster.core.masking.Pseudonyms;

@@ -1,4 +1,4 @@
-package org.muster.engine.sql;
+package org.muster.engine.duckdb.sql;
 
 import com.google.common.collect.ImmutableList;
 import java.util.List;

@@ -25,8 +25,11 @@ import org.muster.protocol.dataflow.engine.Merged;
 import org.muster.protocol.dataflow.engine.Submission;
 import org.muster.store.SiteStore;
 
-/** One peer's engine. It hands each step to the workers, as a {@link Task}. */
-public final class DuckDbEngine implements Engine {
+/**
+ * One peer's engine. It hands each step to the workers as a {@link Task}, and the step runs on the
+ * in-memory engine, on DuckDB or on both.
+ */
+public final class LocalEngine implements Engine {
   /** As a place in the queue: issued before any real query. */
   private static final Query AHEAD_OF_ALL = Query.getDefaultInstance();
 
@@ -39,7 +42,7 @@ public final class DuckDbEngine implements Engine {
   private final String site;
   private final Contributions contributions;
 
-  public DuckDbEngine(Loop loop, Workers workers, SiteStore store, SiteProfile profile) {
+  public LocalEngine(Loop loop, Workers workers, SiteStore store, SiteProfile profile) {
     this.loop = loop;
     this.workers = workers;
     this.site = profile.site();

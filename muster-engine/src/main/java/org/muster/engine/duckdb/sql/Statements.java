@@ -1,4 +1,4 @@
-package org.muster.engine.sql;
+package org.muster.engine.duckdb.sql;
 
 import static org.muster.engine.rows.QueryException.checkPlan;
 
