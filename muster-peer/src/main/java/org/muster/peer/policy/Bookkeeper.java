@@ -1,18 +1,23 @@
 package org.muster.peer.policy;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.MapMaker;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Bundle;
 import org.muster.core.query.Decline.Rule;
 import org.muster.core.query.Query;
 import org.muster.core.query.Receipt;
@@ -55,6 +60,12 @@ public final class Bookkeeper implements AutoCloseable {
   private final RecentQuestions recent;
   private final Budgets budgets;
   private final Map<String, Long> lastTurnedAway = new HashMap<>();
+
+  /**
+   * Queries whose first copy has been charged and has not left yet. They are compared by identity.
+   */
+  private final Set<Query> prepaid = Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+
   private @Nullable Handover handover;
 
   /** Blocks. Call it before the peer starts. */
@@ -155,6 +166,7 @@ public final class Bookkeeper implements AutoCloseable {
    */
   List<String> handOver(Query query, Runnable delivery) {
     Handover current = new Handover(query, new ArrayList<>());
+    prepaid.add(query);
     handover = current;
     try {
       delivery.run();
@@ -164,20 +176,32 @@ public final class Bookkeeper implements AutoCloseable {
     return current.recipients();
   }
 
-  /** Charges and logs a copy of released rows. It is false if the asker's budgets forbid it. */
-  boolean recordCopy(Query query, long bytes, String recipient) {
-    if (handover != null && handover.query().equals(query) && handover.recipients().isEmpty()) {
+  /**
+   * Charges and logs a copy of released rows. It is false if the asker's budgets forbid it.
+   *
+   * @param isShownToAsker whether the copy discloses all of the rows, and not only a result
+   */
+  boolean recordCopy(Query query, Bundle rows, String recipient, boolean isShownToAsker) {
+    boolean isPrepaid = !isShownToAsker && prepaid.remove(query);
+    if (isPrepaid && handover != null && handover.query().equals(query)) {
       return handover.recipients().add(recipient);
     }
     String asker = query.getAskingSite();
-    if (!log.hasRoom()
-        || !hasAuditBudget(asker, ENTRY_BYTES)
-        || bytes > budgets.allowed(asker, Resource.TRANSIT_BYTES)) {
+    if (!log.hasRoom() || exceedsShare(asker)) {
       return false;
     }
-    Map<Resource, Long> cost = new LinkedHashMap<>();
-    cost.put(Resource.TRANSIT_BYTES, bytes);
+    Map<Resource, Long> cost = new EnumMap<>(Resource.class);
     cost.put(Resource.AUDIT_BYTES, (long) ENTRY_BYTES);
+    try {
+      if (!isPrepaid) {
+        Disclosure disclosure = new Disclosure(query);
+        cost.putAll(isShownToAsker ? disclosure.ofShowing(rows) : disclosure.ofCopying(rows));
+        cost.put(Resource.TRANSIT_BYTES, (long) rows.getSerializedSize());
+      }
+      budgets.require(asker, cost);
+    } catch (Declined no) {
+      return false;
+    }
     charge(query, cost);
     log.add(
         new AuditEntry(

@@ -64,6 +64,27 @@ final class Disclosure {
 
   /** What the question costs beyond that, if this contribution leaves. */
   Map<Resource, Long> ofReleasing(Bundle contribution) throws Declined {
+    Size sent = sizeOf(contribution);
+    // Both figures come from one place. Otherwise a plan could send addresses spread thinly over
+    // many counts, gather them into few values, and pay for neither.
+    return charge(sent.burden() < result.burden() ? sent : result, showsNoRecords);
+  }
+
+  /**
+   * What a further copy of a released contribution costs. Each copy can lead to a result of its
+   * own, since the asker can take one query to many roots, and contribute other rows for each.
+   */
+  Map<Resource, Long> ofCopying(Bundle contribution) throws Declined {
+    boolean isPaidInFull = sizeOf(contribution).burden() < result.burden();
+    return isPaidInFull ? Map.of() : charge(result.plus(outcome), showsNoRecords);
+  }
+
+  /** What a copy costs that goes to the asker itself, which need not run the rest of the plan. */
+  Map<Resource, Long> ofShowing(Bundle contribution) throws Declined {
+    return charge(sizeOf(contribution), false);
+  }
+
+  private Size sizeOf(Bundle contribution) throws Declined {
     Size sent = new Size(0, 0);
     for (Batch batch : contribution.getBatchesList()) {
       Size rows = rowOf(bounds.sentOn(batch.getExchange())).times((double) batch.getRows());
@@ -74,9 +95,7 @@ final class Disclosure {
       // The number of rows tells something too, even if they have no columns.
       sent = sent.plus(rows).plus(new Size(Weight.COUNT_BITS, Weight.COUNT_BITS));
     }
-    // Both figures come from one place. Otherwise a plan could send addresses spread thinly over
-    // many counts, gather them into few values, and pay for neither.
-    return charge(sent.burden() < result.burden() ? sent : result, showsNoRecords);
+    return sent;
   }
 
   private Size rowOf(RowBound relation) {

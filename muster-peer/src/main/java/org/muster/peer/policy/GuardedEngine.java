@@ -3,6 +3,7 @@ package org.muster.peer.policy;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
@@ -37,12 +38,23 @@ public final class GuardedEngine extends ContributionFilter {
   private final Loop loop;
   private final Scanner scanner;
   private final Bookkeeper books;
+  private final Predicate<String> mayAggregateOwnQueries;
 
-  public GuardedEngine(Loop loop, Engine engine, Scanner scanner, Bookkeeper books) {
+  /**
+   * @param mayAggregateOwnQueries whether a site may be sent the rows for its own queries at the
+   *     price of their results. Any other asker pays for all the rows that it is sent
+   */
+  public GuardedEngine(
+      Loop loop,
+      Engine engine,
+      Scanner scanner,
+      Bookkeeper books,
+      Predicate<String> mayAggregateOwnQueries) {
     super(engine);
     this.loop = loop;
     this.scanner = scanner;
     this.books = books;
+    this.mayAggregateOwnQueries = mayAggregateOwnQueries;
   }
 
   @Override
@@ -54,7 +66,9 @@ public final class GuardedEngine extends ContributionFilter {
 
   @Override
   public boolean release(Query query, Contribution.Rows rows, String recipient) {
-    return books.recordCopy(query, rows.getBundle().getSerializedSize(), recipient);
+    boolean isShownToAsker =
+        recipient.equals(query.getAskingSite()) && !mayAggregateOwnQueries.test(recipient);
+    return books.recordCopy(query, rows.getBundle(), recipient, isShownToAsker);
   }
 
   @Override

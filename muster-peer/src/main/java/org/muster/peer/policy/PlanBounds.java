@@ -40,6 +40,7 @@ final class PlanBounds {
   private final Map<Integer, RowBound> received = new HashMap<>();
   private List<RowBound> shared = List.of();
   private int columnsSeen;
+  private boolean readsIdentity;
   private final RowBound result;
 
   PlanBounds(Plan plan) throws Declined {
@@ -73,11 +74,13 @@ final class PlanBounds {
   }
 
   /**
-   * Whether the result would stay the same if every address and source port were consistently
-   * replaced by another, and tells no single record's time or size.
+   * Whether the plan reads no address and no source port, and selects no exact time and no single
+   * record's size. Even a plan that only counts distinct addresses can find out what they are: the
+   * engine sorts them among the asker's own, and the plan can number the rows in that order.
    */
   boolean isStatistics() {
-    return !expressions.hasExaminedIdentity()
+    return !readsIdentity
+        && !expressions.hasExaminedIdentity()
         && result.columns().stream().allMatch(weight -> weight.detail() == Detail.SUMMARY);
   }
 
@@ -169,13 +172,15 @@ final class PlanBounds {
     return bound;
   }
 
-  private static RowBound scan(Scan scan) throws Declined {
+  private RowBound scan(Scan scan) throws Declined {
     Declined.unlessWellFormed(scan.getTable() != Table.UNRECOGNIZED);
     List<StoredColumn> stored = StoredColumn.of(scan.getTable());
     List<Weight> columns = new ArrayList<>();
     for (int position : scan.getColumnsList()) {
       Declined.unlessWellFormed(position >= 0 && position < stored.size());
-      columns.add(Weight.of(stored.get(position)));
+      Weight column = Weight.of(stored.get(position));
+      readsIdentity |= column.detail() == Detail.IDENTITY;
+      columns.add(column);
     }
     return new RowBound(scan.getTable() == Table.SITES ? 1 : RowBound.UNLIMITED, columns);
   }
@@ -202,7 +207,7 @@ final class PlanBounds {
       columns.add(input.column(key));
     }
     if (aggregate.getMeasuresCount() > 0) {
-      // Measures by address can pair a site's rows with a list of addresses that the asker knows.
+      // Measures by exact time can pair a site's rows with a list of times that the asker knows.
       columns.forEach(expressions::examine);
     }
     for (Measure measure : aggregate.getMeasuresList()) {
@@ -277,7 +282,7 @@ final class PlanBounds {
       List<Weight> both = either(columns, more.columns());
       for (int position = 0; position < both.size(); position++) {
         if (columns.get(position).detail() != more.column(position).detail()) {
-          // Counting distinct values among addresses and constants tests for those constants.
+          // Counting distinct values among times and constants tests for those constants.
           expressions.examine(both.get(position));
         }
       }

@@ -37,6 +37,7 @@ import org.muster.peer.postgres.PostgresServer;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.answers.AnswerLimits;
 import org.muster.protocol.dataflow.engine.Engine;
+import org.muster.protocol.dataflow.trust.Appointments;
 import org.muster.runtime.files.FannedDisk;
 import org.muster.runtime.files.FileDisk;
 import org.muster.runtime.loop.NettyLoop;
@@ -134,7 +135,16 @@ final class Peer implements Closeable {
 
   private ProtocolStack protocol(SiteIdentity identity, NettyTransport transport, Bookkeeper books)
       throws IOException {
-    Engine guarded = new GuardedEngine(loop, engine, engine::contribute, books);
+    Engine guarded =
+        new GuardedEngine(
+            loop,
+            engine,
+            engine::contribute,
+            books,
+            asker ->
+                asker.equals(configuration.site())
+                    || identity.directory().get().members().size()
+                        < Appointments.SMALLEST_ENFORCING_PACT);
     ProtocolStack.Storage storage =
         new ProtocolStack.Storage(
             disk("roster"),

@@ -66,7 +66,7 @@ class DisclosureTest {
   @ValueSource(
       strings = {
         "SELECT dst_port, count(*), avg(bytes) FROM flows WHERE ts >= now() - INTERVAL '1' HOUR GROUP BY 1",
-        "SELECT date_trunc('minute', ts), count(DISTINCT src_ip) FROM flows GROUP BY 1",
+        "SELECT date_trunc('minute', ts), count(DISTINCT dst_port) FROM flows GROUP BY 1",
         "SELECT dst_port, percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes) FROM flows GROUP BY 1",
         "SELECT action, count(*) FROM firewall GROUP BY 1"
       })
@@ -82,6 +82,8 @@ class DisclosureTest {
         "SELECT dst_port, count(CASE WHEN src_ip <<= '128.0.0.0/1' THEN 1 END) FROM flows GROUP BY 1",
         "SELECT dst_port, count(DISTINCT nullif(subnet(src_ip, 1), '0.0.0.0/1')) FROM flows GROUP BY 1",
         "SELECT count(DISTINCT ip) FROM (SELECT src_ip FROM flows UNION ALL SELECT '192.0.2.1'::inet) u(ip)",
+        "SELECT date_trunc('minute', ts), count(DISTINCT src_ip) FROM flows GROUP BY 1",
+        "SELECT row_number() OVER () FROM (SELECT DISTINCT src_ip FROM flows) s",
         "SELECT dst_port FROM flows ORDER BY src_ip LIMIT 9",
         "SELECT dst_port, bytes, packets FROM flows",
         "SELECT src_port, count(*) FROM flows GROUP BY 1",
@@ -168,11 +170,11 @@ class DisclosureTest {
     assertThat(rowsCharged(crafted.build(), MANY)).isGreaterThanOrEqualTo(200);
   }
 
-  /** Each constant beside the address would give further bits of a hash of it. */
+  /** Each constant beside the time would give further bits of a hash of it. */
   @Test
-  void partitioningByAnAddressAndSomethingElseIsNotStatistics() throws Declined {
+  void partitioningByAnExactTimeAndSomethingElseIsNotStatistics() throws Declined {
     Plan.Builder plan =
-        plan("SELECT dst_port, count(DISTINCT src_ip) FROM flows GROUP BY 1").toBuilder();
+        plan("SELECT dst_port, count(DISTINCT ts) FROM flows GROUP BY 1").toBuilder();
     assertThat(cost(plan.build(), MANY)).containsOnlyKeys(Resource.STATISTICS_BYTES);
 
     plan.getExchangesBuilder(0).clearKeys().addKeys(0).addKeys(1);

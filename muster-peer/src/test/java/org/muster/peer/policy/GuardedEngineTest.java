@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -137,16 +139,51 @@ class GuardedEngineTest {
   void everyCopyOfTheRowsIsLoggedWithItsRecipientAndCharged() throws IOException {
     policy = policy.with(Resource.TRANSIT_BYTES, new Allowance(1_000, 2_500));
     start();
+    scanned = rows(1, 990);
     Query query = question("isp");
-    contribute(query, _ -> books.recordCopy(query, 1_000, "aggregator"));
+    contribute(query, _ -> sendCopy(query, "aggregator"));
     world.runFor(100);
-    assertThat(books.recordCopy(query, 1_000, "successor")).isTrue();
-    assertThat(books.recordCopy(query, 1_000, "carrier")).isTrue();
-    assertThat(books.recordCopy(query, 1_000, "one too many")).isFalse();
+    assertThat(sendCopy(query, "successor")).isTrue();
+    assertThat(sendCopy(query, "one too many")).isFalse();
 
     assertThat(audit())
         .flatExtracting(AuditEntry::recipients)
-        .containsExactly("aggregator", "successor", "carrier");
+        .containsExactly("aggregator", "successor");
+  }
+
+  /** The asker can take one query to many roots, and steer each to other rows with its own. */
+  @Test
+  void everyCopyThatCanGiveAnotherAnswerIsChargedForIt() throws IOException {
+    scanned = rows(100_000);
+    Query query = limited(question("isp"), 1_500);
+    ask(query);
+    assertThat(copiesSent(query)).isEqualTo(5);
+
+    restart();
+    assertThat(rule(ask(limited(question("isp"), 1_500)))).isEqualTo(Rule.DISCLOSED_ROWS);
+  }
+
+  @Test
+  void rowsThatWereChargedInFullDiscloseNothingMoreWhenCopied() {
+    Query query = question("isp");
+    ask(query);
+    assertThat(copiesSent(query)).isEqualTo(100);
+  }
+
+  @Test
+  void anAskerThatReceivesTheRowsItselfIsChargedForAllOfThem() {
+    scanned = rows(100_000);
+    Query query = limited(question("isp"), 1);
+    ask(query);
+    assertThat(sendCopy(query, "isp")).isFalse();
+    assertThat(sendCopy(query, "aggregator")).isTrue();
+
+    scanned = rows(1_500);
+    query = limited(question("isp"), 1);
+    ask(query);
+    assertThat(sendCopy(query, "isp")).isTrue();
+    assertThat(IntStream.range(0, 9).filter(_ -> ask(question("isp")).hasRows()).count())
+        .isEqualTo(4);
   }
 
   @Test
@@ -238,6 +275,27 @@ class GuardedEngineTest {
     assertThat(ask(question("isp")).hasRows()).isTrue();
   }
 
+  private boolean sendCopy(Query query, String recipient) {
+    boolean toAsker = recipient.equals(query.getAskingSite());
+    return books.recordCopy(query, scanned.getRows().getBundle(), recipient, toAsker);
+  }
+
+  /** How many of a hundred aggregators are given the rows. */
+  private long copiesSent(Query query) {
+    return IntStream.range(0, 100).filter(number -> sendCopy(query, "site-" + number)).count();
+  }
+
+  private static Query limited(Query query, long rows) {
+    Query.Builder limited = query.toBuilder();
+    limited
+        .getPlanBuilder()
+        .getResultBuilder()
+        .getSortBuilder()
+        .setInput(query.getPlan().getResult())
+        .setLimit(rows);
+    return limited.build();
+  }
+
   private static Rule rule(Contribution contribution) {
     assertThat(contribution.getAbsent()).isEqualTo(Reason.DECLINED);
     return contribution.getDecline().getRule();
@@ -300,8 +358,17 @@ class GuardedEngineTest {
   }
 
   private static Contribution rows(long count) {
+    return rows(count, 0);
+  }
+
+  private static Contribution rows(long count, int bytes) {
     Contribution.Builder contribution = Contribution.newBuilder();
-    contribution.getRowsBuilder().getBundleBuilder().addBatchesBuilder().setRows(count);
+    contribution
+        .getRowsBuilder()
+        .getBundleBuilder()
+        .addBatchesBuilder()
+        .setRows(count)
+        .setData(ByteString.copyFrom(new byte[bytes]));
     return contribution.build();
   }
 }

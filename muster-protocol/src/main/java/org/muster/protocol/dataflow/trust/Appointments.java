@@ -27,7 +27,7 @@ public final class Appointments {
   private static final int SMALLEST_DELEGATING_PACT = 4;
 
   /** From this many on, the others insist on it. The margin is for rosters that differ. */
-  private static final int SMALLEST_ENFORCING_PACT = 6;
+  public static final int SMALLEST_ENFORCING_PACT = 6;
 
   private final Overlay overlay;
 
