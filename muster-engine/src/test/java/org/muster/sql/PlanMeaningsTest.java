@@ -56,7 +56,8 @@ class PlanMeaningsTest {
   /** Set it to the current version when a release is made. That recording is then final. */
   private static final int NEWEST_RELEASED = 0;
 
-  private static final Path FOLDER = Path.of("src/test/resources/org/muster/data/plan-versions");
+  private static final Path FOLDER =
+      Path.of("muster-engine/src/test/resources/org/muster/sql/plan-versions");
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final MathContext DOUBLE_DIGITS = new MathContext(10);
   private static final List<String> FAILS = List.of("fails");
