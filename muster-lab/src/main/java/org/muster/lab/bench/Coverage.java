@@ -35,7 +35,9 @@ record Coverage(
 
   static Coverage of(List<Inquiry> inquiries, Health health, LogDesign scenario) {
     double[] sizes =
-        IntStream.range(0, health.members(Long.MAX_VALUE)).mapToDouble(SiteLogs::size).toArray();
+        IntStream.range(0, health.members(Long.MAX_VALUE))
+            .mapToDouble(site -> scenario.site(site).flowsPerWindow())
+            .toArray();
     DoubleSummaryStatistics sites = new DoubleSummaryStatistics();
     DoubleSummaryStatistics rows = new DoubleSummaryStatistics();
     SortedMap<String, Integer> reasons = new TreeMap<>();

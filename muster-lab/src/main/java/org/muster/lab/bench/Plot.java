@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import org.muster.lab.fleet.Fault;
 import org.muster.lab.load.Inquiry;
-import org.muster.testkit.synthetic.QuestionKind;
+import org.muster.testkit.questions.QuestionClass;
 
 /** Every question's wait against the time at which it was sent, as SVG, with the faults below. */
 final class Plot {
@@ -30,14 +30,14 @@ final class Plot {
     this.endMillis = endMillis;
   }
 
-  static String of(Report report, List<Phase.Recording> recordings, List<Fault> faults) {
+  static String of(Report report, List<Phase.Recording> recordings) {
     Plot plot = new Plot(recordings.getFirst().startMillis(), recordings.getLast().endMillis());
     plot.add(
         "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 950 490' font-family='sans-serif' font-size='12'>");
     plot.add("<rect width='950' height='490' fill='white'/>");
     plot.title(report.size());
     plot.grid();
-    faults.forEach(plot::fault);
+    recordings.getLast().health().faults().forEach(plot::fault);
     for (int index = 0; index < recordings.size(); index++) {
       plot.phase(report.phases().get(index), recordings.get(index));
     }
@@ -50,9 +50,9 @@ final class Plot {
         "<text x='%d' y='20' font-size='15'>Wait for each answer: %s, %,d sites at scale %s on %d machine(s)</text>",
         LEFT, size.profile(), size.sites(), size.scale(), size.machines());
     int x = LEFT;
-    for (QuestionKind shape : QuestionKind.ofAttack()) {
-      add("<text x='%d' y='42' fill='%s'>● %s</text>", x, colour(shape), shape.label());
-      x += 30 + 7 * shape.label().length();
+    for (QuestionClass kind : QuestionClass.values()) {
+      add("<text x='%d' y='42' fill='%s'>● %s</text>", x, colour(kind), kind.label());
+      x += 30 + 7 * kind.label().length();
     }
     add("<text x='%d' y='42'>○ no answer</text>", x);
   }
@@ -84,17 +84,19 @@ final class Plot {
 
   private void phase(Phase phase, Phase.Recording recording) {
     double from = x(recording.startMillis());
-    add("<path d='M%.1f %dV%d' stroke='#999'/>", from, TOP - 20, BOTTOM);
-    add(
-        "<text x='%.1f' y='%d'>%s: p99 %.2f s</text>",
-        from + 5, TOP - 8, phase.name(), phase.waits().p99Millis() / 1e3);
+    if (!phase.load().equals(Phase.ALONE)) {
+      add("<path d='M%.1f %dV%d' stroke='#999'/>", from, TOP - 20, BOTTOM);
+      add(
+          "<text x='%.1f' y='%d'>%s: p99 %.2f s</text>",
+          from + 5, TOP - 8, phase.name(), phase.waits().p99Millis() / 1e3);
+    }
     for (Inquiry inquiry : recording.inquiries()) {
       add(
           "<circle cx='%.1f' cy='%.1f' r='2.5' %s='%s'/>",
           x(inquiry.sentMillis()),
           y((double) Waits.counted(inquiry)),
           inquiry.answered() ? "fill" : "fill='none' stroke",
-          colour(inquiry.question().shape()));
+          colour(inquiry.question().questionClass()));
     }
   }
 
@@ -110,8 +112,8 @@ final class Plot {
     return BOTTOM - (BOTTOM - TOP) * Math.log(seconds / least) / Math.log(most / least);
   }
 
-  private static String colour(QuestionKind shape) {
-    return COLOURS[List.of(QuestionKind.values()).indexOf(shape)];
+  private static String colour(QuestionClass kind) {
+    return COLOURS[List.of(QuestionClass.values()).indexOf(kind)];
   }
 
   @FormatMethod

@@ -1,15 +1,19 @@
 package org.muster.lab.bench;
 
 import java.util.Locale;
-import java.util.Set;
-import org.muster.testkit.synthetic.QuestionKind;
+import org.jspecify.annotations.Nullable;
+import org.muster.testkit.synthetic.LogDesign;
 
-/** The attack load, and its smaller stand-ins. */
+/** The attack load, its smaller stand-ins, and the hunt. */
 public enum Profile {
   LAPTOP,
   WIDE,
   DEEP,
-  ATTACK;
+  ATTACK,
+  HUNT;
+
+  private static final int FLOODED_SITES = 3;
+  private static final int FLOOD_SOURCES = 1_000_000;
 
   public String label() {
     return name().toLowerCase(Locale.ROOT);
@@ -19,7 +23,7 @@ public enum Profile {
     return switch (this) {
       case LAPTOP -> 24;
       case DEEP -> 48;
-      case WIDE, ATTACK -> 3000;
+      case WIDE, ATTACK, HUNT -> 3000;
     };
   }
 
@@ -30,8 +34,18 @@ public enum Profile {
   public double scale() {
     return switch (this) {
       case LAPTOP, WIDE -> 0.01;
-      case DEEP, ATTACK -> 1;
+      case DEEP, ATTACK, HUNT -> 1;
     };
+  }
+
+  /** Whether the sites have the default policy, and each analyst has a site of their own. */
+  public boolean isHunt() {
+    return this == HUNT;
+  }
+
+  /** Null for one-way logs. The floods shrink with the scale. */
+  public LogDesign.@Nullable TwoWay twoWay(double scale) {
+    return isHunt() ? new LogDesign.TwoWay(FLOODED_SITES, (int) (FLOOD_SOURCES * scale)) : null;
   }
 
   /** How long a process may take from its start until answers must cover it. */
@@ -40,12 +54,12 @@ public enum Profile {
   }
 
   public Workload workload() {
-    Set<QuestionKind> all = QuestionKind.ofAttack();
+
     return switch (this) {
-      case LAPTOP -> new Workload(5, 20, 7, 10, 24, 0, all, 60);
-      case WIDE -> new Workload(20, 120, 2, 0, 200, 200, all, 120);
-      case DEEP -> new Workload(15, 60, 7, 40, 200, 0, all, 120);
-      case ATTACK -> new Workload(30, 180, 7, 90, 200, 0, all, 120);
+      case LAPTOP -> new Workload(5, 20, 7, 10, 24, 0, 60, 30);
+      case WIDE -> new Workload(20, 120, 2, 0, 200, 200, 120, 30);
+      case DEEP -> new Workload(15, 60, 7, 40, 200, 0, 120, 30);
+      case ATTACK, HUNT -> new Workload(40, 180, 7, 90, 200, 0, 120, 30);
     };
   }
 }

@@ -13,6 +13,7 @@ public record Report(Size size, List<Phase> phases, Exactness exactness) {
    */
   public record Size(
       String profile,
+      String load,
       long seed,
       int sites,
       int processes,

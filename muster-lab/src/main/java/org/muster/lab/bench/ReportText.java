@@ -1,6 +1,7 @@
 package org.muster.lab.bench;
 
 import com.google.errorprone.annotations.FormatMethod;
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import org.muster.lab.load.Exactness;
@@ -16,16 +17,22 @@ final class ReportText {
   static String of(Report report) {
     ReportText writer = new ReportText();
     writer.size(report.size());
-    report.phases().forEach(writer::phase);
+    boolean alone = report.phases().getFirst().load().equals(Phase.ALONE);
+    if (alone) {
+      writer.eachAlone(report.phases());
+    } else {
+      report.phases().forEach(writer::phase);
+    }
     writer.exactness(report.exactness());
-    writer.summary(report);
+    writer.summary(report, alone);
     return writer.text.toString();
   }
 
   private void size(Report.Size size) {
     line(
-        "Profile %s, seed %d: %,d sites in %,d processes on %d machine(s) of %d cores (%.2f cores a site).",
+        "Profile %s, load %s, seed %d: %,d sites in %,d processes on %d machine(s) of %d cores (%.2f cores a site).",
         size.profile(),
+        size.load(),
         size.seed(),
         size.sites(),
         size.processes(),
@@ -44,9 +51,14 @@ final class ReportText {
     line(
         "%n%s: %s; %.0f s, %d faults, %.2f answers/s",
         phase.name(), phase.load(), phase.seconds(), phase.faults(), phase.answersPerSecond());
-    line("  %-24s %6s %7s %8s %8s %8s", "shape", "asked", "missed", "p50 s", "p99 s", "worst s");
-    phase.waitsByShape().forEach(this::waits);
-    waits("all", phase.waits());
+    heading("shape", "");
+    phase.waitsByShape().forEach((shape, waits) -> waits(shape, waits, troubles(phase, shape)));
+    heading("class", "");
+    phase.waitsByClass().forEach((kind, waits) -> waits(kind, waits, ""));
+    if (phase.waitsButHeavy().asked() < phase.waits().asked()) {
+      waits("all but heavy", phase.waitsButHeavy(), "");
+    }
+    waits("all", phase.waits(), "");
     phase
         .misses()
         .forEach(
@@ -82,34 +94,86 @@ final class ReportText {
         cost.busiestByCpu(), cost.busiestByBytes(), cost.peersMeasured());
   }
 
-  private void waits(String shape, Waits waits) {
+  /** The time that a miss really took is shown too, since a question may be turned away at once. */
+  private void eachAlone(List<Phase> phases) {
+    line("%nEach shape alone, once in each of its spellings. The costs are for one question.");
+    heading("shape", "    CPU s       MB");
+    for (Phase phase : phases) {
+      double answered = Math.max(1, phase.waits().asked() - phase.waits().missed());
+      double share = answered / Math.max(1, phase.waits().asked());
+      waits(
+          phase.name(),
+          phase.waits(),
+          String.format(
+              Locale.ROOT,
+              " %8.2f %8.2f%s",
+              phase.cost().cpuSecondsPerAnswer() * share,
+              phase.cost().megabytesPerAnswer() * share,
+              troubles(phase, phase.name())));
+    }
+    for (Phase phase : phases) {
+      phase
+          .missExamples()
+          .forEach(
+              (code, example) ->
+                  line("  %s, after %.1f s for all spellings: %s", code, phase.seconds(), example));
+    }
+  }
+
+  private static String troubles(Phase phase, String shape) {
+    return phase.troubles().containsKey(shape) ? "  " + phase.troubles().get(shape) : "";
+  }
+
+  private void heading(String first, String last) {
     line(
-        "  %-24s %6d %7d %8.2f %8.2f %8.2f",
+        "  %-42s %6s %7s %8s %8s %8s%s",
+        first, "asked", "missed", "p50 s", "p99 s", "worst s", last);
+  }
+
+  private void waits(String shape, Waits waits, String remarks) {
+    line(
+        "  %-42s %6d %7d %8.2f %8.2f %8.2f%s",
         shape,
         waits.asked(),
         waits.missed(),
         waits.p50Millis() / 1e3,
         waits.p99Millis() / 1e3,
-        waits.worstMillis() / 1e3);
+        waits.worstMillis() / 1e3,
+        remarks);
   }
 
   private void exactness(Exactness exactness) {
     line(
-        "%nChecked all %,d manifests, and the rows of %,d answers %s.",
-        exactness.answers(), exactness.checkedInAll(), exactness.checked());
+        "%nChecked all %,d manifests, and the rows of %,d answers of %d shapes. Sites were lost during %,d of those.",
+        exactness.answers(),
+        exactness.checkedInAll(),
+        exactness.checked().size(),
+        exactness.checkedAfterLosses());
+    line("  %s", exactness.checked());
+    exactness.undecided().stream()
+        .limit(WRONG_ANSWERS_SHOWN)
+        .forEach(failure -> line("THE REFERENCE FAILED on %s", failure));
     exactness.wrong().stream()
         .limit(WRONG_ANSWERS_SHOWN)
         .forEach(wrong -> line("WRONG: %s", wrong));
   }
 
-  private void summary(Report report) {
+  private void summary(Report report, boolean alone) {
+    Exactness exactness = report.exactness();
     line(
-        "%s, %d sites: %s; wrong %d of %d checked",
+        "%s, %d sites: %s; %s",
         report.size().profile(),
         report.size().sites(),
-        report.phases().stream().map(ReportText::summary).collect(Collectors.joining("; ")),
-        report.exactness().wrong().size(),
-        report.exactness().checkedInAll());
+        alone
+            ? report.phases().stream().filter(phase -> phase.waits().missed() > 0).count()
+                + " of "
+                + report.phases().size()
+                + " shapes missed alone"
+            : report.phases().stream().map(ReportText::summary).collect(Collectors.joining("; ")),
+        exactness.checkedInAll() == 0 && exactness.wrong().isEmpty()
+            ? "NO ROWS CHECKED"
+            : "wrong %d of %d checked"
+                .formatted(exactness.wrong().size(), exactness.checkedInAll()));
   }
 
   private static String summary(Phase phase) {

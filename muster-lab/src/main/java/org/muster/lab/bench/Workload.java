@@ -1,24 +1,22 @@
 package org.muster.lab.bench;
 
-import java.util.Set;
-import org.muster.testkit.synthetic.QuestionKind;
-
 /**
  * What the analysts do. A phase of no length is left out.
  *
- * @param warmUpSeconds of steady load before anything is measured, for the JVMs' compilers
+ * @param firstSeconds of steady load on peers that have just started, before the churn begins
  * @param burst how many questions are sent at one instant, with a deadline of two minutes
  * @param checkSeconds how long the reference may work before it leaves the rest unchecked
+ * @param checkAtLeast how many answers the reference checks however long that takes
  */
 public record Workload(
-    int warmUpSeconds,
+    int firstSeconds,
     int steadySeconds,
     double rate,
     int surgeSeconds,
     int analysts,
     int burst,
-    Set<QuestionKind> shapes,
-    int checkSeconds) {
+    int checkSeconds,
+    int checkAtLeast) {
   static final int BURST_DEADLINE_SECONDS = 120;
 
   /** A phase's last questions end after it. */

@@ -4,17 +4,18 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
-import org.muster.lab.bench.Benchmark;
+import org.jspecify.annotations.Nullable;
+import org.muster.lab.bench.Load;
 import org.muster.lab.bench.Report;
+import org.muster.lab.bench.Session;
 import org.muster.lab.bench.Workload;
-import org.muster.lab.fleet.Fault;
 import org.muster.lab.fleet.Fleet;
-import org.muster.lab.fleet.Health;
-import org.muster.lab.fleet.LocalFleet;
-import org.muster.lab.fleet.Survey;
+import org.muster.lab.fleet.Machines;
+import org.muster.lab.fleet.ManyMachines;
+import org.muster.lab.fleet.OneMachine;
 import org.muster.testkit.synthetic.LogDesign;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -27,23 +28,44 @@ import picocli.CommandLine.Spec;
     name = "bench",
     sortOptions = false,
     description = {
-      "Measure a pact under the attack load, or a smaller stand-in, and check its answers.",
-      "It starts a pact on this machine, unless --hosts names one that `muster share` runs."
+      "Measure a pact under the attack load, the hunt or a smaller stand-in, and check its answers.",
+      "It starts a pact on this machine, unless --hosts names one that `muster share --serve` runs."
     },
     exitCodeListHeading = "Exit codes:%n",
     exitCodeList = {
       "0:measured, and no answer was wrong",
-      "1:a wrong answer, none at all, or other trouble"
+      "1:a wrong answer, no rows checked, or other trouble"
     })
 public final class BenchCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private FleetOptions pact;
+
+  @Option(
+      names = "--load",
+      description = {
+        "The questions: attack, hunt, a file of shapes, or a blend such as hunt+FILE. After alone:"
+            + " they are asked one at a time. May be repeated. The default is the profile's."
+      })
+  private List<String> loadNames = new ArrayList<>();
+
+  @Option(
+      names = "--mix",
+      split = ",",
+      paramLabel = "SHAPE",
+      description = "Only these shapes, or for the hunt these classes, as a report names them.")
+  private List<String> only = new ArrayList<>();
+
+  @Option(
+      names = "--question-seed",
+      description = "For the questions alone. The default is --seed.")
+  private @Nullable Long questionSeed;
+
   @Mixin private WorkloadOptions phases;
 
   @Option(
       names = "--ready-seconds",
       defaultValue = "480",
-      description = "How long to wait for the sites (480).")
+      description = "How long to wait for the sites, before each load (480).")
   private int readySeconds;
 
   @Option(
@@ -57,89 +79,42 @@ public final class BenchCommand implements Callable<Integer> {
     Fleet fleet = pact.fleet();
     LogDesign scenario = pact.scenario();
     Workload workload = phases.workload(pact.profile());
-    Benchmark benchmark = new Benchmark(scenario, fleet.founders(), workload, progress());
-    progress().printf("Waiting for %,d sites.%n", fleet.founders());
-    Report report =
+    List<Load> loads = loads(scenario, fleet.founders());
+    PrintWriter progress = spec.commandLine().getErr();
+    List<Report> reports;
+    try (Machines machines =
         pact.hasHosts()
-            ? drive(fleet, workload, benchmark)
-            : runHere(fleet, scenario, workload, benchmark);
-    progress().printf("The report is in %s.%n%n", folder);
-    spec.commandLine().getOut().append(report.text()).flush();
-    return report.exactness().answers() > 0 && report.exactness().wrong().isEmpty()
+            ? new ManyMachines(fleet, progress)
+            : new OneMachine(fleet, pact.design(fleet, scenario), folder.resolve("logs"))) {
+      reports =
+          new Session(
+                  pact.profile(),
+                  fleet,
+                  scenario,
+                  workload,
+                  phases.churn(workload),
+                  machines,
+                  progress)
+              .run(loads, Duration.ofSeconds(readySeconds), folder);
+    }
+    progress.printf("The report is in %s.%n", folder);
+    reports.forEach(
+        report -> spec.commandLine().getOut().append('\n').append(report.text()).flush());
+    if (reports.stream().allMatch(report -> report.exactness().checkedInAll() == 0)) {
+      throw new IOException("The run has failed: no answer had its rows checked.");
+    }
+    return reports.stream().allMatch(report -> report.exactness().wrong().isEmpty())
         ? ExitCode.OK
         : ExitCode.SOFTWARE;
   }
 
-  private Report runHere(Fleet fleet, LogDesign scenario, Workload workload, Benchmark benchmark)
-      throws IOException, InterruptedException {
-    Report.Size size;
-    Health health;
-    try (LocalFleet local =
-        new LocalFleet(
-            fleet,
-            fleet.design(scenario, pact.javaOptions()),
-            Optional.of(folder.resolve("logs")))) {
-      long start = System.nanoTime();
-      local.start(Duration.ofSeconds(readySeconds));
-      size = size(fleet, start, 0);
-      benchmark.warmUp(health(fleet, List.of()));
-      health = health(fleet, phases.churn(workload).schedule(fleet, System.currentTimeMillis()));
-      local.inject(health.faults());
-      benchmark.measure(health);
+  private List<Load> loads(LogDesign scenario, int sites) throws IOException {
+    List<Load> loads = new ArrayList<>();
+    long seed = questionSeed == null ? scenario.seed() : questionSeed;
+    String usual = pact.profile().isHunt() ? "hunt" : "attack";
+    for (String name : loadNames.isEmpty() ? List.of(usual) : loadNames) {
+      loads.add(Load.parse(name, only, scenario, sites, seed + loads.size()));
     }
-    return benchmark.report(size, health, folder);
-  }
-
-  private Report drive(Fleet fleet, Workload workload, Benchmark benchmark)
-      throws IOException, InterruptedException {
-    Optional<Long> churnAt = phases.churnAtMillis();
-    Health health =
-        health(
-            fleet,
-            churnAt
-                .map(millis -> phases.churn(workload).schedule(fleet, millis))
-                .orElse(List.of()));
-    long start = System.nanoTime();
-    int neverReady =
-        Survey.awaitReady(fleet, health::healthyNow, Duration.ofSeconds(readySeconds))
-            .cardinality();
-    Report.Size size = size(fleet, start, neverReady);
-    benchmark.warmUp(health);
-    long early = churnAt.map(millis -> millis - System.currentTimeMillis()).orElse(0L);
-    if (early != 0) {
-      progress()
-          .printf(
-              early > 0 ? "Churn begins in %d s.%n" : "Churn began %d s ago.%n",
-              Math.abs(early) / 1000);
-    }
-    Thread.sleep(Math.max(0, early));
-    benchmark.measure(health);
-    return benchmark.report(size, health, folder);
-  }
-
-  private Health health(Fleet fleet, List<Fault> faults) {
-    return new Health(fleet, faults, pact.profile().restartSeconds() * 1000L);
-  }
-
-  private Report.Size size(Fleet fleet, long startNanos, int neverReady) throws IOException {
-    double seconds = (System.nanoTime() - startNanos) / 1e9;
-    progress()
-        .printf(
-            "Ready after %.0f s%s.%n", seconds, neverReady == 0 ? "" : ", but for " + neverReady);
-    return new Report.Size(
-        pact.profile().label(),
-        fleet.seed(),
-        fleet.founders(),
-        fleet.foundingProcesses(),
-        fleet.isLocal() ? 1 : fleet.hosts().size(),
-        Runtime.getRuntime().availableProcessors(),
-        pact.scenario().scale(),
-        fleet.emulatedLinks(),
-        seconds,
-        neverReady);
-  }
-
-  private PrintWriter progress() {
-    return spec.commandLine().getErr();
+    return loads;
   }
 }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.lab.bench.Profile;
 import org.muster.lab.fleet.Fleet;
 import org.muster.lab.fleet.Hosts;
+import org.muster.lab.testpact.PactDesign;
 import org.muster.testkit.synthetic.LogDesign;
 import picocli.CommandLine.Option;
 
@@ -21,7 +22,7 @@ final class FleetOptions {
       names = "--profile",
       defaultValue = "laptop",
       description =
-          "laptop (the default), wide, deep or attack. It gives the other options' defaults.")
+          "laptop (the default), wide, deep, attack or hunt. It gives the other options' defaults.")
   private Profile profile;
 
   @Option(names = "--sites", description = "How many sites the pact starts with.")
@@ -92,6 +93,11 @@ final class FleetOptions {
     return new Fleet(seed, machines, founders, together, !plainLinks);
   }
 
+  /** With no logs, the sites start empty. */
+  PactDesign design(Fleet fleet, @Nullable LogDesign logs) {
+    return fleet.design(logs, javaOptions).withDefaultPolicy(profile.isHunt());
+  }
+
   LogDesign scenario() throws IOException {
     return scenario(profile.scale());
   }
@@ -103,7 +109,8 @@ final class FleetOptions {
     }
     long origin = foundedSeconds == null ? System.currentTimeMillis() : foundedSeconds * 1000;
     try {
-      return new LogDesign(seed, requireNonNullElse(scale, usualScale), origin, historyMinutes);
+      double size = requireNonNullElse(scale, usualScale);
+      return new LogDesign(seed, size, origin, historyMinutes, profile.twoWay(size));
     } catch (IllegalArgumentException outOfRange) {
       throw new IOException(outOfRange.getMessage(), outOfRange);
     }

@@ -5,14 +5,16 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.muster.lab.fleet.Fault;
 import org.muster.lab.fleet.Fleet;
-import org.muster.lab.fleet.Injector;
 import org.muster.lab.fleet.Share;
+import org.muster.lab.fleet.ShareClient;
+import org.muster.lab.fleet.ShareServer;
+import org.muster.lab.reference.mapreduce.DuckDbWorker;
+import org.muster.lab.reference.mapreduce.Worker;
+import org.muster.lab.testpact.PactDesign;
+import org.muster.lab.testpact.SiteViews;
 import org.muster.testkit.synthetic.LogDesign;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -26,8 +28,8 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     description = {
       "Run this machine's share of a test pact on many machines.",
-      "It starts the sites that are not running. With --churn-at it then injects their faults, and"
-          + " without, it waits until they are ready. The sites keep running when it ends."
+      "It starts the sites that are not running, and waits until they are ready. They keep running"
+          + " when it ends."
     })
 public final class ShareCommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofMinutes(8);
@@ -51,6 +53,12 @@ public final class ShareCommand implements Callable<Integer> {
       description = "Stop the sites first, to start them with this build on the same data.")
   private boolean restart;
 
+  @Option(
+      names = "--serve",
+      description =
+          "Then stay, to inject faults and check rows for `muster bench`, until another `muster share` takes over the folder.")
+  private boolean serve;
+
   @Option(names = "--stop", description = "Only stop the sites.")
   private boolean stop;
 
@@ -61,24 +69,20 @@ public final class ShareCommand implements Callable<Integer> {
   private @Nullable Path logFolder;
 
   @Mixin private FleetOptions pact;
-  @Mixin private WorkloadOptions phases;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     Fleet fleet = pact.fleet();
-    boolean placed = index == null ? fleet.isLocal() : index >= 0 && index < fleet.hosts().size();
+    boolean placed =
+        index == null ? fleet.isLocal() && !serve : index >= 0 && index < fleet.hosts().size();
     if (!pact.hasHosts() || !placed) {
       throw new IOException(
           "Give --hosts, and as --index this machine's place among them, from 0.");
     }
     LogDesign scenario = pact.scenario();
     Path root = Files.createDirectories(folder).toRealPath();
-    Share share =
-        new Share(
-            fleet,
-            fleet.design(empty ? null : scenario, pact.javaOptions()),
-            machine -> index == null || machine == index,
-            root);
+    PactDesign design = pact.design(fleet, empty ? null : scenario);
+    Share share = new Share(fleet, design, machine -> index == null || machine == index, root);
     if (logFolder != null) {
       share.copyLogs(logFolder);
       return ExitCode.OK;
@@ -95,26 +99,31 @@ public final class ShareCommand implements Callable<Integer> {
       share.stopAll();
     }
     if (!stop) {
-      run(fleet, share);
+      run(fleet, design, share);
     }
     return ExitCode.OK;
   }
 
-  private void run(Fleet fleet, Share share) throws IOException, InterruptedException {
+  private void run(Fleet fleet, PactDesign design, Share share)
+      throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
     long start = System.nanoTime();
+    if (serve && index != null) {
+      Worker worker =
+          new DuckDbWorker(
+              share.folder().resolve("reference"),
+              new SiteViews(design),
+              machine -> new ShareClient(fleet, machine));
+      ShareServer.start(fleet, index, share, worker);
+    }
     share.startAll();
-    Optional<Long> churnAt = phases.churnAtMillis();
-    if (churnAt.isPresent()) {
-      List<Fault> faults =
-          phases.churn(phases.workload(pact.profile())).schedule(fleet, churnAt.get());
-      new Injector(share, Optional.empty()).run(faults);
-      out.println("The churn here is over.");
-    } else {
-      share.awaitReady(PATIENCE);
-      out.printf(
-          "%d sites ready in %.0f s.%n",
-          share.sites().cardinality(), (System.nanoTime() - start) / 1e9);
+
+    share.awaitReady(PATIENCE);
+    out.printf(
+        "%d sites ready in %.0f s.%n",
+        share.sites().cardinality(), (System.nanoTime() - start) / 1e9);
+    if (serve) {
+      Thread.currentThread().join();
     }
   }
 }

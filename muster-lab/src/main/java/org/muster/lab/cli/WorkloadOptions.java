@@ -3,21 +3,19 @@ package org.muster.lab.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
-import java.util.EnumSet;
-import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.muster.lab.bench.Profile;
 import org.muster.lab.bench.Workload;
 import org.muster.lab.fleet.Churn;
-import org.muster.testkit.synthetic.QuestionKind;
 import picocli.CommandLine.Option;
 
 /** The benchmark's phases, and the churn that lasts as long as they do. */
 final class WorkloadOptions {
   private static final long MEAN_ABSENCE_MILLIS = 60_000;
 
-  @Option(names = "--warm-up", description = "Seconds of load before anything is measured.")
+  @Option(
+      names = "--warm-up",
+      description = "Seconds of load on the cold peers, which are reported by themselves.")
   private @Nullable Integer warmUpSeconds;
 
   @Option(names = "--seconds", description = "The steady phase's length; 0 for none.")
@@ -40,16 +38,14 @@ final class WorkloadOptions {
   private @Nullable Integer burst;
 
   @Option(
-      names = "--mix",
-      split = ",",
-      paramLabel = "SHAPE",
-      description = "Only these of: ${COMPLETION-CANDIDATES}.")
-  private @Nullable List<QuestionKind> shapes;
-
-  @Option(
       names = "--check-seconds",
       description = "How long answers may be checked against the reference.")
   private @Nullable Integer checkSeconds;
+
+  @Option(
+      names = "--check-at-least",
+      description = "How many answers are checked however long that takes (30).")
+  private @Nullable Integer checkAtLeast;
 
   @Option(
       names = "--churn",
@@ -63,13 +59,6 @@ final class WorkloadOptions {
   private boolean noMassLoss;
 
   @Option(
-      names = "--churn-at",
-      paramLabel = "SECONDS",
-      description =
-          "With --hosts: when churn and measuring begin, as from `date +%%s`. Without it, no churn.")
-  private @Nullable Long churnAtSeconds;
-
-  @Option(
       names = "--churn-seconds",
       description = "How long churn lasts, if not just as long as the phases.")
   private @Nullable Integer churnSeconds;
@@ -78,14 +67,14 @@ final class WorkloadOptions {
     Workload usual = profile.workload();
     Workload workload =
         new Workload(
-            requireNonNullElse(warmUpSeconds, usual.warmUpSeconds()),
+            requireNonNullElse(warmUpSeconds, usual.firstSeconds()),
             requireNonNullElse(steadySeconds, usual.steadySeconds()),
             requireNonNullElse(rate, usual.rate()),
             requireNonNullElse(surgeSeconds, usual.surgeSeconds()),
             requireNonNullElse(analysts, usual.analysts()),
             requireNonNullElse(burst, usual.burst()),
-            shapes == null ? usual.shapes() : EnumSet.copyOf(shapes),
-            requireNonNullElse(checkSeconds, usual.checkSeconds()));
+            requireNonNullElse(checkSeconds, usual.checkSeconds()),
+            requireNonNullElse(checkAtLeast, usual.checkAtLeast()));
     if (workload.seconds() == 0 || workload.rate() <= 0 || workload.analysts() < 1) {
       throw new IOException("Keep at least one phase, a rate above 0, and at least one analyst.");
     }
@@ -99,9 +88,5 @@ final class WorkloadOptions {
         Churn.USUAL_KINDS,
         requireNonNullElse(churnSeconds, workload.seconds()) * 1000L,
         noMassLoss ? -1 : workload.massLossSeconds() * 1000L);
-  }
-
-  Optional<Long> churnAtMillis() {
-    return Optional.ofNullable(churnAtSeconds).map(seconds -> seconds * 1000);
   }
 }

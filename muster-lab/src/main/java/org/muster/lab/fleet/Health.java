@@ -2,6 +2,7 @@ package org.muster.lab.fleet;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Which sites were healthy, by the injector's schedule and never by the pact's own opinion.
@@ -33,6 +34,14 @@ public record Health(Fleet fleet, List<Fault> faults, long restartMillis) {
   public BitSet healthyNow() {
     long now = System.currentTimeMillis();
     return healthy(now, now);
+  }
+
+  /** The sites that crashed, left, stalled or were cut off between two times. */
+  public IntStream struck(long fromMillis, long toMillis) {
+    return faults.stream()
+        .filter(fault -> fault.kind() != Fault.Kind.JOIN)
+        .filter(fault -> fault.startMillis() >= fromMillis && fault.startMillis() <= toMillis)
+        .flatMapToInt(fault -> fleet.sitesOf(fault.process()));
   }
 
   /** The founders, and the sites that have been started by some time. */

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 
 /** Carries out one machine's part of a schedule, and logs what it did in {@code faults.log}. */
 public final class Injector {
@@ -27,7 +29,12 @@ public final class Injector {
   }
 
   /** Returns when the last fault has been undone. Faults that are already over are passed over. */
-  public void run(List<Fault> schedule) throws IOException, InterruptedException {
+  void run(List<Fault> schedule) throws IOException, InterruptedException {
+    run(schedule, new CountDownLatch(1));
+  }
+
+  /** The same, but it also returns, between two steps, once the latch has opened. */
+  void run(List<Fault> schedule, CountDownLatch stop) throws IOException, InterruptedException {
     List<Step> steps = new ArrayList<>();
     for (Fault fault : schedule) {
       boolean join = fault.kind() == Fault.Kind.JOIN;
@@ -40,7 +47,9 @@ public final class Injector {
     }
     steps.sort(Comparator.comparingLong(Step::millis));
     for (Step step : steps) {
-      Thread.sleep(Math.max(0, step.millis() - System.currentTimeMillis()));
+      if (stop.await(step.millis() - System.currentTimeMillis(), TimeUnit.MILLISECONDS)) {
+        return;
+      }
       if (step.undo()) {
         undo(step.fault());
       } else {

@@ -9,7 +9,7 @@ import java.util.function.BiConsumer;
 import org.muster.client.Answer;
 import org.muster.client.PeerException;
 import org.muster.lab.fleet.Health;
-import org.muster.testkit.synthetic.SyntheticQuestion;
+import org.muster.testkit.questions.BenchQuestion;
 
 /** Asks questions and records how they end. Thread-safe. */
 public final class Analyst {
@@ -33,10 +33,20 @@ public final class Analyst {
    * Asks at a healthy site. If that peer dies, asks another in the time that is left, as the
    * documents tell clients to. The wait goes on counting.
    */
-  public Inquiry ask(SyntheticQuestion question, AskingTerms terms, long dueMillis) {
+  public Inquiry ask(BenchQuestion question, AskingTerms terms, long dueMillis) {
+    return ask(pickSite(), question, terms, dueMillis);
+  }
+
+  /** The same, but it first asks at the analyst's own site, if that is healthy. */
+  public Inquiry askFrom(int home, BenchQuestion question, AskingTerms terms, long dueMillis) {
+    return ask(health.healthyNow().get(home) ? home : pickSite(), question, terms, dueMillis);
+  }
+
+  private Inquiry ask(int firstSite, BenchQuestion question, AskingTerms terms, long dueMillis) {
     Duration left = terms.deadline();
     for (int attempt = 1; ; attempt++) {
-      Inquiry inquiry = attempt(pickSite(), question, terms, dueMillis, left);
+      Inquiry inquiry =
+          attempt(attempt == 1 ? firstSite : pickSite(), question, terms, dueMillis, left);
       left = terms.deadline().minusMillis(inquiry.waitMillis());
       if (!inquiry.outcome().label().equals(Outcome.Failed.NO_REPLY)
           || attempt == MOST_PEERS_TRIED
@@ -46,7 +56,7 @@ public final class Analyst {
     }
   }
 
-  public Inquiry askAt(int site, SyntheticQuestion question, AskingTerms terms) {
+  public Inquiry askAt(int site, BenchQuestion question, AskingTerms terms) {
     return attempt(site, question, terms, System.currentTimeMillis(), terms.deadline());
   }
 
@@ -56,7 +66,7 @@ public final class Analyst {
   }
 
   private Inquiry attempt(
-      int site, SyntheticQuestion question, AskingTerms terms, long dueMillis, Duration left) {
+      int site, BenchQuestion question, AskingTerms terms, long dueMillis, Duration left) {
     var request =
         new org.muster.client.Question(
             question.sql(), terms.minCoverage(), left, terms.asOf(), List.of(), Optional.empty());

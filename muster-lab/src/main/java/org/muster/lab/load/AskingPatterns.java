@@ -14,11 +14,20 @@ public final class AskingPatterns {
   /** After a quick error, a person does not ask again at once. */
   private static final Duration PAUSE_AFTER_MISS = Duration.ofSeconds(1);
 
-  private final LongFunction<Inquiry> ask;
+  /** Asks one question. Questions on a schedule are each given the next analyst's number. */
+  public interface Asking {
+    Inquiry ask(int analyst, long dueMillis);
+  }
+
+  private final Asking asking;
+
+  public AskingPatterns(Asking asking) {
+    this.asking = asking;
+  }
 
   /** The function is given the time at which its question was due. */
   public AskingPatterns(LongFunction<Inquiry> ask) {
-    this.ask = ask;
+    this((_, dueMillis) -> ask.apply(dueMillis));
   }
 
   /** Sends on schedule whatever the replies do, so that a slow pact cannot slow its own test. */
@@ -29,7 +38,8 @@ public final class AskingPatterns {
       for (int index = 0; index * 1000 / perSecond < length.toMillis(); index++) {
         long due = start + (long) (index * 1000 / perSecond);
         Thread.sleep(Math.max(0, due - System.currentTimeMillis()));
-        asked.add(analysts.submit(() -> List.of(ask.apply(due))));
+        int analyst = index;
+        asked.add(analysts.submit(() -> List.of(asking.ask(analyst, due))));
       }
     }
     return gather(asked);
@@ -41,16 +51,17 @@ public final class AskingPatterns {
     List<Future<List<Inquiry>>> asked = new ArrayList<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int analyst = 0; analyst < analysts; analyst++) {
-        asked.add(threads.submit(() -> keepAsking(end)));
+        int number = analyst;
+        asked.add(threads.submit(() -> keepAsking(number, end)));
       }
     }
     return gather(asked);
   }
 
-  private List<Inquiry> keepAsking(long endMillis) throws InterruptedException {
+  private List<Inquiry> keepAsking(int analyst, long endMillis) throws InterruptedException {
     List<Inquiry> inquiries = new ArrayList<>();
     do {
-      Inquiry inquiry = ask.apply(System.currentTimeMillis());
+      Inquiry inquiry = asking.ask(analyst, System.currentTimeMillis());
       inquiries.add(inquiry);
       if (!inquiry.answered()) {
         Thread.sleep(Math.max(0, PAUSE_AFTER_MISS.toMillis() - inquiry.waitMillis()));

@@ -1,54 +1,94 @@
 package org.muster.lab.load;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import org.muster.lab.reference.Reference;
 import org.muster.lab.reference.RowComparison;
+import org.muster.testkit.questions.BenchQuestion;
 import org.muster.testkit.synthetic.LogDesign;
-import org.muster.testkit.synthetic.QuestionKind;
+import org.muster.testkit.synthetic.SyntheticQuestion;
 
 /**
  * How answers stood up to the reference.
  *
  * @param checked how many had their rows checked, by shape. Every manifest is checked
+ * @param checkedAfterLosses how many of those had lost a site while they were computed
  * @param wrong a sentence for each wrong answer
+ * @param undecided a sentence for each answer on which the reference itself failed
  */
-public record Exactness(int answers, SortedMap<String, Integer> checked, List<String> wrong) {
-  private record Turn(int round, Inquiry inquiry, Outcome.Answered answer) {}
+public record Exactness(
+    int answers,
+    SortedMap<String, Integer> checked,
+    int checkedAfterLosses,
+    List<String> wrong,
+    List<String> undecided) {
+  /**
+   * How many answers have their rows checked, and which come first.
+   *
+   * @param atLeast so many are tried, even if that takes longer than the allowance
+   * @param sitesLost in the course of an answer. Of each shape, those that lost most come first
+   */
+  public record Sampling(
+      Duration allowance, int atLeast, long seed, ToIntFunction<Inquiry> sitesLost) {}
 
-  /** Checks all the answers, or as many as there is time for: at random, the shapes in turn. */
+  private record Turn(
+      int round, int placeInClass, boolean lostSites, Inquiry inquiry, Outcome.Answered answer) {}
+
+  /** Checks answers to {@link SyntheticQuestion}s on this machine, for as long as is allowed. */
   public static Exactness check(
       List<Inquiry> inquiries, LogDesign scenario, int founders, Duration allowance) {
-    long end = System.nanoTime() + allowance.toNanos();
     Reference reference = new Reference(scenario);
-    List<Turn> turns = inTurns(inquiries, scenario.seed());
+    RowCheck rows =
+        (question, answer) ->
+            RowComparison.difference(
+                reference.rows(
+                    (SyntheticQuestion) question, answer.asOf(), answer.roll().sequences()),
+                answer.rows());
+    return check(inquiries, founders, rows, new Sampling(allowance, 0, scenario.seed(), _ -> 0));
+  }
+
+  /**
+   * Checks every manifest, and the rows of as many answers as there is time for. Shapes take turns,
+   * and so do their classes. A question without a recipe has only its manifest checked.
+   */
+  public static Exactness check(
+      List<Inquiry> inquiries, int founders, RowCheck rows, Sampling sampling) {
+    long end = System.nanoTime() + sampling.allowance().toNanos();
+    List<Turn> turns = inTurns(inquiries, sampling);
     SortedMap<String, Integer> checked = new TreeMap<>();
     List<String> wrong = new ArrayList<>();
+    List<String> undecided = new ArrayList<>();
+    int tried = 0;
+    int afterLosses = 0;
     for (Turn turn : turns) {
+      BenchQuestion question = turn.inquiry().question();
       Optional<String> flaw = flawOfForm(turn.inquiry(), turn.answer(), founders);
-      if (flaw.isEmpty() && System.nanoTime() < end) {
-        checked.merge(turn.inquiry().question().shape().label(), 1, Integer::sum);
-        Outcome.Answered answer = turn.answer();
-        List<List<?>> expected =
-            reference.rows(turn.inquiry().question(), answer.asOf(), answer.roll().sequences());
-        flaw = RowComparison.difference(expected, answer.rows());
+      boolean hasTime = tried < sampling.atLeast() || System.nanoTime() < end;
+      if (flaw.isEmpty() && hasTime && question.recipe().isPresent()) {
+        tried++;
+        try {
+          flaw = rows.difference(question, turn.answer());
+          checked.merge(question.shapeName(), 1, Integer::sum);
+          afterLosses += turn.lostSites() ? 1 : 0;
+        } catch (IOException failure) {
+          undecided.add(question.shapeName() + ": " + failure.getMessage());
+        }
       }
       flaw.ifPresent(
-          text ->
-              wrong.add(
-                  "Answer %s to %s: %s."
-                      .formatted(turn.answer().id(), turn.inquiry().question(), text)));
+          text -> wrong.add("Answer %s to %s: %s.".formatted(turn.answer().id(), question, text)));
     }
-    return new Exactness(turns.size(), checked, wrong);
+    return new Exactness(turns.size(), checked, afterLosses, wrong, undecided);
   }
 
   public int checkedInAll() {
@@ -69,18 +109,22 @@ public record Exactness(int answers, SortedMap<String, Integer> checked, List<St
     return answer.roll().flaw(founders);
   }
 
-  private static List<Turn> inTurns(List<Inquiry> inquiries, long seed) {
+  private static List<Turn> inTurns(List<Inquiry> inquiries, Sampling sampling) {
     List<Inquiry> shuffled = new ArrayList<>(inquiries);
-    Collections.shuffle(shuffled, new Random(seed));
-    Map<QuestionKind, Integer> rounds = new EnumMap<>(QuestionKind.class);
+    Collections.shuffle(shuffled, new Random(sampling.seed()));
+    shuffled.sort(Comparator.comparingInt(sampling.sitesLost()).reversed());
+    Map<Object, Integer> counts = new HashMap<>();
     List<Turn> turns = new ArrayList<>();
     for (Inquiry inquiry : shuffled) {
       if (inquiry.outcome() instanceof Outcome.Answered answer) {
-        turns.add(
-            new Turn(rounds.merge(inquiry.question().shape(), 1, Integer::sum), inquiry, answer));
+        int round = counts.merge(inquiry.question().shapeName(), 1, Integer::sum);
+        int place =
+            counts.merge(List.of(inquiry.question().questionClass(), round), 1, Integer::sum);
+        boolean lostSites = sampling.sitesLost().applyAsInt(inquiry) > 0;
+        turns.add(new Turn(round, place, lostSites, inquiry, answer));
       }
     }
-    turns.sort(Comparator.comparingInt(Turn::round));
+    turns.sort(Comparator.comparingInt(Turn::round).thenComparingInt(Turn::placeInClass));
     return turns;
   }
 }

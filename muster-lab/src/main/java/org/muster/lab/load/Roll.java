@@ -2,9 +2,13 @@ package org.muster.lab.load;
 
 import com.google.common.collect.ImmutableSet;
 import java.util.BitSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.muster.client.Answer;
 import org.muster.testkit.SeededPact;
@@ -29,6 +33,7 @@ public final class Roll {
   private final int[] sequences;
   private final int[] snapshotHashes;
   private final SortedMap<Integer, String> reasons = new TreeMap<>();
+  private final SortedSet<String> decliningRules = new TreeSet<>();
   private Optional<String> flaw = Optional.empty();
 
   private Roll(int members, int highestSite) {
@@ -48,6 +53,9 @@ public final class Roll {
     }
     for (Answer.Missing entry : manifest.missing()) {
       roll.reasons.put(roll.name(entry.site()), entry.reason().intern());
+      if (entry.rule() != null) {
+        roll.decliningRules.add(entry.rule());
+      }
       if (!REASONS.contains(entry.reason())) {
         roll.flaw = Optional.of(entry.site() + " is missing for an unknown reason");
       }
@@ -87,6 +95,16 @@ public final class Roll {
 
   public boolean hasSnapshot(int site, String snapshot) {
     return snapshotHashes[site] == snapshot.hashCode();
+  }
+
+  /** The rules of their policies by which any sites declined. */
+  SortedSet<String> decliningRules() {
+    return decliningRules;
+  }
+
+  /** The sequence of each covered site, by its number. */
+  public Map<Integer, Long> snapshots() {
+    return covered.stream().boxed().collect(Collectors.toMap(site -> site, this::sequence));
   }
 
   SortedMap<String, Long> sequences() {

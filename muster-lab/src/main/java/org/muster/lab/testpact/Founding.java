@@ -108,12 +108,20 @@ public final class Founding {
     return sites;
   }
 
+  static String kindOf(int number) {
+    return KINDS.get(number % KINDS.size());
+  }
+
+  static String regionOf(int number) {
+    return REGIONS.get(number % REGIONS.size());
+  }
+
   private SiteDetails details(int number) {
     int limit = design.limitMegabits(number);
     return SiteDetails.newBuilder()
         .setSite(SeededPact.siteName(number))
-        .setKind(KINDS.get(number % KINDS.size()))
-        .setRegion(REGIONS.get(number % REGIONS.size()))
+        .setKind(kindOf(number))
+        .setRegion(regionOf(number))
         .setAddress(endpoints.apply(number).peer().toString())
         .setLinkMegabits(limit == 0 ? FAST_LINK_MEGABITS : limit)
         .build();

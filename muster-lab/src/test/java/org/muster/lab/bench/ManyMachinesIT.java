@@ -22,14 +22,11 @@ class ManyMachinesIT {
           "--hosts=" + String.join(",", Hosts.loopback(2)),
           "--founded=" + System.currentTimeMillis() / 1000,
           "--sites=12",
-          "--per-process=3",
-          "--warm-up=0",
-          "--seconds=5",
-          "--rate=4",
-          "--surge-seconds=1",
-          "--analysts=3");
+          "--per-process=3");
 
-  @TempDir Path folder;
+  private final List<Process> servers = new ArrayList<>();
+
+@TempDir Path folder;
 
   @AfterEach
   void stop() throws IOException {
@@ -39,9 +36,10 @@ class ManyMachinesIT {
   @Test
   void everyShapeOfQuestionIsExactOnAPactThatWasRestartedOnItsData() throws IOException {
     onBothMachines();
-    onBothMachines("--restart");
+    for (int machine = 0; machine < 2; machine++) { servers.add(share(machine, "--restart", "--serve")); }
+for (Process server : servers) { assertThat(server.inputReader(UTF_8).readLine()).contains("sites ready"); }
 
-    String output = outputOf(start("bench", List.of("--out=" + folder)));
+    String output = outputOf(start("bench", List.of("--out=" + folder, "--warm-up=0", "--seconds=5", "--rate=4", "--surge-seconds=1", "--analysts=3", "--churn=0")));
 
     JsonNode report = new ObjectMapper().readTree(folder.resolve("report.json").toFile());
     assertThat(report.at("/exactness/wrong")).isEmpty();
@@ -55,16 +53,20 @@ class ManyMachinesIT {
   private void onBothMachines(String... more) throws IOException {
     List<Process> shares = new ArrayList<>();
     for (int machine = 0; machine < 2; machine++) {
-      List<String> options = new ArrayList<>(List.of(more));
-      options.addAll(List.of("--index=" + machine, "--dir=" + folder.resolve("machine" + machine)));
-      shares.add(start("share", options));
+      shares.add(share(machine, more));
     }
     for (Process share : shares) {
       outputOf(share);
     }
   }
 
-  private Process start(String command, List<String> options) throws IOException {
+  private Process share(int machine, String... more) throws IOException {
+List<String> options = new ArrayList<>(List.of(more));
+options.addAll(List.of("--index=" + machine, "--dir=" + folder.resolve("machine" + machine)));
+return start("share", options);
+}
+
+private Process start(String command, List<String> options) throws IOException {
     List<String> words = new ArrayList<>(List.of("./muster", command));
     words.addAll(pact);
     words.addAll(options);

@@ -14,7 +14,7 @@ public record AddressBlock(long first, int bits) {
     return first | hostMask(first, bits);
   }
 
-  IpNetwork real() {
+  public IpNetwork real() {
     return new IpNetwork(Addresses.real(first), bits);
   }
 

@@ -36,6 +36,12 @@ public final class SiteLogs {
     return StrictMath.pow(25, (number * 0.6180339887498949 + 0.5) % 1 - 0.5);
   }
 
+  /** About how many flows the site logs in 15 minutes. */
+  public double flowsPerWindow() {
+    int flood = scenario.twoWay() == null ? 0 : scenario.twoWay().floodAt(number);
+    return TrafficModel.MEDIAN_FLOWS_PER_WINDOW * scenario.scale() * size(number) + flood;
+  }
+
   public int number() {
     return number;
   }
@@ -63,7 +69,7 @@ public final class SiteLogs {
   }
 
   /** Visits a batch of flows or firewall rows, one slice after another. */
-  void scan(Batch batch, Consumer<Event> visitor) {
+  public void scan(Batch batch, Consumer<Event> visitor) {
     scan(batch, Long.MIN_VALUE, visitor);
   }
 

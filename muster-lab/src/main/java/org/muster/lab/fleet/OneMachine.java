@@ -1,0 +1,65 @@
+package org.muster.lab.fleet;
+
+import com.google.common.io.Closer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.muster.lab.reference.mapreduce.DuckDbWorker;
+import org.muster.lab.reference.mapreduce.Worker;
+import org.muster.lab.testpact.PactDesign;
+import org.muster.lab.testpact.SiteViews;
+
+/** A fleet that the driver starts on its own machine, and stops before it checks the answers. */
+public final class OneMachine implements Machines {
+  private final PactDesign design;
+  private final LocalFleet local;
+  private final BackgroundInjector injector;
+  private final Closer closer = Closer.create();
+
+  public OneMachine(Fleet fleet, PactDesign design, Path logFolder) throws IOException {
+    this.design = design;
+    local = new LocalFleet(fleet, design, Optional.of(logFolder));
+    injector = new BackgroundInjector(local.share());
+  }
+
+  @Override
+  public int awaitReady(Duration limit) throws IOException, InterruptedException {
+    local.start(limit);
+    return 0;
+  }
+
+  @Override
+  public void inject(List<Fault> schedule) throws IOException {
+    injector.replace(schedule);
+  }
+
+  @Override
+  public Map<Integer, Worker> workers() throws IOException {
+    stopSites();
+    Map<Integer, Worker> workers = new HashMap<>();
+    DuckDbWorker worker =
+        new DuckDbWorker(
+            Files.createTempDirectory("muster-reference-"),
+            new SiteViews(design),
+            number -> Objects.requireNonNull(workers.get(number)));
+    workers.put(0, closer.register(worker));
+    return workers;
+  }
+
+  @Override
+  public void close() throws IOException {
+    closer.register(this::stopSites);
+    closer.close();
+  }
+
+  private void stopSites() {
+    injector.stop();
+    local.close();
+  }
+}

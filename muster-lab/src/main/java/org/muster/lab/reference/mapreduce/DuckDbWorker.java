@@ -1,0 +1,181 @@
+package org.muster.lab.reference.mapreduce;
+
+import static java.util.stream.Collectors.joining;
+import static org.muster.lab.reference.mapreduce.PlainDuckDb.execute;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.duckdb.DuckDBConnection;
+import org.muster.testkit.SeededPact;
+
+/** A worker on this machine. It keeps its database and its files in a folder of its own. */
+public final class DuckDbWorker implements Worker, Closeable {
+  private static final List<String> TABLES = List.of("flows", "firewall", "blocklist", "sites");
+  private static final String PARTITION = "partition_number";
+
+  private final Path folder;
+  private final Path jobs;
+  private final IntFunction<SiteView> sites;
+  private final IntFunction<Worker> workers;
+  private final DuckDBConnection database;
+  private final Map<Integer, Long> loaded = new ConcurrentHashMap<>();
+
+  /** Both functions take a number. Whatever the folder held is deleted. */
+  public DuckDbWorker(Path folder, IntFunction<SiteView> sites, IntFunction<Worker> workers)
+      throws IOException {
+    this.folder = Files.createDirectories(folder).toRealPath();
+    this.sites = sites;
+    this.workers = workers;
+    MoreFiles.deleteDirectoryContents(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+    jobs = Files.createDirectory(this.folder.resolve("jobs"));
+    database = PlainDuckDb.create(this.folder);
+    try {
+      execute(database, SiteLoader.TABLES);
+    } catch (SQLException failure) {
+      throw new IOException(failure.getMessage(), failure);
+    }
+  }
+
+  @Override
+  public synchronized void load(Map<Integer, Long> snapshots) throws IOException {
+    List<Map.Entry<Integer, Long>> wanted = List.copyOf(snapshots.entrySet());
+    Parallel.map(
+        wanted.size(),
+        Runtime.getRuntime().availableProcessors(),
+        index -> load(wanted.get(index).getKey(), wanted.get(index).getValue()));
+  }
+
+  private long load(int site, long sequence) throws SQLException {
+    long first = loaded.getOrDefault(site, -1L) + 1;
+    if (first <= sequence) {
+      try (DuckDBConnection connection = database.duplicate()) {
+        connection.setAutoCommit(false);
+        new SiteLoader(sites.apply(site), connection).load(first, sequence);
+        connection.commit();
+      }
+    }
+    return loaded.merge(site, sequence, Math::max);
+  }
+
+  @Override
+  public synchronized Output run(Task task) throws IOException {
+    Path job = jobs.resolve(Long.toString(task.job()));
+    if (!Files.exists(job)) {
+      MoreFiles.deleteDirectoryContents(jobs, RecursiveDeleteOption.ALLOW_INSECURE);
+      Files.createDirectory(job);
+    }
+    try (Connection session = database.duplicate()) {
+      showSnapshots(session, task.snapshots());
+      for (Map.Entry<String, List<Part>> input : task.inputs().entrySet()) {
+        String rows = PlainDuckDb.rowsOf(Downloads.into(job, input.getValue(), workers));
+        execute(session, "CREATE TEMP VIEW %s AS FROM %s".formatted(input.getKey(), rows));
+      }
+      execute(session, "CREATE TEMP VIEW step AS FROM (" + task.sql() + ")");
+      return write(session, task.partitions(), Files.createTempDirectory(job, "output-"));
+    } catch (SQLException failure) {
+      throw new IOException("step " + task.name() + " failed: " + failure.getMessage(), failure);
+    }
+  }
+
+  @Override
+  public InputStream read(String file) throws IOException {
+    Path path = jobs.resolve(file).normalize();
+    if (!path.startsWith(jobs)) {
+      throw new IOException(file + " is not a file of rows.");
+    }
+    return Files.newInputStream(path);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      database.close();
+    } catch (SQLException failure) {
+      throw new IOException(failure.getMessage(), failure);
+    }
+    MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  /** Makes the four tables, as the union of these snapshots. */
+  private static void showSnapshots(Connection session, Map<Integer, Long> snapshots)
+      throws SQLException {
+    execute(session, "CREATE TEMP TABLE covered (name TEXT, sequence BIGINT)");
+    if (!snapshots.isEmpty()) {
+      execute(
+          session,
+          snapshots.entrySet().stream()
+              .map(
+                  site ->
+                      "('%s', %d)".formatted(SeededPact.siteName(site.getKey()), site.getValue()))
+              .collect(joining(", ", "INSERT INTO covered VALUES ", "")));
+    }
+    for (String table : TABLES) {
+      execute(
+          session,
+          """
+          CREATE TEMP VIEW %1$s AS SELECT stored.* EXCLUDE (batch)
+          FROM stored_%1$s stored JOIN covered ON site = name AND batch <= sequence"""
+              .formatted(table));
+    }
+  }
+
+  private Output write(Connection session, int partitions, Path target)
+      throws SQLException, IOException {
+    String columns = storableColumns(session);
+    Path empty = target.resolve("columns.parquet");
+    Path rows = target.resolve("rows");
+    execute(session, "COPY (SELECT %s FROM step LIMIT 0) TO '%s'".formatted(columns, empty));
+    execute(
+        session,
+        """
+        COPY (SELECT %s, (hash(#1) %% %d)::INTEGER AS %3$s FROM step) TO '%4$s'
+        (FORMAT parquet, PARTITION_BY (%3$s))"""
+            .formatted(columns, partitions, PARTITION, rows));
+    Map<Integer, List<String>> files = new HashMap<>();
+    try (Stream<Path> written = Files.walk(target)) {
+      for (Path file : written.filter(Files::isRegularFile).toList()) {
+        if (!file.equals(empty)) {
+          String parent = target.relativize(file).getName(1).toString();
+          int partition = Integer.parseInt(parent.substring(PARTITION.length() + 1));
+          files.computeIfAbsent(partition, _ -> new ArrayList<>()).add(nameOf(file));
+        }
+      }
+    }
+    return new Output(nameOf(empty), files);
+  }
+
+  /** Parquet would keep a sum of 128 bits as a double. The cast fails rather than lose a digit. */
+  private static String storableColumns(Connection session) throws SQLException {
+    StringJoiner columns = new StringJoiner(", ");
+    try (Statement statement = session.createStatement();
+        ResultSet described = statement.executeQuery("DESCRIBE step")) {
+      while (described.next()) {
+        String name = '"' + described.getString("column_name").replace("\"", "\"\"") + '"';
+        boolean wide = described.getString("column_type").equals("HUGEINT");
+        columns.add(wide ? name + "::BIGINT AS " + name : name);
+      }
+    }
+    return columns.toString();
+  }
+
+  private String nameOf(Path file) {
+    return jobs.relativize(file).toString();
+  }
+}

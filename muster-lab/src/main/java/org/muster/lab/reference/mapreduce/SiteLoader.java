@@ -1,0 +1,131 @@
+package org.muster.lab.reference.mapreduce;
+
+import java.sql.SQLException;
+import java.util.Objects;
+import org.duckdb.DuckDBAppender;
+import org.duckdb.DuckDBConnection;
+import org.muster.core.plan.Table;
+import org.muster.core.schema.IpAddress;
+import org.muster.testkit.synthetic.Addresses;
+import org.muster.testkit.synthetic.Batch;
+import org.muster.testkit.synthetic.Event;
+import org.muster.testkit.synthetic.Listing;
+
+/**
+ * Writes one site's synthetic rows, as the site shows them, into a worker's tables. Each row starts
+ * with the sequence of its batch, so one copy serves for all of the site's snapshots.
+ */
+record SiteLoader(SiteView view, DuckDBConnection connection) {
+  static final String TABLES =
+      """
+      CREATE TABLE stored_flows (batch BIGINT, site TEXT, ts TIMESTAMP, duration_ms INTEGER,
+        src_ip TEXT, dst_ip TEXT, src_port INTEGER, dst_port INTEGER, proto INTEGER, packets BIGINT,
+        bytes BIGINT, tcp_flags INTEGER, direction TEXT, reply BOOLEAN, sampling INTEGER);
+      CREATE TABLE stored_firewall (batch BIGINT, site TEXT, ts TIMESTAMP, src_ip TEXT, dst_ip TEXT,
+        src_port INTEGER, dst_port INTEGER, proto INTEGER, action TEXT, rule TEXT, direction TEXT);
+      CREATE TABLE stored_blocklist (batch BIGINT, site TEXT, network TEXT, reason TEXT,
+        added_at TIMESTAMP);
+      CREATE TABLE stored_sites (batch BIGINT, site TEXT, kind TEXT, region TEXT);
+      """;
+
+  /** Lets a failure to append out of a visitor of rows. */
+  private static final class AppendFailure extends RuntimeException {
+    final SQLException reason;
+
+    AppendFailure(SQLException reason) {
+      this.reason = reason;
+    }
+  }
+
+  /**
+   * Adds the batches from one sequence to another. Sequence 0 is the site's row in {@code sites}.
+   */
+  void load(long first, long last) throws SQLException {
+    try (DuckDBAppender flows = connection.createAppender("stored_flows");
+        DuckDBAppender firewall = connection.createAppender("stored_firewall");
+        DuckDBAppender blocklist = connection.createAppender("stored_blocklist");
+        DuckDBAppender sites = connection.createAppender("stored_sites")) {
+      if (first == 0) {
+        begin(sites, 0).append(view.kind()).append(view.region()).endRow();
+      }
+      for (long sequence = Math.max(1, first); sequence <= last; sequence++) {
+        Batch batch = view.logs().batch(sequence);
+        switch (batch.table()) {
+          case FLOWS -> appendEvents(flows, sequence, batch);
+          case FIREWALL -> appendEvents(firewall, sequence, batch);
+          default -> appendBlocklist(blocklist, sequence);
+        }
+      }
+    } catch (AppendFailure failure) {
+      throw failure.reason;
+    }
+  }
+
+  private void appendBlocklist(DuckDBAppender table, long sequence) throws SQLException {
+    for (Listing listing : view.logs().blocklist()) {
+      begin(table, sequence)
+          .append(AddressText.of(view.pseudonyms().show(listing.network().real())))
+          .append(listing.reason())
+          .appendEpochMicros(listing.addedMillis() * 1000)
+          .endRow();
+    }
+  }
+
+  private void appendEvents(DuckDBAppender table, long sequence, Batch batch) {
+    view.logs()
+        .scan(
+            batch,
+            row -> {
+              try {
+                begin(table, sequence).appendEpochMicros(row.millis() * 1000);
+                if (batch.table() == Table.FLOWS) {
+                  appendFlow(table, row);
+                } else {
+                  appendEnds(table, row);
+                  table.append(row.action()).append(row.rule()).append(direction(row));
+                }
+                table.endRow();
+              } catch (SQLException failure) {
+                throw new AppendFailure(failure);
+              }
+            });
+  }
+
+  private void appendFlow(DuckDBAppender table, Event row) throws SQLException {
+    appendNullable(table, row.durationMillis());
+    appendEnds(table, row);
+    table.append(row.packets()).append(row.bytes());
+    appendNullable(table, row.tcpFlags());
+    table.append(direction(row)).append(row.reply()).appendNull();
+  }
+
+  private void appendEnds(DuckDBAppender table, Event row) throws SQLException {
+    table.append(shown(row.source())).append(shown(row.destination()));
+    appendNullable(table, row.sourcePort());
+    appendNullable(table, row.destinationPort());
+    table.append(row.protocol());
+  }
+
+  private DuckDBAppender begin(DuckDBAppender table, long sequence) throws SQLException {
+    return table.beginRow().append(sequence).append(view.site());
+  }
+
+  private String shown(long address) {
+    IpAddress real = Addresses.real(address);
+    IpAddress pseudonym = view.pseudonyms().replacement(real.family(), real.high(), real.low());
+    return AddressText.of(Objects.requireNonNullElse(pseudonym, real));
+  }
+
+  /** One-way logs do not say, and a site works out that all their rows go to its own hosts. */
+  private static String direction(Event row) {
+    return Objects.toString(row.direction(), "inbound");
+  }
+
+  private static void appendNullable(DuckDBAppender table, int value) throws SQLException {
+    if (value == Event.ABSENT) {
+      table.appendNull();
+    } else {
+      table.append(value);
+    }
+  }
+}
