@@ -18,25 +18,16 @@ final class BackgroundInjector {
     this.share = share;
   }
 
-  /** Ends the present schedule, starts every site that it left down, and begins the new one. */
-  synchronized void replace(List<Fault> schedule) throws IOException {
+  /** Ends the present schedule, undoes its faults, and begins the new one. */
+  synchronized void replace(List<Fault> schedule) {
+    stop.countDown();
     if (running != null) {
-      stop();
-      share.startAll();
+      Uninterruptibles.joinUninterruptibly(running);
     }
     if (!schedule.isEmpty()) {
       CountDownLatch next = new CountDownLatch(1);
       stop = next;
       running = Thread.ofPlatform().name("injector").daemon().start(() -> inject(schedule, next));
-    }
-  }
-
-  /** Ends the present schedule, and leaves the sites as they are. */
-  synchronized void stop() {
-    stop.countDown();
-    if (running != null) {
-      Uninterruptibles.joinUninterruptibly(running);
-      running = null;
     }
   }
 

@@ -6,8 +6,10 @@ import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
@@ -33,7 +35,7 @@ public final class Injector {
     run(schedule, new CountDownLatch(1));
   }
 
-  /** The same, but it also returns, between two steps, once the latch has opened. */
+  /** The same, but once the latch opens it begins no more faults, and undoes the present ones. */
   void run(List<Fault> schedule, CountDownLatch stop) throws IOException, InterruptedException {
     List<Step> steps = new ArrayList<>();
     for (Fault fault : schedule) {
@@ -46,10 +48,14 @@ public final class Injector {
       }
     }
     steps.sort(Comparator.comparingLong(Step::millis));
+    Set<Fault> inflicted = new HashSet<>();
     for (Step step : steps) {
-      if (stop.await(step.millis() - System.currentTimeMillis(), TimeUnit.MILLISECONDS)) {
-        return;
+      boolean stopped =
+          stop.await(step.millis() - System.currentTimeMillis(), TimeUnit.MILLISECONDS);
+      if (stopped && !inflicted.contains(step.fault())) {
+        continue;
       }
+      inflicted.add(step.fault());
       if (step.undo()) {
         undo(step.fault());
       } else {

@@ -35,7 +35,7 @@ public final class OneMachine implements Machines {
   }
 
   @Override
-  public void inject(List<Fault> schedule) throws IOException {
+  public void inject(List<Fault> schedule) {
     injector.replace(schedule);
   }
 
@@ -59,7 +59,7 @@ public final class OneMachine implements Machines {
   }
 
   private void stopSites() {
-    injector.stop();
+    injector.replace(List.of());
     local.close();
   }
 }

@@ -26,7 +26,7 @@ class ManyMachinesIT {
 
   private final List<Process> servers = new ArrayList<>();
 
-@TempDir Path folder;
+  @TempDir Path folder;
 
   @AfterEach
   void stop() throws IOException {
@@ -36,10 +36,25 @@ class ManyMachinesIT {
   @Test
   void everyShapeOfQuestionIsExactOnAPactThatWasRestartedOnItsData() throws IOException {
     onBothMachines();
-    for (int machine = 0; machine < 2; machine++) { servers.add(share(machine, "--restart", "--serve")); }
-for (Process server : servers) { assertThat(server.inputReader(UTF_8).readLine()).contains("sites ready"); }
+    for (int machine = 0; machine < 2; machine++) {
+      servers.add(share(machine, "--restart", "--serve"));
+    }
+    for (Process server : servers) {
+      assertThat(server.inputReader(UTF_8).readLine()).contains("sites ready");
+    }
 
-    String output = outputOf(start("bench", List.of("--out=" + folder, "--warm-up=0", "--seconds=5", "--rate=4", "--surge-seconds=1", "--analysts=3", "--churn=0")));
+    String output =
+        outputOf(
+            start(
+                "bench",
+                List.of(
+                    "--out=" + folder,
+                    "--warm-up=0",
+                    "--seconds=5",
+                    "--rate=4",
+                    "--surge-seconds=1",
+                    "--analysts=3",
+                    "--churn=0")));
 
     JsonNode report = new ObjectMapper().readTree(folder.resolve("report.json").toFile());
     assertThat(report.at("/exactness/wrong")).isEmpty();
@@ -61,12 +76,12 @@ for (Process server : servers) { assertThat(server.inputReader(UTF_8).readLine()
   }
 
   private Process share(int machine, String... more) throws IOException {
-List<String> options = new ArrayList<>(List.of(more));
-options.addAll(List.of("--index=" + machine, "--dir=" + folder.resolve("machine" + machine)));
-return start("share", options);
-}
+    List<String> options = new ArrayList<>(List.of(more));
+    options.addAll(List.of("--index=" + machine, "--dir=" + folder.resolve("machine" + machine)));
+    return start("share", options);
+  }
 
-private Process start(String command, List<String> options) throws IOException {
+  private Process start(String command, List<String> options) throws IOException {
     List<String> words = new ArrayList<>(List.of("./muster", command));
     words.addAll(pact);
     words.addAll(options);

@@ -57,7 +57,9 @@ class RecipesTest {
   private static final HuntQuestions HUNT = new HuntQuestions(LOGS, SITES);
   private static final Closer CLOSER = Closer.create();
 
-  /** The sites have got to different batches. The workers also hold later ones, and another site. */
+  /**
+   * The sites have got to different batches. The workers also hold later ones, and another site.
+   */
   private static final Map<Integer, Long> SNAPSHOTS = Map.of(0, 19L, 1, 20L, 2, 14L, 4, 18L);
 
   private static RecipeRunner runner;
@@ -75,7 +77,8 @@ class RecipesTest {
     runner.load(Map.of(0, 25L, 1, 25L, 2, 25L, 3, 25L, 4, 25L));
     Postgres postgres = new Postgres();
     CLOSER.register(postgres::close);
-    pooled = postgres.load(new SampleLogs(SNAPSHOTS.keySet().stream().map(RecipesTest::site).toList()));
+    pooled =
+        postgres.load(new SampleLogs(SNAPSHOTS.keySet().stream().map(RecipesTest::site).toList()));
     try (Statement statement = pooled.connection().createStatement()) {
       statement.execute("CREATE INDEX ON flows (src_ip); CREATE INDEX ON firewall (src_ip)");
     }
@@ -157,7 +160,9 @@ class RecipesTest {
     SplittableRandom random = new SplittableRandom(shape.name().hashCode());
     boolean hadRows = false;
     for (int draws = 0; draws < DRAWS || !hadRows; draws++) {
-      assertThat(draws).as("%s has no rows", shape.name()).isLessThan(DRAWS + MOST_DRAWS_WITHOUT_ROWS);
+      assertThat(draws)
+          .as("%s has no rows", shape.name())
+          .isLessThan(DRAWS + MOST_DRAWS_WITHOUT_ROWS);
       hadRows |= !check(shape.draw(random)).isEmpty();
     }
   }
