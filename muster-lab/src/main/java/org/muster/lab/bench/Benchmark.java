@@ -123,7 +123,7 @@ final class Benchmark {
   }
 
   private Exactness check(RowCheck rows, Duration allowance, int atLeast) {
-    Map<Inquiry, Integer> lost = new IdentityHashMap<>();
+    IdentityHashMap<Inquiry, Integer> lost = new IdentityHashMap<>();
     for (Phase.Recording recording : recordings) {
       recording.inquiries().forEach(inquiry -> lost.put(inquiry, recording.sitesLost(inquiry)));
     }

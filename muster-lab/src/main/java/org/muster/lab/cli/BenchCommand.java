@@ -8,9 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.muster.lab.bench.BenchRun;
 import org.muster.lab.bench.Load;
 import org.muster.lab.bench.Report;
-import org.muster.lab.bench.Session;
 import org.muster.lab.bench.Workload;
 import org.muster.lab.fleet.Fleet;
 import org.muster.lab.fleet.Machines;
@@ -87,7 +87,7 @@ public final class BenchCommand implements Callable<Integer> {
             ? new ManyMachines(fleet, progress)
             : new OneMachine(fleet, pact.design(fleet, scenario), folder.resolve("logs"))) {
       reports =
-          new Session(
+          new BenchRun(
                   pact.profile(),
                   fleet,
                   scenario,

@@ -118,10 +118,18 @@ public final class ShareCommand implements Callable<Integer> {
     }
     share.startAll();
 
-    share.awaitReady(PATIENCE);
-    out.printf(
-        "%d sites ready in %.0f s.%n",
-        share.sites().cardinality(), (System.nanoTime() - start) / 1e9);
+    try {
+      share.awaitReady(PATIENCE);
+      out.printf(
+          "%d sites ready in %.0f s.%n",
+          share.sites().cardinality(), (System.nanoTime() - start) / 1e9);
+    } catch (IOException unready) {
+      if (!serve) {
+        throw unready;
+      }
+      // The driver decides whether a run is worthwhile without them.
+      out.println(unready.getMessage());
+    }
     if (serve) {
       Thread.currentThread().join();
     }

@@ -1,6 +1,5 @@
 package org.muster.lab.reference.mapreduce;
 
-import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.sql.SQLException;
@@ -32,8 +31,8 @@ final class Parallel {
       }
       return results;
     } catch (ExecutionException failure) {
-      Throwables.throwIfUnchecked(failure.getCause());
-      throw new IOException(String.valueOf(failure.getCause()), failure.getCause());
+
+      throw new IOException(failure.getMessage(), failure);
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("Interrupted.");

@@ -20,17 +20,6 @@ final class PlainDuckDb {
   /** Peers may be running on the same machine. What does not fit is spilled to the folder. */
   private static final int SHARE_OF_MEMORY = 8;
 
-  private static final String SETTINGS =
-      """
-      SET GLOBAL threads = %d; SET GLOBAL memory_limit = '%dB'; SET GLOBAL temp_directory = '%s';
-      SET GLOBAL integer_division = true; SET GLOBAL preserve_insertion_order = false;
-      SET GLOBAL default_null_order = 'nulls_last_on_asc_first_on_desc';
-      SET GLOBAL disabled_optimizers = 'top_n_window_elimination';
-      SET GLOBAL partitioned_write_max_open_files = 2000;
-      SET GLOBAL allowed_directories = ['%s']; SET GLOBAL enable_external_access = false;
-      SET GLOBAL lock_configuration = true;
-      """;
-
   private PlainDuckDb() {}
 
   /** The folder must be empty. */
@@ -45,7 +34,16 @@ final class PlainDuckDb {
           Resources.toString(Resources.getResource(PlainDuckDb.class, "macros.sql"), UTF_8));
       execute(
           database,
-          SETTINGS.formatted(cores, memory / SHARE_OF_MEMORY, folder.resolve("spill"), folder));
+          """
+      SET GLOBAL threads = %d; SET GLOBAL memory_limit = '%dB'; SET GLOBAL temp_directory = '%s';
+      SET GLOBAL integer_division = true; SET GLOBAL preserve_insertion_order = false;
+      SET GLOBAL default_null_order = 'nulls_last_on_asc_first_on_desc';
+      SET GLOBAL disabled_optimizers = 'top_n_window_elimination';
+      SET GLOBAL partitioned_write_max_open_files = 2000;
+      SET GLOBAL allowed_directories = ['%s']; SET GLOBAL enable_external_access = false;
+      SET GLOBAL lock_configuration = true;
+      """
+              .formatted(cores, memory / SHARE_OF_MEMORY, folder.resolve("spill"), folder));
       return database.unwrap(DuckDBConnection.class);
     } catch (SQLException failure) {
       throw new IOException("The reference has no database: " + failure.getMessage(), failure);

@@ -21,7 +21,7 @@ import org.muster.testkit.synthetic.LogDesign;
  * One life of a pact. It carries some loads, one after another, and is healed between them. Rows
  * are checked only at the end, so that the reference takes nothing from the peers.
  */
-public record Session(
+public record BenchRun(
     Profile profile,
     Fleet fleet,
     LogDesign scenario,
@@ -35,7 +35,9 @@ public record Session(
     List<Benchmark> benchmarks = new ArrayList<>();
     for (Load load : loads) {
       int turn = benchmarks.size();
-      machines.inject(List.of());
+      if (turn > 0) {
+        machines.inject(List.of());
+      }
       Report.Size size = awaitReady(load, readyLimit);
       Path own = loads.size() == 1 ? folder : folder.resolve("load-" + (turn + 1));
       Benchmark benchmark = new Benchmark(size, scenario, workload, homes(turn), own, progress);
