@@ -195,7 +195,7 @@ class RecipesTest {
   private static SampleLogs.Site site(int number) {
     SiteView view = VIEWS.apply(number);
     Map<Table, String> tables = new EnumMap<>(Table.class);
-    for (long sequence = 1; sequence <= SNAPSHOTS.get(number); sequence++) {
+    for (long sequence = 1; sequence <= SNAPSHOTS.getOrDefault(number, 0L); sequence++) {
       Batch batch = view.logs().batch(sequence);
       String csv = view.pseudonyms().show(BatchText.csv(view.logs(), batch));
       tables.merge(batch.table(), csv, (old, more) -> old + more.substring(more.indexOf('\n') + 1));
