@@ -15,7 +15,7 @@ public enum Profile {
   private static final int FLOODED_SITES = 3;
   private static final int FLOOD_SOURCES = 1_000_000;
 
-  public String label() {
+  String label() {
     return name().toLowerCase(Locale.ROOT);
   }
 
@@ -49,7 +49,7 @@ public enum Profile {
   }
 
   /** How long a process may take from its start until answers must cover it. */
-  public int restartSeconds() {
+  int restartSeconds() {
     return this == WIDE ? 30 : 15;
   }
 
