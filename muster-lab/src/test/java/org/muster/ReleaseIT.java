@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.BeforeAll;
@@ -48,10 +49,37 @@ class ReleaseIT {
     }
   }
 
+  @Test
+  void aPeerOfThePreparedProgramStartsWithItsCacheAndWithWhatItIsGiven()
+      throws IOException, InterruptedException {
+    assertThat(run("prepare")).isZero();
+
+    // With this mode the JVM fails unless it can use the cache.
+    Map<String, String> given =
+        Map.of(
+            "MUSTER_CPUS",
+            "0.5",
+            "MUSTER_MEMORY",
+            "512m",
+            "MUSTER_JAVA_OPTIONS",
+            "-XX:AOTMode=on -XX:+PrintCommandLineFlags");
+    assertThat(run(given, "peer", "--help")).isZero();
+    assertThat(folder.resolve("output"))
+        .content()
+        .contains("muster.jar.aot", "-XX:MaxHeapSize=335544320", "compiler-directives.json");
+    assertThat(run(Map.of("MUSTER_MEMORY", "lots"), "peer", "--help")).isEqualTo(2);
+  }
+
   private static int run(String... arguments) throws IOException, InterruptedException {
+    return run(Map.of(), arguments);
+  }
+
+  private static int run(Map<String, String> environment, String... arguments)
+      throws IOException, InterruptedException {
     ProcessBuilder program = new ProcessBuilder(folder.resolve("muster").toString());
     program.command().addAll(List.of(arguments));
     program.environment().remove("MUSTER_BUILD");
+    program.environment().putAll(environment);
     return program
         .redirectErrorStream(true)
         .redirectOutput(folder.resolve("output").toFile())

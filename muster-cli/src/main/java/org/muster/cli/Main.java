@@ -20,6 +20,7 @@ import org.muster.cli.asking.VerifyCommand;
 import org.muster.cli.enrolling.PactCommand;
 import org.muster.cli.enrolling.SiteCommand;
 import org.muster.cli.enrolling.StewardCommand;
+import org.muster.cli.launching.PrepareCommand;
 import org.muster.cli.operating.AuditCommand;
 import org.muster.cli.operating.ImportCommand;
 import org.muster.cli.operating.MembersCommand;
@@ -67,6 +68,7 @@ public final class Main {
           TokenCommand.class,
           ProfileCommand.class,
           PeerCommand.class,
+          PrepareCommand.class,
           StatusCommand.class,
           MembersCommand.class,
           SiteCommand.class,

@@ -12,7 +12,6 @@ public enum Profile {
   ATTACK,
   HUNT;
 
-  private static final int FLOODED_SITES = 3;
   private static final int FLOOD_SOURCES = 1_000_000;
 
   String label() {
@@ -44,8 +43,8 @@ public enum Profile {
   }
 
   /** Null for one-way logs. The floods shrink with the scale. */
-  public LogDesign.@Nullable TwoWay twoWay(double scale) {
-    return isHunt() ? new LogDesign.TwoWay(FLOODED_SITES, (int) (FLOOD_SOURCES * scale)) : null;
+  public LogDesign.@Nullable TwoWay twoWay(int floodedSites, double scale) {
+    return isHunt() ? new LogDesign.TwoWay(floodedSites, (int) (FLOOD_SOURCES * scale)) : null;
   }
 
   /** How long a process may take from its start until answers must cover it. */

@@ -41,6 +41,12 @@ final class FleetOptions {
   private int historyMinutes;
 
   @Option(
+      names = "--flooded-sites",
+      defaultValue = "3",
+      description = "In the hunt: how many sites are under a flood (3).")
+  private int floodedSites;
+
+  @Option(
       names = "--seed",
       defaultValue = "1",
       description = "Gives the keys, logs, questions and faults (1).")
@@ -110,7 +116,7 @@ final class FleetOptions {
     long origin = foundedSeconds == null ? System.currentTimeMillis() : foundedSeconds * 1000;
     try {
       double size = requireNonNullElse(scale, usualScale);
-      return new LogDesign(seed, size, origin, historyMinutes, profile.twoWay(size));
+      return new LogDesign(seed, size, origin, historyMinutes, profile.twoWay(floodedSites, size));
     } catch (IllegalArgumentException outOfRange) {
       throw new IOException(outOfRange.getMessage(), outOfRange);
     }

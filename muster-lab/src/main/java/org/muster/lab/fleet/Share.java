@@ -18,8 +18,8 @@ import java.util.stream.IntStream;
 import org.muster.lab.testpact.Children;
 import org.muster.lab.testpact.Founding;
 import org.muster.lab.testpact.PactDesign;
+import org.muster.lab.testpact.PeerCommandLine;
 import org.muster.lab.testpact.SiteProcess;
-import org.muster.lab.testpact.StartupCache;
 import org.muster.testkit.SeededPact;
 
 /** The processes of a fleet that run on this machine, whether or not this program started them. */
@@ -41,7 +41,7 @@ public final class Share {
     this.fleet = fleet;
     this.machines = machines;
     this.folder = folder;
-    StartupCache.prepare();
+    PeerCommandLine.prepare();
     founding = new Founding(design, fleet::endpoints, design.enrolment()::contactsOf);
   }
 

@@ -7,111 +7,86 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalDouble;
+import java.util.OptionalLong;
+import org.muster.cli.launching.PeerJvm;
+import org.muster.cli.launching.StartupCache;
+import org.slf4j.LoggerFactory;
 
 /**
- * The command for a peer process that shares its machine with many others.
- * journal/peer-footprint.md has the measurements behind each option.
+ * The command for a process of a test pact. Its JVM has the options that {@code muster peer} gives
+ * a user who has as much CPU and memory.
+ *
+ * <p>The peers run this very build, so a later one changes nothing for a pact that is running. To
+ * compare two builds under one load, set {@code MUSTER_PEER_BUILD} to the other's folder.
  */
-final class PeerCommandLine {
-  private static final List<String> ALWAYS =
-      List.of(
-          "--sun-misc-unsafe-memory-access=allow",
-          "-XX:+UseSerialGC",
-          "-XX:+UseCompactObjectHeaders",
-          "-XX:+ExitOnOutOfMemoryError",
-          "-XX:-UsePerfData",
-          // Otherwise loading classes sets off full collections.
-          "-XX:MetaspaceSize=128m",
-          "-XX:TrimNativeHeapInterval=10000");
+public final class PeerCommandLine {
+  /** What the target gives a site: a third of a core, on a machine with 4 GiB for each core. */
+  private static final double CPUS_OF_A_SITE = 1 / 3.0;
 
-  /**
-   * With a fraction of a core, the optimising compiler costs more than it saves in a whole test.
-   */
-  private static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
+  private static final long MEGABYTES_OF_A_SITE = 4096 / 3;
+
+  /** Sites in one process share their code and their threads. */
+  private static final long MEGABYTES_OF_A_FURTHER_SITE = 320;
+
+  /** Sites with little data are run by the dozen on each core. */
+  private static final double CPUS_WITH_LITTLE_DATA = 0.1;
 
   /** They save a tenth of the CPU, but round each area of the JVM up to 2 MB. */
   private static final int SITES_WORTH_HUGE_PAGES = 5;
 
-  /** Writing an answer's rows is rare, and optimising it took a quarter of the compiler's time. */
-  private static final String OPTIMISE_ONLY_ROW_LOOPS =
-      """
-      [{match: "org/muster/engine/rows/JsonRows.*", c2: {Exclude: true}},
-       {match: ["org/muster/engine/rows/*.*", "org/muster/engine/memory/*.*"], c2: {Exclude: false}},
-       {match: "*.*", c2: {Exclude: true}}]
-      """;
-
-  /** A third of the compiling, for loops that run nearly as fast. */
-  private static final List<String> OPTIMISE_LIGHTLY =
-      List.of(
-          "-XX:PerMethodTrapLimit=0",
-          "-XX:PerBytecodeTrapLimit=0",
-          "-XX:FreqInlineSize=70",
-          "-XX:InlineSmallCode=600",
-          "-XX:MaxInlineLevel=5",
-          "-XX:LoopMaxUnroll=1",
-          "-XX:LoopOptsCount=8",
-          "-XX:-UseSuperWord",
-          "-XX:-DoEscapeAnalysis",
-          "-XX:-SplitIfBlocks",
-          "-XX:-LoopUnswitching",
-          "-XX:-PartialPeelLoop");
-
   private PeerCommandLine() {}
 
-  /** It names this very build, so a later one changes nothing for a pact that is running. */
-  static List<String> of(Path configurations, int sites, PactDesign design) throws IOException {
+  /**
+   * Does what {@code muster prepare} does. Peers run without it, so a failure is only a warning.
+   */
+  public static void prepare() {
+    try {
+      StartupCache.ensure(jar());
+    } catch (IOException trouble) {
+      LoggerFactory.getLogger(PeerCommandLine.class)
+          .warn("Peers will start more slowly, without a cache: {}", trouble.toString());
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
 
-    boolean fullSize = design.logs() != null && design.logs().scale() >= 0.5;
-    List<String> command = java();
-    command.add("-XX:ActiveProcessorCount=" + Math.clamp(sites / 25, 2, 4));
-    command.addAll(fullSize ? forFullSize(configurations, sites) : forLittleData(sites));
-    if (fullSize || sites >= SITES_WORTH_HUGE_PAGES) {
-      command.add("-XX:+UseTransparentHugePages");
+  static List<String> of(Path configurations, int sites, PactDesign design) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    Path libraries = ownJar().resolveSibling("lib");
+    if (design.logs() != null && design.logs().scale() >= 0.5) {
+      long megabytes = MEGABYTES_OF_A_SITE + (sites - 1) * MEGABYTES_OF_A_FURTHER_SITE;
+      PeerJvm given =
+          new PeerJvm(OptionalDouble.of(sites * CPUS_OF_A_SITE), OptionalLong.of(megabytes));
+      command.addAll(given.options(jar(), libraries));
+    } else {
+      PeerJvm given = new PeerJvm(OptionalDouble.of(CPUS_WITH_LITTLE_DATA), OptionalLong.empty());
+      command.addAll(given.options(jar(), libraries));
+      command.addAll(sharedHeap(sites));
     }
-    if (fullSize) {
-      command.addAll(OPTIMISE_LIGHTLY);
-    }
-    command.addAll(StartupCache.options());
     command.addAll(design.javaOptions());
     command.addAll(List.of("-jar", jar().toString(), "test-peer", configurations.toString()));
     return command;
   }
 
-  private static List<String> forLittleData(int sites) {
-    // Left to itself the young generation starts tiny, and a query's garbage is kept as old.
+  /** What a user who runs many small sites on one machine would put in MUSTER_JAVA_OPTIONS. */
+  private static List<String> sharedHeap(int sites) {
     int youngMegabytes = 32 + 2 * sites;
     return List.of(
-        QUICK_COMPILER_ONLY,
-        // The usual size with both compilers. Filling a smaller one sets off full collections.
-        "-XX:ReservedCodeCacheSize=240m",
         "-Xmn" + youngMegabytes + "m",
         "-Xms" + (3 * youngMegabytes + 5 * (sites - 1)) + "m",
-        "-Xmx" + (1024 + 24 * sites) + "m");
+        "-Xmx" + (1024 + 24 * sites) + "m",
+        "-XX:" + (sites >= SITES_WORTH_HUGE_PAGES ? "+" : "-") + "UseTransparentHugePages");
   }
 
-  /** In a virtual machine, a heap that grows spends most of each collection on page faults. */
-  private static List<String> forFullSize(Path configurations, int sites) throws IOException {
-    Path directives =
-        Files.writeString(configurations.resolve("compiler.json"), OPTIMISE_ONLY_ROW_LOOPS);
-    return List.of(
-        "-XX:+UnlockDiagnosticVMOptions",
-        "-XX:CompilerDirectivesFile=" + directives,
-        // Whatever the cache's recording compiled would stay with the quick compiler for good.
-        "-XX:-AOTReplayTraining",
-        "-XX:+AlwaysPreTouch",
-        "-Xmn300m",
-        "-Xms" + (650 + 200 * sites) + "m",
-        "-Xmx" + (650 + 200 * sites) + "m");
+  private static Path jar() {
+    String other = System.getenv("MUSTER_PEER_BUILD");
+    return other == null ? ownJar() : Path.of(other, "muster-lab.jar").toAbsolutePath();
   }
 
-  static List<String> java() {
-    List<String> command = new ArrayList<>(ALWAYS);
-    command.addFirst(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    return command;
-  }
-
-  /** The jar of the lab program. Tests, which run from folders of classes, are told where it is. */
-  static Path jar() {
+  /** Tests, which run from folders of classes, are told where it is. */
+  private static Path ownJar() {
     try {
       Path code =
           Path.of(

@@ -49,7 +49,7 @@ public final class RunningPact implements BeforeAllCallback, AfterEachCallback, 
 
   @Override
   public void beforeAll(ExtensionContext context) throws IOException {
-    StartupCache.prepare();
+    PeerCommandLine.prepare();
     pact = TestPact.up(Files.createTempDirectory("muster-test-"), design);
   }
 

@@ -1,6 +1,5 @@
 package org.muster.testkit.synthetic;
 
-import java.util.List;
 import java.util.Optional;
 import org.muster.testkit.questions.BenchQuestion;
 import org.muster.testkit.questions.QuestionClass;
@@ -8,15 +7,6 @@ import org.muster.testkit.questions.Recipe;
 
 /** An analyst's question: its SQL, and its parameters for a checker that reads no SQL. */
 public sealed interface SyntheticQuestion extends BenchQuestion {
-  /** A few that between them use most of the engine, and find rows in the smallest of pacts. */
-  static List<SyntheticQuestion> samples() {
-    return List.of(
-        new Flagship(900, 0, false, 100),
-        new Flagship(900, 0, true, 100),
-        new TopTalkers(900, 22, 50),
-        new Histogram(900, 60, 6),
-        new SkewedJoin(900, 22));
-  }
 
   QuestionKind shape();
 

@@ -15,14 +15,17 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.StringJoiner;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBConnection;
+import org.muster.lab.reference.mapreduce.SiteLoader.Piece;
 import org.muster.testkit.SeededPact;
 
 /** A worker on this machine. It keeps its database and its files in a folder of its own. */
@@ -35,7 +38,8 @@ public final class DuckDbWorker implements Worker, Closeable {
   private final IntFunction<SiteView> sites;
   private final IntFunction<Worker> workers;
   private final DuckDBConnection database;
-  private final Map<Integer, Long> loaded = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> loaded = new HashMap<>();
+  private boolean damaged;
 
   /** Both functions take a number. Whatever the folder held is deleted. */
   public DuckDbWorker(Path folder, IntFunction<SiteView> sites, IntFunction<Worker> workers)
@@ -55,23 +59,35 @@ public final class DuckDbWorker implements Worker, Closeable {
 
   @Override
   public synchronized void load(Map<Integer, Long> snapshots) throws IOException {
-    List<Map.Entry<Integer, Long>> wanted = List.copyOf(snapshots.entrySet());
-    Parallel.map(
-        wanted.size(),
-        Runtime.getRuntime().availableProcessors(),
-        index -> load(wanted.get(index).getKey(), wanted.get(index).getValue()));
-  }
-
-  private long load(int site, long sequence) throws SQLException {
-    long first = loaded.getOrDefault(site, -1L) + 1;
-    if (first <= sequence) {
-      try (DuckDBConnection connection = database.duplicate()) {
-        connection.setAutoCommit(false);
-        new SiteLoader(sites.apply(site), connection).load(first, sequence);
-        connection.commit();
-      }
+    if (damaged) {
+      throw new IOException("An earlier load failed halfway. Start this worker again.");
     }
-    return loaded.merge(site, sequence, Math::max);
+    List<Piece> wanted = new ArrayList<>();
+    snapshots.forEach(
+        (site, last) -> {
+          SiteView view = sites.apply(site);
+          for (long sequence = loaded.getOrDefault(site, -1L) + 1; sequence <= last; sequence++) {
+            wanted.add(new Piece(view, sequence));
+          }
+          loaded.merge(site, last, Math::max);
+        });
+    // In the order of time, so that DuckDB can skip what lies before a question's window.
+    wanted.sort(Comparator.comparingLong(Piece::sequence));
+    Queue<Piece> pieces = new ConcurrentLinkedQueue<>(wanted);
+    int threads = Runtime.getRuntime().availableProcessors();
+    damaged = true;
+    Parallel.map(
+        threads,
+        threads,
+        thread -> {
+          try (DuckDBConnection connection = database.duplicate()) {
+            connection.setAutoCommit(false);
+            SiteLoader.load(pieces, connection);
+            connection.commit();
+          }
+          return thread;
+        });
+    damaged = false;
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.muster.lab.reference.mapreduce;
 
 import java.sql.SQLException;
 import java.util.Objects;
+import java.util.Queue;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.muster.core.plan.Table;
@@ -15,7 +16,7 @@ import org.muster.testkit.synthetic.Listing;
  * Writes one site's synthetic rows, as the site shows them, into a worker's tables. Each row starts
  * with the sequence of its batch, so one copy serves for all of the site's snapshots.
  */
-record SiteLoader(SiteView view, DuckDBConnection connection) {
+record SiteLoader(SiteView view) {
   static final String TABLES =
       """
       CREATE TABLE stored_flows (batch BIGINT, site TEXT, ts TIMESTAMP, duration_ms INTEGER,
@@ -28,6 +29,9 @@ record SiteLoader(SiteView view, DuckDBConnection connection) {
       CREATE TABLE stored_sites (batch BIGINT, site TEXT, kind TEXT, region TEXT);
       """;
 
+  /** One batch of one site. Sequence 0 stands for the site's row in {@code sites}. */
+  record Piece(SiteView view, long sequence) {}
+
   /** Lets a failure to append out of a visitor of rows. */
   private static final class AppendFailure extends RuntimeException {
     final SQLException reason;
@@ -37,23 +41,24 @@ record SiteLoader(SiteView view, DuckDBConnection connection) {
     }
   }
 
-  /**
-   * Adds the batches from one sequence to another. Sequence 0 is the site's row in {@code sites}.
-   */
-  void load(long first, long last) throws SQLException {
+  /** Takes pieces until there are none left. Several threads may share the queue. */
+  static void load(Queue<Piece> pieces, DuckDBConnection connection) throws SQLException {
     try (DuckDBAppender flows = connection.createAppender("stored_flows");
         DuckDBAppender firewall = connection.createAppender("stored_firewall");
         DuckDBAppender blocklist = connection.createAppender("stored_blocklist");
         DuckDBAppender sites = connection.createAppender("stored_sites")) {
-      if (first == 0) {
-        begin(sites, 0).append(view.kind()).append(view.region()).endRow();
-      }
-      for (long sequence = Math.max(1, first); sequence <= last; sequence++) {
-        Batch batch = view.logs().batch(sequence);
+      for (Piece piece = pieces.poll(); piece != null; piece = pieces.poll()) {
+        SiteView view = piece.view();
+        SiteLoader loader = new SiteLoader(view);
+        if (piece.sequence() == 0) {
+          loader.begin(sites, 0).append(view.kind()).append(view.region()).endRow();
+          continue;
+        }
+        Batch batch = view.logs().batch(piece.sequence());
         switch (batch.table()) {
-          case FLOWS -> appendEvents(flows, sequence, batch);
-          case FIREWALL -> appendEvents(firewall, sequence, batch);
-          default -> appendBlocklist(blocklist, sequence);
+          case FLOWS -> loader.appendEvents(flows, piece.sequence(), batch);
+          case FIREWALL -> loader.appendEvents(firewall, piece.sequence(), batch);
+          default -> loader.appendBlocklist(blocklist, piece.sequence());
         }
       }
     } catch (AppendFailure failure) {

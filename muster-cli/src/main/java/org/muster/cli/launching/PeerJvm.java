@@ -1,0 +1,150 @@
+package org.muster.cli.launching;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalDouble;
+import java.util.OptionalLong;
+
+/**
+ * Chooses the options of a peer's JVM from the CPU and the memory that the peer is given. The
+ * {@code muster} script and the test pacts both start peers with these. journal/peer-footprint.md
+ * has the measurements behind each.
+ *
+ * @param cpus how many cores' worth of time the peer may count on; empty for the whole machine
+ * @param megabytes the memory that is set aside for it; empty if it shares the machine's
+ */
+public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
+  /** A startup cache serves only a JVM with the same collector and the same object headers. */
+  static final List<String> ALWAYS =
+      List.of(
+          "--sun-misc-unsafe-memory-access=allow",
+          "-XX:+UseSerialGC",
+          "-XX:+UseCompactObjectHeaders",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:+UnlockDiagnosticVMOptions",
+          // Otherwise loading classes sets off full collections.
+          "-XX:MetaspaceSize=128m",
+          "-XX:TrimNativeHeapInterval=10000");
+
+  /** Below this, the optimising compiler takes longer to pay for itself than an attack lasts. */
+  private static final double LEAST_CPUS_TO_OPTIMISE = 0.25;
+
+  private static final long LEAST_MEGABYTES = 512;
+  private static final long MOST_YOUNG_MEGABYTES = 512;
+
+  /** A third of the compiling, for loops that run nearly as fast. */
+  private static final List<String> OPTIMISE_LIGHTLY =
+      List.of(
+          "-XX:PerMethodTrapLimit=0",
+          "-XX:PerBytecodeTrapLimit=0",
+          "-XX:FreqInlineSize=70",
+          "-XX:InlineSmallCode=600",
+          "-XX:MaxInlineLevel=5",
+          "-XX:LoopMaxUnroll=1",
+          "-XX:LoopOptsCount=8",
+          "-XX:-UseSuperWord",
+          "-XX:-DoEscapeAnalysis",
+          "-XX:-SplitIfBlocks",
+          "-XX:-LoopUnswitching",
+          "-XX:-PartialPeelLoop");
+
+  /** Prints the options for the jar that is its argument, one to a line, for the script. */
+  @SuppressWarnings("SystemOut")
+  public static void main(String[] arguments) {
+    Path jar = Path.of(arguments[0]).toAbsolutePath();
+    try {
+      parse(environment("MUSTER_CPUS"), environment("MUSTER_MEMORY"))
+          .options(jar, jar.resolveSibling("lib"))
+          .forEach(System.out::println);
+    } catch (IllegalArgumentException mistake) {
+      System.err.println(mistake.getMessage());
+      System.exit(2);
+    }
+  }
+
+  /** From texts such as {@code 0.5} and {@code 2g}, either of which may be empty. */
+  static PeerJvm parse(String cpus, String memory) {
+    if (!cpus.isEmpty() && !(cpus.matches("[0-9]*\\.?[0-9]+") && Double.parseDouble(cpus) > 0)) {
+      throw new IllegalArgumentException("MUSTER_CPUS must be a number of cores, such as 0.5.");
+    }
+    if (!memory.isEmpty() && megabytesIn(memory) < LEAST_MEGABYTES) {
+      throw new IllegalArgumentException("MUSTER_MEMORY must be 512m or more, as in 1500m or 4g.");
+    }
+    return new PeerJvm(
+        cpus.isEmpty() ? OptionalDouble.empty() : OptionalDouble.of(Double.parseDouble(cpus)),
+        memory.isEmpty() ? OptionalLong.empty() : OptionalLong.of(megabytesIn(memory)));
+  }
+
+  /**
+   * Options that follow these override them.
+   *
+   * @param jar the program that the peer runs
+   * @param libraries the folder {@code lib} of this build
+   */
+  public List<String> options(Path jar, Path libraries) {
+    List<String> options = new ArrayList<>(ALWAYS);
+    options.addAll(compilers(libraries));
+    options.addAll(heap());
+    // Even a fraction of a core needs two threads, so that a long task does not hold up a short
+    // one.
+    cpus.ifPresent(
+        cores -> options.add("-XX:ActiveProcessorCount=" + Math.max(2, (int) Math.ceil(cores))));
+    if (StartupCache.isCurrent(jar)) {
+      options.addAll(List.of("-XX:AOTCache=" + StartupCache.of(jar), "-Xlog:aot=off"));
+    }
+    return options;
+  }
+
+  private List<String> compilers(Path libraries) {
+    double cores = cpus.orElse(1);
+    if (cores < LEAST_CPUS_TO_OPTIMISE) {
+      return List.of(
+          "-XX:TieredStopAtLevel=1",
+          // The usual size with both compilers. Filling a smaller one sets off full collections.
+          "-XX:ReservedCodeCacheSize=240m",
+          // Compiles what the cache's recording found hot while the peer starts.
+          "-XX:+UnlockExperimentalVMOptions",
+          "-XX:+AOTCompileEagerly");
+    }
+    // Otherwise whatever the cache's recording compiled would stay with the quick compiler for
+    // good.
+    List<String> options = new ArrayList<>(List.of("-XX:-AOTReplayTraining"));
+    if (cores < 1) {
+      options.add("-XX:CompilerDirectivesFile=" + libraries.resolve("compiler-directives.json"));
+      options.addAll(OPTIMISE_LIGHTLY);
+    }
+    return options;
+  }
+
+  /**
+   * A heap that grows spends much of each collection on page faults, so memory that is set aside is
+   * taken at once. What the heap leaves is for DuckDB, the links' buffers and the JVM itself.
+   */
+  private List<String> heap() {
+    if (megabytes.isEmpty()) {
+      // Left to itself the young generation starts tiny, and a query's garbage is kept as old.
+      return List.of("-Xmn48m", "-Xms144m");
+    }
+    long heap = megabytes.getAsLong() * 5 / 8;
+    return List.of(
+        "-Xmn" + Math.min(heap * 35 / 100, MOST_YOUNG_MEGABYTES) + "m",
+        "-Xms" + heap + "m",
+        "-Xmx" + heap + "m",
+        "-XX:+AlwaysPreTouch",
+        "-XX:+UseTransparentHugePages");
+  }
+
+  /** Zero if the text is no size. */
+  private static long megabytesIn(String size) {
+    String text = size.toLowerCase(Locale.ROOT);
+    return text.matches("[0-9]{1,9}[mg]")
+        ? Long.parseLong(text.substring(0, text.length() - 1)) * (text.endsWith("g") ? 1024 : 1)
+        : 0;
+  }
+
+  private static String environment(String name) {
+    return System.getenv().getOrDefault(name, "");
+  }
+}

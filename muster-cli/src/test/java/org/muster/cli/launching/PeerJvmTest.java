@@ -1,0 +1,71 @@
+package org.muster.cli.launching;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PeerJvmTest {
+  @TempDir Path folder;
+
+  @Test
+  void aPeerThatIsGivenNothingTakesNoMemoryAheadAndOptimisesEverything() {
+    assertThat(options("", "").toString())
+        .doesNotContain("-Xmx", "PreTouch", "Directives", "TieredStop", "ActiveProcessorCount");
+  }
+
+  @Test
+  void theCpuDecidesTheCompilersAndTheMemoryDecidesTheHeap() {
+    assertThat(options("0.33", "2G"))
+        .contains("-Xms1280m", "-Xmx1280m", "-XX:ActiveProcessorCount=2")
+        .anyMatch(option -> option.contains("compiler-directives.json"));
+    assertThat(options(".1", "")).contains("-XX:TieredStopAtLevel=1");
+    assertThat(options("3.5", "").toString())
+        .contains("ActiveProcessorCount=4")
+        .doesNotContain("Directives");
+  }
+
+  @Test
+  void aCacheIsUsedOnlyWithTheJarThatItWasMadeFor() throws IOException {
+    Path jar = Files.createFile(folder.resolve("muster.jar"));
+    Files.setLastModifiedTime(
+        Files.createFile(StartupCache.of(jar)), Files.getLastModifiedTime(jar));
+    assertThat(options("", "").toString()).contains("AOTCache");
+
+    Files.setLastModifiedTime(jar, FileTime.fromMillis(1_000));
+    assertThat(options("", "").toString()).doesNotContain("AOTCache");
+  }
+
+  @Test
+  void aMistakeIsNamed() {
+    assertThatThrownBy(() -> options("half", "")).hasMessageContaining("MUSTER_CPUS");
+    assertThatThrownBy(() -> options("0", "")).hasMessageContaining("MUSTER_CPUS");
+    assertThatThrownBy(() -> options("", "2000")).hasMessageContaining("MUSTER_MEMORY");
+    assertThatThrownBy(() -> options("", "100m")).hasMessageContaining("MUSTER_MEMORY");
+  }
+
+  /** A package that has been renamed would otherwise just run slowly. */
+  @Test
+  void theCompilerDirectivesNamePackagesThatExist() throws IOException {
+    String directives =
+        Files.readString(Path.of("muster-cli/src/main/jvm/compiler-directives.json"));
+
+    assertThat(Pattern.compile("org/muster/(\\w+)[a-z/]*/").matcher(directives).results())
+        .isNotEmpty()
+        .allMatch(
+            name ->
+                Files.isDirectory(
+                    Path.of("muster-" + name.group(1), "src/main/java", name.group())));
+  }
+
+  private List<String> options(String cpus, String memory) {
+    return PeerJvm.parse(cpus, memory).options(folder.resolve("muster.jar"), folder);
+  }
+}
