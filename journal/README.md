@@ -66,6 +66,7 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [ruinous-questions.md](ruinous-questions.md): questions that swelled or occupied every peer
 - [site-rules.md](site-rules.md): policy, audit and signatures
 - [disclosure.md](disclosure.md): budgets for what reaches the asker, and an audit log that a flood cannot erase
+- [attacking-the-policy.md](attacking-the-policy.md): an independent attempt to beat the bound on one asker, and the three holes that it found
 - [masking.md](masking.md): showing a site's own hosts as pseudonyms, instead of declining
 - [analyst-tools.md](analyst-tools.md), [postgres-protocol.md](postgres-protocol.md): the clients
 - [peer-footprint.md](peer-footprint.md): what a peer's JVM costs
