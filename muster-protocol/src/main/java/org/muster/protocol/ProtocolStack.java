@@ -80,7 +80,7 @@ public final class ProtocolStack {
    */
   public void start(List<String> contacts) {
     recovery.start();
-    membership.start(new ContactAddresses(contacts, transport::greet), recovery::check);
+    membership.start(new ContactAddresses(contacts, transport::identify), recovery::check);
     answers.start();
     membership.whenReady(answers::catchUp);
   }

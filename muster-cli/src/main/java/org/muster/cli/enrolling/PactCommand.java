@@ -14,8 +14,8 @@ import org.muster.core.roster.Charter;
 import org.muster.core.roster.CharterRules;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SignedRecord;
-import org.muster.peer.enrolment.Papers;
-import org.muster.peer.enrolment.Wording;
+import org.muster.peer.enrolment.PublicFiles;
+import org.muster.peer.enrolment.RecordText;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -55,14 +55,14 @@ public final class PactCommand {
             .setName(name)
             .setSignaturesNeeded(signatures);
     for (Path steward : stewards) {
-      draft.addStewards(Papers.steward(steward));
+      draft.addStewards(PublicFiles.steward(steward));
     }
     for (Path founder : founders) {
-      draft.addFounders(Papers.site(founder));
+      draft.addFounders(PublicFiles.site(founder));
     }
     Charter charter = Roster.founding(draft.build()).charter();
     Files.write(Path.of("charter"), charter.toByteArray(), StandardOpenOption.CREATE_NEW);
-    out().println(Wording.of(charter));
+    out().println(RecordText.of(charter));
   }
 
   @Command(description = "Say what a record means, or without one, what the charter does.")
@@ -71,20 +71,20 @@ public final class PactCommand {
           Path charterFile,
       @Parameters(paramLabel = "RECORD", arity = "0..1") @Nullable Path file)
       throws IOException {
-    Charter charter = Papers.charter(charterFile).charter();
+    Charter charter = PublicFiles.charter(charterFile).charter();
     if (file == null) {
-      out().println(Wording.of(charter));
+      out().println(RecordText.of(charter));
       return;
     }
-    for (SignedRecord record : Papers.records(file).getRecordsList()) {
-      out().println(Wording.of(record, charter));
+    for (SignedRecord record : PublicFiles.records(file).getRecordsList()) {
+      out().println(RecordText.of(record, charter));
     }
   }
 
   @Command(description = "Have a peer spread a signed record, such as an expulsion.")
   void publish(@Mixin PeerOptions peer, @Parameters(paramLabel = "RECORD") Path file)
       throws IOException {
-    byte[] records = Papers.records(file).toByteArray();
+    byte[] records = PublicFiles.records(file).toByteArray();
     JsonNode reply = peer.client().call("POST", "/v1/roster", BodyPublishers.ofByteArray(records));
     out()
         .printf(

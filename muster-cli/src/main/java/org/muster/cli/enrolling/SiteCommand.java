@@ -7,9 +7,9 @@ import org.muster.cli.options.PeerOptions;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Records;
 import org.muster.core.roster.SignedRecord;
-import org.muster.peer.enrolment.Papers;
+import org.muster.peer.enrolment.PublicFiles;
+import org.muster.peer.enrolment.RecordText;
 import org.muster.peer.enrolment.SiteFolder;
-import org.muster.peer.enrolment.Wording;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -35,8 +35,8 @@ public final class SiteCommand {
     SiteFolder folder = new SiteFolder(configuration);
     SignedRecord request = folder.request(newKey);
     Path file = Path.of(folder.site() + ".request");
-    Papers.write(file, Records.alone(request));
-    out().println(Wording.of(Records.statementOf(request).getAdmission().getDetails()));
+    PublicFiles.write(file, Records.alone(request));
+    out().println(RecordText.of(Records.statementOf(request).getAdmission().getDetails()));
     out().println("Send " + file + " to the stewards, and read them this key by another channel.");
   }
 
@@ -45,7 +45,7 @@ public final class SiteCommand {
       @Parameters(paramLabel = CONFIGURATION) Path configuration,
       @Parameters(paramLabel = "REQUEST") Path request)
       throws IOException {
-    Member member = new SiteFolder(configuration).join(Papers.records(request));
+    Member member = new SiteFolder(configuration).join(PublicFiles.records(request));
     out().println(member.site() + " is admitted. Start its peer, or restart it, to tell the pact.");
   }
 
@@ -64,7 +64,7 @@ public final class SiteCommand {
   void resign(@Parameters(paramLabel = CONFIGURATION) Path configuration) throws IOException {
     SiteFolder folder = new SiteFolder(configuration);
     Path file = Path.of(folder.site() + ".resignation");
-    Papers.write(file, folder.resignation());
+    PublicFiles.write(file, folder.resignation());
     out().println("To leave the pact, run `muster pact publish " + file + "` at any member.");
   }
 

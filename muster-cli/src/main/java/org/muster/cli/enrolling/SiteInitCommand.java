@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.SiteDetails;
 import org.muster.core.schema.IpNetwork;
 import org.muster.peer.enrolment.NewSite;
-import org.muster.peer.enrolment.Wording;
+import org.muster.peer.enrolment.RecordText;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -115,7 +115,7 @@ final class SiteInitCommand implements Callable<Integer> {
         .getOut()
         .printf(
             "%s%nWrote %s. Keep site.key and token secret; %s.site is public.%n",
-            Wording.of(site.writeInto(folder)), folder.resolve("muster.toml"), name);
+            RecordText.of(site.writeInto(folder)), folder.resolve("muster.toml"), name);
     if (site.networks().isEmpty()) {
       spec.commandLine()
           .getOut()

@@ -7,9 +7,9 @@ import org.muster.core.identity.Signatures;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.roster.CharterRules;
 import org.muster.core.roster.Steward;
-import org.muster.peer.enrolment.Papers;
+import org.muster.peer.enrolment.PublicFiles;
+import org.muster.peer.enrolment.RecordText;
 import org.muster.peer.enrolment.Stewardship;
-import org.muster.peer.enrolment.Wording;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -26,7 +26,7 @@ public final class StewardCommand {
     CharterRules.checkName("steward's name", name);
     SigningKey key = SigningKey.generate();
     key.write(Path.of(name + ".key"));
-    Papers.write(
+    PublicFiles.write(
         Path.of(name + ".steward"),
         Steward.newBuilder().setName(name).setPublicKey(key.publicKey()).build());
     out().println(name + ", key " + Signatures.fingerprint(key.publicKey()));
@@ -37,7 +37,7 @@ public final class StewardCommand {
   @Command(description = "Add your signature to a request or an expulsion, in its file.")
   void sign(@Mixin Signer signer, @Parameters(paramLabel = "FILE") Path file) throws IOException {
     Stewardship steward = signer.open();
-    out().println(Wording.of(steward.sign(file), steward.charter()));
+    out().println(RecordText.of(steward.sign(file), steward.charter()));
   }
 
   @Command(description = "Write and sign an expulsion, for other stewards to sign too.")
@@ -50,7 +50,7 @@ public final class StewardCommand {
     CharterRules.checkName("site's name", site);
     Stewardship steward = signer.open();
     Path file = Path.of(site + ".expulsion");
-    out().println(Wording.of(steward.expel(site, reason, file), steward.charter()));
+    out().println(RecordText.of(steward.expel(site, reason, file), steward.charter()));
     out().println("Once enough have signed, run `muster pact publish " + file + "` at any member.");
   }
 

@@ -20,34 +20,34 @@ public final class Bucket {
   private static final int BITS = 6;
   public static final int COUNT = 1 << BITS;
 
-  private static final Comparator<Dossier> ORDER =
+  private static final Comparator<RosterEntry> ORDER =
       (one, other) -> compare(one.id, one.site, other.id, other.site);
 
-  private final Dossier[] dossiers;
+  private final RosterEntry[] entries;
   private final long digest;
   private final long namesDigest;
   private final Supplier<List<Long>> fingerprints =
-      Suppliers.memoize(() -> withRecords().map(dossier -> dossier.fingerprint).toList());
+      Suppliers.memoize(() -> withRecords().map(entry -> entry.fingerprint).toList());
   private final Supplier<ByteString> encoded =
       Suppliers.memoize(() -> RecordSet.newBuilder().addAllSites(records()).build().toByteString());
   private final Supplier<List<Member>> membersWithRecords =
       Suppliers.memoize(
-          () -> withRecords().flatMap(dossier -> Stream.ofNullable(dossier.member)).toList());
+          () -> withRecords().flatMap(entry -> Stream.ofNullable(entry.member)).toList());
 
-  private Bucket(Dossier[] dossiers) {
-    this.dossiers = dossiers;
+  private Bucket(RosterEntry[] entries) {
+    this.entries = entries;
     long sum = 0;
     long ids = 0;
-    for (Dossier dossier : dossiers) {
-      sum += dossier.fingerprint;
-      ids += dossier.member == null ? 0 : dossier.id;
+    for (RosterEntry entry : entries) {
+      sum += entry.fingerprint;
+      ids += entry.member == null ? 0 : entry.id;
     }
     this.digest = sum;
     this.namesDigest = ids;
   }
 
-  static Bucket of(Collection<Dossier> dossiers) {
-    return new Bucket(dossiers.stream().sorted(ORDER).toArray(Dossier[]::new));
+  static Bucket of(Collection<RosterEntry> entries) {
+    return new Bucket(entries.stream().sorted(ORDER).toArray(RosterEntry[]::new));
   }
 
   static int indexOf(long id) {
@@ -77,8 +77,8 @@ public final class Bucket {
   /** The records that a bucket with those fingerprints lacks, or has in another state. */
   public List<SiteRecords> recordsBeyond(Collection<Long> fingerprints) {
     return withRecords()
-        .filter(dossier -> !fingerprints.contains(dossier.fingerprint))
-        .map(Dossier::records)
+        .filter(entry -> !fingerprints.contains(entry.fingerprint))
+        .map(RosterEntry::records)
         .toList();
   }
 
@@ -92,62 +92,60 @@ public final class Bucket {
   }
 
   void addMembersTo(ImmutableList.Builder<Member> members) {
-    for (Dossier dossier : dossiers) {
-      if (dossier.member != null) {
-        members.add(dossier.member);
+    for (RosterEntry entry : entries) {
+      if (entry.member != null) {
+        members.add(entry.member);
       }
     }
   }
 
   Stream<String> sitesAt(String address) {
-    return Arrays.stream(dossiers)
-        .filter(dossier -> dossier.isAt(address))
-        .map(dossier -> dossier.site);
+    return Arrays.stream(entries).filter(entry -> entry.isAt(address)).map(entry -> entry.site);
   }
 
   List<Member> membersWithRecords() {
     return membersWithRecords.get();
   }
 
-  @Nullable Dossier find(long id, String site) {
+  @Nullable RosterEntry find(long id, String site) {
     int position = search(id, site);
-    return position < 0 ? null : dossiers[position];
+    return position < 0 ? null : entries[position];
   }
 
-  /** This very bucket if the dossier holds no news. */
-  Bucket with(Dossier news) {
+  /** This very bucket if the entry holds no news. */
+  Bucket with(RosterEntry news) {
     int position = search(news.id, news.site);
     if (position < 0) {
-      Dossier[] grown = ObjectArrays.concat(dossiers, news);
+      RosterEntry[] grown = ObjectArrays.concat(entries, news);
       int place = -position - 1;
-      System.arraycopy(dossiers, place, grown, place + 1, dossiers.length - place);
+      System.arraycopy(entries, place, grown, place + 1, entries.length - place);
       grown[place] = news;
       return new Bucket(grown);
     }
-    Dossier merged = dossiers[position].merge(news);
-    if (merged.fingerprint == dossiers[position].fingerprint) {
+    RosterEntry merged = entries[position].merge(news);
+    if (merged.fingerprint == entries[position].fingerprint) {
       return this;
     }
-    Dossier[] changed = dossiers.clone();
+    RosterEntry[] changed = entries.clone();
     changed[position] = merged;
     return new Bucket(changed);
   }
 
   private List<SiteRecords> records() {
-    return withRecords().map(Dossier::records).toList();
+    return withRecords().map(RosterEntry::records).toList();
   }
 
-  private Stream<Dossier> withRecords() {
-    return Arrays.stream(dossiers).filter(Dossier::hasRecords);
+  private Stream<RosterEntry> withRecords() {
+    return Arrays.stream(entries).filter(RosterEntry::hasRecords);
   }
 
-  /** Answers as Arrays.binarySearch does, which would need a whole dossier as its key. */
+  /** Answers as Arrays.binarySearch does, which would need a whole entry as its key. */
   private int search(long id, String site) {
     int low = 0;
-    int high = dossiers.length - 1;
+    int high = entries.length - 1;
     while (low <= high) {
       int middle = (low + high) >>> 1;
-      int order = compare(dossiers[middle].id, dossiers[middle].site, id, site);
+      int order = compare(entries[middle].id, entries[middle].site, id, site);
       if (order == 0) {
         return middle;
       } else if (order < 0) {

@@ -27,7 +27,10 @@ import java.util.stream.IntStream;
 public final class Roster {
   /** What all the rosters of one founding share. */
   private record Lineage(
-      Charter charter, Examiner examiner, Map<Long, Bucket> buckets, Map<Long, Roster> rosters) {}
+      Charter charter,
+      RecordValidator validator,
+      Map<Long, Bucket> buckets,
+      Map<Long, Roster> rosters) {}
 
   private final Lineage lineage;
   private final ImmutableList<Bucket> buckets;
@@ -48,11 +51,12 @@ public final class Roster {
    */
   public static Roster founding(Charter charter) {
     MapMaker shared = new MapMaker().weakValues();
-    var lineage = new Lineage(charter, new Examiner(charter), shared.makeMap(), shared.makeMap());
-    ListMultimap<Integer, Dossier> founders =
+    var lineage =
+        new Lineage(charter, new RecordValidator(charter), shared.makeMap(), shared.makeMap());
+    ListMultimap<Integer, RosterEntry> founders =
         Multimaps.index(
-            charter.getFoundersList().stream().map(Dossier::ofFounder).toList(),
-            dossier -> Bucket.indexOf(dossier.id));
+            charter.getFoundersList().stream().map(RosterEntry::ofFounder).toList(),
+            entry -> Bucket.indexOf(entry.id));
     return new Roster(
         lineage,
         IntStream.range(0, Bucket.COUNT)
@@ -71,17 +75,17 @@ public final class Roster {
   }
 
   public Optional<Member> find(String site) {
-    return dossier(site).map(dossier -> dossier.member);
+    return entry(site).map(entry -> entry.member);
   }
 
   /** Whether the site is known to have resigned or been expelled. */
   public boolean hasDeparted(String site) {
-    return dossier(site).filter(dossier -> dossier.member == null).isPresent();
+    return entry(site).filter(entry -> entry.member == null).isPresent();
   }
 
   /** Whether the site is a member, or was one. */
   public boolean knows(String site) {
-    return dossier(site).isPresent();
+    return entry(site).isPresent();
   }
 
   /** The sites whose last known address this is, departed ones too. It looks at every site. */
@@ -97,7 +101,7 @@ public final class Roster {
 
   /** The key that a site has, or had when it departed. */
   public Optional<ByteString> lastKeyOf(String site) {
-    return dossier(site).map(dossier -> dossier.details).map(SiteDetails::getPublicKey);
+    return entry(site).map(entry -> entry.details).map(SiteDetails::getPublicKey);
   }
 
   /** A few hundred bytes that stand for the members' names. Cheap: computed once. */
@@ -131,12 +135,12 @@ public final class Roster {
 
   /** Empty for a stranger, and for a founder about whom nothing has changed. */
   public Optional<SiteRecords> recordsOf(String site) {
-    return dossier(site).filter(Dossier::hasRecords).map(Dossier::records);
+    return entry(site).filter(RosterEntry::hasRecords).map(RosterEntry::records);
   }
 
   /** Counts the site's admissions; 0 while it has the key that the charter names. */
   public long generationOf(String site) {
-    return dossier(site).map(Dossier::generation).orElse(0L);
+    return entry(site).map(RosterEntry::generation).orElse(0L);
   }
 
   /** Whether the site has been admitted more than once, and so may have had another key. */
@@ -148,7 +152,7 @@ public final class Roster {
 
   /** The sequence of the site's latest move; 0 if it has not moved. */
   public long moveSequenceOf(String site) {
-    return dossier(site).map(Dossier::moveSequence).orElse(0L);
+    return entry(site).map(RosterEntry::moveSequence).orElse(0L);
   }
 
   /**
@@ -157,24 +161,24 @@ public final class Roster {
    * @throws InvalidRecordException if any of them is forged or malformed
    */
   public Roster with(List<SiteRecords> records) {
-    return withDossiers(records.stream().map(lineage.examiner()::examine).toList());
+    return withEntries(records.stream().map(lineage.validator()::examine).toList());
   }
 
   /** As {@link #with}, for records from this peer's own disk: no signature is checked again. */
   Roster withStored(List<SiteRecords> records) {
-    return withDossiers(records.stream().map(lineage.examiner()::recall).toList());
+    return withEntries(records.stream().map(lineage.validator()::recall).toList());
   }
 
-  private Roster withDossiers(List<Dossier> dossiers) {
-    if (dossiers.isEmpty()) {
+  private Roster withEntries(List<RosterEntry> entries) {
+    if (entries.isEmpty()) {
       return this;
     }
     List<Bucket> changed = new ArrayList<>(buckets);
     long newDigest = digest;
-    for (Dossier dossier : dossiers) {
-      int index = Bucket.indexOf(dossier.id);
+    for (RosterEntry entry : entries) {
+      int index = Bucket.indexOf(entry.id);
       Bucket before = changed.get(index);
-      Bucket after = before.with(dossier);
+      Bucket after = before.with(entry);
       newDigest += after.digest() - before.digest();
       changed.set(index, lineage.buckets().computeIfAbsent(after.digest(), _ -> after));
     }
@@ -186,7 +190,7 @@ public final class Roster {
         .computeIfAbsent(newDigest, key -> new Roster(lineage, ImmutableList.copyOf(changed), key));
   }
 
-  private Optional<Dossier> dossier(String site) {
+  private Optional<RosterEntry> entry(String site) {
     long id = Member.idOf(site);
     return Optional.ofNullable(buckets.get(Bucket.indexOf(id)).find(id, site));
   }

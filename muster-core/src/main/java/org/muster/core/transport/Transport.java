@@ -37,7 +37,7 @@ public interface Transport {
    *
    * @param answered is given the name that the other end has proved
    */
-  default void greet(String address, Consumer<String> answered) {}
+  default void identify(String address, Consumer<String> answered) {}
 
   /**
    * Closes the link or gives up dialling, and drops what is queued. The next send dials anew,

@@ -3,7 +3,7 @@ package org.muster.lab.emulation;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.muster.core.runtime.Loop;
-import org.muster.runtime.transport.Pace;
+import org.muster.runtime.transport.Pacer;
 
 /**
  * Shares a thin downlink between a peer's connections, a chunk each in turn, as TCP roughly does.
@@ -12,13 +12,13 @@ final class EmulatedDownlink {
   private static final int PACKET_BYTES = 1400;
 
   private final Loop loop;
-  private final Pace pace;
+  private final Pacer pace;
   private final Queue<EmulatedPath> turns = new ArrayDeque<>();
   private boolean timerSet;
 
   EmulatedDownlink(Loop loop, int megabits) {
     this.loop = loop;
-    this.pace = new Pace(megabits);
+    this.pace = new Pacer(megabits);
   }
 
   /** The path had nothing waiting, and now has a chunk of this size. */

@@ -173,7 +173,7 @@ class JoiningIT {
   }
 
   private SiteFolder enrol(int number, Charter charter) throws IOException {
-    Papers.write(folder(number).resolve("charter"), charter);
+    PublicFiles.write(folder(number).resolve("charter"), charter);
     return new SiteFolder(folder(number).resolve("muster.toml"));
   }
 

@@ -26,7 +26,7 @@ import org.muster.lab.simulation.hostile.HostileMember;
 import org.muster.lab.testpact.PactSite;
 import org.muster.peer.configuration.ConfigurationFile;
 import org.muster.peer.configuration.SiteConfiguration;
-import org.muster.peer.enrolment.Papers;
+import org.muster.peer.enrolment.PublicFiles;
 import org.muster.protocol.dataflow.trust.Appointments;
 import org.muster.protocol.dataflow.trust.Attestations;
 import org.muster.protocol.dataflow.trust.QuerySignatures;
@@ -95,7 +95,7 @@ final class Insider implements AutoCloseable {
     List<SiteRecords> admissions = new ArrayList<>();
     try (Stream<Path> files = Files.walk(processes, 2)) {
       for (Path file : files.filter(one -> one.toString().endsWith(".admission")).toList()) {
-        admissions.add(Papers.records(file));
+        admissions.add(PublicFiles.records(file));
       }
     }
     return admissions;

@@ -45,8 +45,8 @@ import org.slf4j.LoggerFactory;
  * The audit log on disk. Every method blocks. One thread may write while any process reads.
  *
  * <p>Entries are appended to a file that is named for their hour. When the hour is over, that file
- * is replaced by a folder with one compressed file for each asking site, so that {@link Shares} can
- * drop one site's entries and keep the others'.
+ * is replaced by a folder with one compressed file for each asking site, so that {@link FairShares}
+ * can drop one site's entries and keep the others'.
  */
 public final class AuditFiles {
   private static final String OPEN = ".jsonl";
@@ -73,7 +73,7 @@ public final class AuditFiles {
           .build();
 
   private final Path folder;
-  private @Nullable Shares shares;
+  private @Nullable FairShares shares;
   private @Nullable Path open;
   private boolean mayBeTorn;
 
@@ -134,7 +134,7 @@ public final class AuditFiles {
    */
   synchronized Set<String> append(List<AuditEntry> entries, long keptBytes) throws IOException {
     Path file = folder.resolve(hourOf(entries.getLast().at()) + OPEN);
-    Shares known = shares;
+    FairShares known = shares;
     if (known == null || !file.equals(open)) {
       known = closeOpenHours();
       open = file;
@@ -163,13 +163,13 @@ public final class AuditFiles {
   }
 
   /** Closes every open file, and takes stock of the closed ones if that has not been done. */
-  private Shares closeOpenHours() throws IOException {
+  private FairShares closeOpenHours() throws IOException {
     Files.createDirectories(folder);
-    Shares known = shares;
+    FairShares known = shares;
     // After a failure, stock is taken again.
     shares = null;
     if (known == null) {
-      known = new Shares();
+      known = new FairShares();
       for (Path closed : hours()) {
         if (Files.isDirectory(closed)) {
           count(closed, known);
@@ -186,7 +186,7 @@ public final class AuditFiles {
     return known;
   }
 
-  private static void count(Path closed, Shares shares) throws IOException {
+  private static void count(Path closed, FairShares shares) throws IOException {
     Instant hour = Instant.parse(hourOf(closed) + ":00:00Z");
     for (Path file : list(closed)) {
       String name = file.getFileName().toString();

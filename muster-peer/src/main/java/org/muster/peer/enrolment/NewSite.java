@@ -47,7 +47,7 @@ public record NewSite(
     }
     key.write(folder.resolve("site.key"));
     ConfigurationFile.write(configurationFile, configuration(writeToken(folder.resolve("token"))));
-    Papers.write(SiteFolder.detailsBeside(configurationFile, details.getSite()), complete);
+    PublicFiles.write(SiteFolder.detailsBeside(configurationFile, details.getSite()), complete);
     return complete;
   }
 

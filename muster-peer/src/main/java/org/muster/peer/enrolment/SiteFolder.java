@@ -54,9 +54,11 @@ public final class SiteFolder {
     recordsFile = identity.admission();
     detailsFile = detailsBeside(configurationFile, site);
     contacts = requireNonNullElse(configuration.links().contacts(), List.of());
-    Roster founding = Papers.charter(identity.charter());
+    Roster founding = PublicFiles.charter(identity.charter());
     roster =
-        Files.exists(recordsFile) ? founding.with(List.of(Papers.records(recordsFile))) : founding;
+        Files.exists(recordsFile)
+            ? founding.with(List.of(PublicFiles.records(recordsFile)))
+            : founding;
     records = new Records(roster.charter());
   }
 
@@ -75,7 +77,7 @@ public final class SiteFolder {
     }
     SigningKey key = SigningKey.read(newKey ? nextKeyFile : keyFile);
     SiteDetails.Builder details =
-        Papers.site(detailsFile).toBuilder().setPublicKey(key.publicKey());
+        PublicFiles.site(detailsFile).toBuilder().setPublicKey(key.publicKey());
     roster
         .find(site)
         .ifPresent(now -> details.setAddress(now.address()).setLinkMegabits(now.linkMegabits()));
@@ -99,7 +101,7 @@ public final class SiteFolder {
     if (!holdsKeyOf(keyFile, member)) {
       throw new IOException("That admission is for another key than " + keyFile + ".");
     }
-    Papers.write(recordsFile, admitted.recordsOf(site).orElseThrow());
+    PublicFiles.write(recordsFile, admitted.recordsOf(site).orElseThrow());
     return member;
   }
 
@@ -113,7 +115,8 @@ public final class SiteFolder {
             .setAddress(address)
             .setLinkMegabits(megabits == 0 ? member.linkMegabits() : megabits)
             .build();
-    Papers.write(recordsFile, withAdmission(records.move(site, move, SigningKey.read(keyFile))));
+    PublicFiles.write(
+        recordsFile, withAdmission(records.move(site, move, SigningKey.read(keyFile))));
   }
 
   /** It takes effect when a peer publishes it. */

@@ -14,7 +14,7 @@ import org.muster.core.roster.Statement;
 /** What one steward does, offline. Each method gives the record as it now stands in its file. */
 public record Stewardship(Charter charter, SigningKey key) {
   public static Stewardship open(Path charterFile, Path keyFile) throws IOException {
-    Charter charter = Papers.charter(charterFile).charter();
+    Charter charter = PublicFiles.charter(charterFile).charter();
     SigningKey key = SigningKey.read(keyFile);
     if (charter.getStewardsList().stream()
         .noneMatch(steward -> steward.getPublicKey().equals(key.publicKey()))) {
@@ -24,7 +24,7 @@ public record Stewardship(Charter charter, SigningKey key) {
   }
 
   public SignedRecord sign(Path file) throws IOException {
-    SiteRecords records = Papers.records(file);
+    SiteRecords records = PublicFiles.records(file);
     SignedRecord record = records.getRecords(0);
     Statement statement = Records.statementOf(record);
     if (records.getRecordsCount() > 1 || !(statement.hasAdmission() || statement.hasExpulsion())) {
@@ -49,7 +49,7 @@ public record Stewardship(Charter charter, SigningKey key) {
 
   private SignedRecord signInto(Path file, SignedRecord record) throws IOException {
     SignedRecord signed = Records.sign(record, key);
-    Papers.write(file, Records.alone(signed));
+    PublicFiles.write(file, Records.alone(signed));
     return signed;
   }
 }

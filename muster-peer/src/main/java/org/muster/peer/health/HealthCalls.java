@@ -21,13 +21,13 @@ public final class HealthCalls {
 
   private HealthCalls() {}
 
-  public static void addTo(Routes routes, Checkup checkup, SiteView site) {
+  public static void addTo(Routes routes, HealthMonitor monitor, SiteView site) {
     routes.add(
         "GET /v1/health",
         call ->
             whenDone(
                 call.exchange(),
-                checkup.vitals().thenApply(HealthCalls::json),
+                monitor.report().thenApply(HealthCalls::json),
                 call.exchange()::reply));
     routes.addOpen(
         "/healthz",
@@ -37,7 +37,7 @@ public final class HealthCalls {
         exchange ->
             whenDone(
                 exchange,
-                checkup.vitals().thenCombine(site.counters(), HealthCalls::metrics),
+                monitor.report().thenCombine(site.counters(), HealthCalls::metrics),
                 text -> exchange.reply(200, PROMETHEUS_TEXT, ByteString.copyFromUtf8(text))));
   }
 
@@ -48,55 +48,55 @@ public final class HealthCalls {
         ByteString.copyFromUtf8(status.ready() ? "ready\n" : "not ready\n"));
   }
 
-  private static JsonNode json(Vitals vitals) {
+  private static JsonNode json(HealthReport report) {
     ObjectNode reply =
         JSON.createObjectNode()
-            .put("site", vitals.site())
-            .put("ready", vitals.standing().ready())
-            .put("members", vitals.standing().members())
-            .put("links", vitals.network().clocksAheadMillis().size())
-            .put("clock_ahead_ms", vitals.clockAhead().toMillis())
-            .put("disk_free_bytes", vitals.storage().freeBytes());
-    vitals
+            .put("site", report.site())
+            .put("ready", report.standing().ready())
+            .put("members", report.standing().members())
+            .put("links", report.network().clocksAheadMillis().size())
+            .put("clock_ahead_ms", report.clockAhead().toMillis())
+            .put("disk_free_bytes", report.storage().freeBytes());
+    report
         .storage()
         .newestRecordAge()
         .ifPresent(age -> reply.put("newest_record_age_ms", age.toMillis()));
     reply
         .putObject("answers")
-        .put("copies", vitals.answers().copies())
-        .put("bytes", vitals.answers().bytes())
-        .put("room_bytes", vitals.answers().roomBytes())
-        .put("quota_used_bytes", vitals.answers().quotaUsedBytes())
-        .put("quota_bytes", vitals.answers().quotaBytes());
+        .put("copies", report.answers().copies())
+        .put("bytes", report.answers().bytes())
+        .put("room_bytes", report.answers().roomBytes())
+        .put("quota_used_bytes", report.answers().quotaUsedBytes())
+        .put("quota_bytes", report.answers().quotaBytes());
     ArrayNode problems = reply.putArray("problems");
-    for (Problem problem : vitals.problems()) {
+    for (Problem problem : report.problems()) {
       problems.addObject().put("code", problem.kind().code()).put("message", problem.message());
     }
     return reply;
   }
 
-  private static String metrics(Vitals vitals, Map<String, Long> counters) {
+  private static String metrics(HealthReport report, Map<String, Long> counters) {
     StringBuilder text = new StringBuilder();
     gauge(
         text,
         "ready",
         "1 once the peer has joined and caught up.",
-        vitals.standing().ready() ? 1 : 0);
-    gauge(text, "members", "Sites in the roster.", vitals.standing().members());
-    gauge(text, "clock_ahead_seconds", "Against linked sites.", vitals.clockAhead().toSeconds());
-    gauge(text, "disk_free_bytes", "Beside the state folder.", vitals.storage().freeBytes());
-    vitals
+        report.standing().ready() ? 1 : 0);
+    gauge(text, "members", "Sites in the roster.", report.standing().members());
+    gauge(text, "clock_ahead_seconds", "Against linked sites.", report.clockAhead().toSeconds());
+    gauge(text, "disk_free_bytes", "Beside the state folder.", report.storage().freeBytes());
+    report
         .storage()
         .newestRecordAge()
         .ifPresent(
             age -> gauge(text, "newest_record_age_seconds", "Of the logs.", age.toSeconds()));
-    AnswerUsage answers = vitals.answers();
+    AnswerUsage answers = report.answers();
     gauge(text, "answer_bytes", "What stored answers take on this disk.", answers.bytes());
     gauge(text, "answer_room_bytes", "How much more they may take.", answers.roomBytes());
     gauge(text, "answer_quota_used_bytes", "By this site's questions.", answers.quotaUsedBytes());
     gauge(text, "answer_quota_bytes", "The most that they may store a day.", answers.quotaBytes());
     describe(text, "problem", "1 while `muster status` reports it.");
-    List<Problem.Kind> present = vitals.problems().stream().map(Problem::kind).toList();
+    List<Problem.Kind> present = report.problems().stream().map(Problem::kind).toList();
     for (Problem.Kind kind : Problem.Kind.values()) {
       text.append(
           "muster_problem{code=\""

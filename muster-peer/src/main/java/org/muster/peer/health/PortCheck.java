@@ -81,7 +81,10 @@ final class PortCheck {
     long now = overlay.loop().now();
     dialledBackAt.values().removeIf(time -> now - time > DIALLING_MILLIS);
     if (dialledBackAt.putIfAbsent(site, now) == null) {
-      overlay.roster().find(site).ifPresent(member -> transport.greet(member.address(), _ -> {}));
+      overlay
+          .roster()
+          .find(site)
+          .ifPresent(member -> transport.identify(member.address(), _ -> {}));
     }
   }
 }

@@ -28,7 +28,7 @@ import org.muster.peer.postgres.wire.SqlError.State;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One client, from its first byte to its last: TLS, the token, then a {@link Conversation}. */
+/** One client, from its first byte to its last: TLS, the token, then a {@link QueryProtocol}. */
 final class PostgresConnection {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresConnection.class);
   private static final int VERSION_3 = 3 << 16;
@@ -152,7 +152,7 @@ final class PostgresConnection {
       output.setting(setting.getKey(), setting.getValue());
     }
     output.ready(false);
-    Conversation conversation = new Conversation(session, output);
+    QueryProtocol conversation = new QueryProtocol(session, output);
     for (Incoming message = Incoming.read(input);
         message.type() != 'X';
         message = Incoming.read(input)) {

@@ -44,7 +44,7 @@ final class Commons implements Closeable {
   final Tls tls;
   final EventLoops loops;
   final EventLoopGroup httpThreads;
-  final Pulse pulse;
+  final PauseDetector pauseDetector;
   final Workers workers;
 
   /** Plans the questions that are asked at this process. */
@@ -72,7 +72,7 @@ final class Commons implements Closeable {
     httpThreads =
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
-    pulse = new Pulse(httpThreads);
+    pauseDetector = new PauseDetector(httpThreads);
     planningThreads = new Lanes("planning", 2, MAX_WAITING_TASKS, 0);
     replayThreads = pool("replay", 1);
     answerThreads = pool("answer", 2);

@@ -27,8 +27,8 @@ import org.muster.peer.api.SourceCalls;
 import org.muster.peer.api.TableCalls;
 import org.muster.peer.configuration.LogRetention;
 import org.muster.peer.configuration.SiteConfiguration;
-import org.muster.peer.health.Checkup;
 import org.muster.peer.health.HealthCalls;
+import org.muster.peer.health.HealthMonitor;
 import org.muster.peer.http.HttpServer;
 import org.muster.peer.policy.Bookkeeper;
 import org.muster.peer.policy.GuardedEngine;
@@ -87,16 +87,16 @@ final class Peer implements Closeable {
           new PeerQuestions(loop, stack, commons, books.policy().limits(Resource.DISCLOSED_ROWS));
       List<String> contacts =
           Objects.requireNonNullElse(configuration.links().contacts(), List.of());
-      Checkup checkup =
-          new Checkup(stack, transport, store, logs.statuses(), configuration.stateDir());
+      HealthMonitor monitor =
+          new HealthMonitor(stack, transport, store, logs.statuses(), configuration.stateDir());
       loop.execute(() -> stack.start(contacts));
-      loop.execute(checkup::start);
-      logs.keepTidy(checkup::confirmedTime);
+      loop.execute(monitor::start);
+      logs.keepTidy(monitor::confirmedTime);
 
       Callers callers = new Callers(configuration.api().tokenSha256(), TokenFile.of(configuration));
       Routes routes = new Routes(callers);
       PseudonymCalls.addTo(routes, identity.pseudonyms());
-      serveHttp(routes, stack, transport, checkup);
+      serveHttp(routes, stack, transport, monitor);
       serveSql(callers);
     } catch (IOException failure) {
       closer.close();
@@ -164,12 +164,12 @@ final class Peer implements Closeable {
   }
 
   private void serveHttp(
-      Routes routes, ProtocolStack stack, NettyTransport transport, Checkup checkup)
+      Routes routes, ProtocolStack stack, NettyTransport transport, HealthMonitor monitor)
       throws IOException {
     PeerSite site = new PeerSite(loop, stack, transport, questions, store);
     Pages.addTo(routes);
     SiteCalls.addTo(routes, site);
-    HealthCalls.addTo(routes, checkup, site);
+    HealthCalls.addTo(routes, monitor, site);
     RosterCalls.addTo(routes, stack, transport);
     TableCalls.addTo(routes, new PeerIntake(store, loop, stack.recovery(), commons));
     SourceCalls.addTo(routes, logs.statuses());

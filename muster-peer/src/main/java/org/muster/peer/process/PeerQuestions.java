@@ -130,7 +130,8 @@ final class PeerQuestions implements Questions {
       long allowed = question.terms().getDeadlineMillis();
       // It may as well have come at the standstill's end, so it keeps most of its time.
       long waited =
-          Math.min(commons.pulse.standstillMillis(), Math.min(allowed / 2, MOST_WAITED_MILLIS));
+          Math.min(
+              commons.pauseDetector.standstillMillis(), Math.min(allowed / 2, MOST_WAITED_MILLIS));
       this.deadline = loop.now() + allowed - waited;
     }
 

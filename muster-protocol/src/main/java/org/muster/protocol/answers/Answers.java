@@ -46,7 +46,7 @@ public final class Answers implements Archive {
   private final DailyQuota ownQuota;
   private final Repair repair;
   private final CatchUp catchUp;
-  private final Strays strays;
+  private final HandoffCleanup handoffCleanup;
 
   public Answers(Overlay overlay, Notary notary, Disk disk, AnswerLimits limits) {
     Loop loop = overlay.loop();
@@ -56,11 +56,12 @@ public final class Answers implements Archive {
     this.signatures = new StorageSignatures(overlay, notary);
     this.ownQuota = new DailyQuota(loop, () -> limits.dailyQuota(members()));
     LongSupplier limitAtReplica = () -> limits.dailyQuotaAtReplica(members());
-    Vetting vetting = new Vetting(placement, signatures, new DailyQuota(loop, limitAtReplica));
-    Pulls pulls = new Pulls(overlay, replicaStore, vetting);
-    this.repair = new Repair(overlay, placement, replicaStore, pulls);
-    this.catchUp = new CatchUp(overlay, placement, pulls);
-    this.strays = new Strays(placement, replicaStore, signatures);
+    CopyValidator validator =
+        new CopyValidator(placement, signatures, new DailyQuota(loop, limitAtReplica));
+    RepairFetcher fetcher = new RepairFetcher(overlay, replicaStore, validator);
+    this.repair = new Repair(overlay, placement, replicaStore, fetcher);
+    this.catchUp = new CatchUp(overlay, placement, fetcher);
+    this.handoffCleanup = new HandoffCleanup(placement, replicaStore, signatures);
     Replica replica =
         new Replica(placement, replicaStore, signatures, new DailyQuota(loop, limitAtReplica));
     Calls calls = overlay.calls();
@@ -81,7 +82,7 @@ public final class Answers implements Archive {
    */
   public void catchUp() {
     catchUp.start();
-    strays.start();
+    handoffCleanup.start();
   }
 
   public boolean isCaughtUp() {

@@ -31,7 +31,7 @@ final class CatchUp {
 
   private final Overlay overlay;
   private final Placement placement;
-  private final Pulls pulls;
+  private final RepairFetcher fetcher;
   private final Set<String> synced = new HashSet<>();
   private final Set<String> tried = new HashSet<>();
   private final Set<String> inProgress = new HashSet<>();
@@ -44,10 +44,10 @@ final class CatchUp {
   private long quorumAt = NOT_YET;
   private boolean done;
 
-  CatchUp(Overlay overlay, Placement placement, Pulls pulls) {
+  CatchUp(Overlay overlay, Placement placement, RepairFetcher fetcher) {
     this.overlay = overlay;
     this.placement = placement;
-    this.pulls = pulls;
+    this.fetcher = fetcher;
   }
 
   /** Call it once the roster has been learned. The charter's roster names only the founders. */
@@ -96,7 +96,7 @@ final class CatchUp {
                 ended(site, false);
               } else {
                 awaited.add(site);
-                pulls.pull(site, offer.get(), complete -> ended(site, complete));
+                fetcher.pull(site, offer.get(), complete -> ended(site, complete));
               }
             });
   }

@@ -36,7 +36,7 @@ final class Repair {
 
   private long turns;
 
-  Repair(Overlay overlay, Placement placement, ReplicaStore replicaStore, Pulls pulls) {
+  Repair(Overlay overlay, Placement placement, ReplicaStore replicaStore, RepairFetcher fetcher) {
     this.overlay = overlay;
     this.placement = placement;
     this.replicaStore = replicaStore;
@@ -46,8 +46,10 @@ final class Repair {
         AnswerProcedures.OFFER,
         (offer, responder) -> {
           responder.reply(
-              OfferReply.newBuilder().setDeclining(pulls.isDeclining(responder.caller())).build());
-          pulls.pull(responder.caller(), offer, _ -> {});
+              OfferReply.newBuilder()
+                  .setDeclining(fetcher.isDeclining(responder.caller()))
+                  .build());
+          fetcher.pull(responder.caller(), offer, _ -> {});
         });
     calls.serve(
         AnswerProcedures.ASK_FOR_OFFER,

@@ -6,9 +6,9 @@
  *       {@link org.muster.protocol.answers.Copies} signs it. {@code Replicas} ranks its replicas.
  *   <li>The asking peer ({@code Storing}) has a coordinator ({@code Placing}) send it to each
  *       {@code Replica}, and verifies their receipts. {@code Lookup} finds it again.
- *   <li>{@code Repair} offers what a peer holds, {@code Pulls} fetches what it lacks, and {@code
- *       Vetting} checks that. {@code CatchUp} does so after a start, and {@code Strays} deletes
- *       copies that belong elsewhere.
+ *   <li>{@code Repair} offers what a peer holds, {@code RepairFetcher} fetches what it lacks, and
+ *       {@code CopyValidator} checks that. {@code CatchUp} does so after a start, and {@code
+ *       HandoffCleanup} deletes copies that belong elsewhere.
  *   <li>{@code Ranges} holds the copies on disk, within the {@link
  *       org.muster.protocol.answers.AnswerLimits}.
  * </ul>

@@ -103,7 +103,7 @@ final class Bootstrap {
       if (site != null) {
         ask(site);
       } else {
-        contacts.greeter().greet(address, answerer -> greeted(address, answerer));
+        contacts.identifier().identify(address, answerer -> authenticated(address, answerer));
       }
     }
     if (elapsedMillis() >= GRACE_MILLIS) {
@@ -112,7 +112,7 @@ final class Bootstrap {
     overlay.loop().schedule(Membership.retryGapMillis(attempt), () -> tryAgain(attempt + 1));
   }
 
-  private void greeted(String address, String site) {
+  private void authenticated(String address, String site) {
     siteAtAddress.put(address, site);
     ask(site);
   }
@@ -143,7 +143,7 @@ final class Bootstrap {
     Attempt.call(
         overlay,
         site,
-        Delegate.CALL_MEMBER,
+        CellRollCall.CALL_MEMBER,
         Summons.getDefaultInstance(),
         reply -> {
           if (reply.getEstablishedCount() == 0) {

@@ -6,10 +6,10 @@ import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteDetails;
 
 /** The addresses of members that a site's operator trusts to know the pact, and how to dial one. */
-public record ContactAddresses(List<String> addresses, Greeter greeter) {
-  /** See {@link org.muster.core.transport.Transport#greet}. */
-  public interface Greeter {
-    void greet(String address, Consumer<String> answered);
+public record ContactAddresses(List<String> addresses, Identifier identifier) {
+  /** See {@link org.muster.core.transport.Transport#identify}. */
+  public interface Identifier {
+    void identify(String address, Consumer<String> answered);
   }
 
   /**
@@ -23,7 +23,7 @@ public record ContactAddresses(List<String> addresses, Greeter greeter) {
         && 2 * addresses.stream().filter(roster::isAbandoned).count() >= addresses.size();
   }
 
-  void greetAll() {
-    addresses.forEach(address -> greeter.greet(address, _ -> {}));
+  void identifyAll() {
+    addresses.forEach(address -> identifier.identify(address, _ -> {}));
   }
 }

@@ -175,7 +175,7 @@ public final class Membership {
             files.keep(standing.toBuilder().addAllContacts(contacts.addresses()).build());
             becomeReady();
           } else {
-            contacts.greetAll();
+            contacts.identifyAll();
             retry(attempt, () -> catchUp(attempt + 1, contacts));
           }
         });

@@ -7,82 +7,83 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.SiteRecords;
-import org.muster.protocol.membership.Summoning.Waiter;
+import org.muster.protocol.membership.RollCallRequests.Waiter;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
 
 /**
  * This peer as a member in roll calls: it asks for them, and attends them. It may also be picked as
- * the {@link Convener} or a {@link Delegate}.
+ * the {@link RollCallCoordinator} or a {@link CellRollCall}.
  *
- * <p>Conveners and delegates serve all who are waiting with one round, and everyone picks the same
- * ones. So a whole pact starting at once costs a few calls for each member, not one for each pair.
+ * <p>Coordinators and delegates serve all who are waiting with one round, and everyone picks the
+ * same ones. So a whole pact starting at once costs a few calls for each member, not one for each
+ * pair.
  */
 final class RollCalls {
   private final Overlay overlay;
   private final Gossip gossip;
   private final RosterFiles files;
   private final BooleanSupplier established;
-  private final Summoning summoning;
+  private final RollCallRequests requests;
 
   RollCalls(Overlay overlay, Gossip gossip, RosterFiles files, BooleanSupplier established) {
     this.overlay = overlay;
     this.gossip = gossip;
     this.files = files;
     this.established = established;
-    this.summoning = new Summoning(overlay, gossip);
+    this.requests = new RollCallRequests(overlay, gossip);
     serve(
-        Convener.CONVENE,
+        RollCallCoordinator.COORDINATE,
         Tally.newBuilder().setSilent(1).build(),
-        new Convener(overlay, gossip, summoning)::join);
+        new RollCallCoordinator(overlay, gossip, requests)::join);
     serve(
-        Delegate.CALL_CELL,
+        CellRollCall.CALL_CELL,
         Attendance.getDefaultInstance(),
-        new Delegate(overlay, gossip, summoning)::join);
-    serve(Delegate.CALL_MEMBER, Attendance.getDefaultInstance(), this::attend);
+        new CellRollCall(overlay, gossip, requests)::join);
+    serve(CellRollCall.CALL_MEMBER, Attendance.getDefaultInstance(), this::attend);
   }
 
-  /** Has one roll call held. Empty if its convener was lost, and another should be tried. */
+  /** Has one roll call held. Empty if its coordinator was lost, and another should be tried. */
   void request(List<SiteRecords> records, Consumer<Optional<Tally>> done) {
     Cells cells = Cells.of(overlay.roster());
-    String convener =
+    String coordinator =
         cells
             .owner(
-                Convener.SLOT,
-                cells.cellOf(summoning.ownId()),
-                site -> summoning.seemsAlive(site) && !summoning.wasOverdue(site))
+                RollCallCoordinator.SLOT,
+                cells.cellOf(requests.ownId()),
+                site -> requests.seemsAlive(site) && !requests.wasOverdue(site))
             .map(Member::site)
             .orElse(overlay.self());
     Attempt.call(
             overlay,
-            convener,
-            Convener.CONVENE,
+            coordinator,
+            RollCallCoordinator.COORDINATE,
             Summons.newBuilder().addAllRecords(records).setDigest(gossip.digest()).build(),
             tally ->
                 gossip.absorb(
-                    convener,
+                    coordinator,
                     tally.getDigest(),
                     absorbed -> done.accept(absorbed ? Optional.of(tally) : Optional.empty())),
             () -> done.accept(Optional.empty()))
-        .within(Attempt.LONGEST_MILLIS, () -> summoning.noteOverdue(convener));
+        .within(Attempt.LONGEST_MILLIS, () -> requests.noteOverdue(coordinator));
   }
 
-  /** A summons with a forged record is refused here, so it cannot spoil a round for others. */
+  /** A request with a forged record is refused here, so it cannot spoil a round for others. */
   private <R extends MessageLite> void serve(
       Procedure<Summons, R> procedure, R refusal, Consumer<Waiter<R>> handler) {
     overlay
         .calls()
         .serve(
             procedure,
-            (summons, responder) ->
+            (request, responder) ->
                 gossip.learn(
                     responder.caller(),
-                    summons.getRecordsList(),
+                    request.getRecordsList(),
                     genuine -> {
                       if (genuine) {
-                        gossip.hinted(responder.caller(), summons.getDigest());
-                        handler.accept(new Waiter<>(summons, responder));
+                        gossip.hinted(responder.caller(), request.getDigest());
+                        handler.accept(new Waiter<>(request, responder));
                       } else {
                         responder.reply(refusal);
                       }
@@ -94,13 +95,13 @@ final class RollCalls {
         stored -> {
           Attendance.Builder attendance = Attendance.newBuilder().setDigest(gossip.digest());
           if (stored && established.getAsBoolean()) {
-            attendance.addEstablished(summoning.ownId());
+            attendance.addEstablished(requests.ownId());
           } else if (stored) {
-            attendance.addNewcomers(summoning.ownId());
+            attendance.addNewcomers(requests.ownId());
           }
           waiter.responder().reply(attendance.build());
         };
-    if (waiter.summons().getRecordsCount() == 0) {
+    if (waiter.request().getRecordsCount() == 0) {
       reply.accept(true);
     } else {
       files.flush(reply);

@@ -16,8 +16,8 @@ import org.muster.core.roster.InvalidRecordException;
 import org.muster.core.roster.RecordSet;
 import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Disk;
+import org.muster.core.runtime.GroupCommit;
 import org.muster.core.runtime.Loop;
-import org.muster.core.runtime.SharedRounds;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +36,7 @@ final class RosterFiles {
   private final Loop loop;
   private final CheckedFiles checked;
   private final Directory directory;
-  private final SharedRounds<Consumer<Boolean>> saves = new SharedRounds<>(this::save);
+  private final GroupCommit<Consumer<Boolean>> saves = new GroupCommit<>(this::save);
 
   /** The fingerprints in each bucket's file. */
   private final List<List<Long>> filed =

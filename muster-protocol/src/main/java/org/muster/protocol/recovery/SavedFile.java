@@ -9,8 +9,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.muster.core.runtime.Disk;
+import org.muster.core.runtime.GroupCommit;
 import org.muster.core.runtime.Loop;
-import org.muster.core.runtime.SharedRounds;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +21,7 @@ final class SavedFile {
   private final Loop loop;
   private final Disk disk;
   private final String name;
-  private final SharedRounds<Consumer<Boolean>> writes = new SharedRounds<>(this::writeFor);
+  private final GroupCommit<Consumer<Boolean>> writes = new GroupCommit<>(this::writeFor);
   private Supplier<ByteString> content = ByteString::empty;
 
   private boolean failing;

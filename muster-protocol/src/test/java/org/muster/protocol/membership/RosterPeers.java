@@ -148,7 +148,7 @@ final class RosterPeers {
       } catch (IOException e) {
         throw new UncheckedIOException(requireNonNull(e.getMessage()), e);
       }
-      membership.start(new ContactAddresses(contacts, host.transport()::greet), () -> {});
+      membership.start(new ContactAddresses(contacts, host.transport()::identify), () -> {});
     }
   }
 }

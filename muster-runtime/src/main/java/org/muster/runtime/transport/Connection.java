@@ -12,14 +12,14 @@ import org.muster.core.runtime.Loop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One socket of a link, from the end of its greeting until it closes. */
+/** One socket of a link, from the end of its handshake until it closes. */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty tells the handlers of every failure.
 final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     implements TrafficShaper.Receiver {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
   private final Link link;
-  private final Greeted greeted;
+  private final AuthenticatedSocket authenticated;
   private final Reassembler reassembler;
   private final Loop loop;
   private final long establishedAt;
@@ -29,21 +29,21 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   private boolean retiredThere;
   private boolean closed;
 
-  Connection(Link link, Greeted greeted, Reassembler reassembler, Loop loop) {
+  Connection(Link link, AuthenticatedSocket authenticated, Reassembler reassembler, Loop loop) {
     this.link = link;
-    this.greeted = greeted;
+    this.authenticated = authenticated;
     this.reassembler = reassembler;
     this.loop = loop;
     establishedAt = loop.now();
     usedAt = establishedAt;
   }
 
-  Greeted greeted() {
-    return greeted;
+  AuthenticatedSocket authenticated() {
+    return authenticated;
   }
 
   Channel channel() {
-    return greeted.channel();
+    return authenticated.channel();
   }
 
   long establishedAt() {

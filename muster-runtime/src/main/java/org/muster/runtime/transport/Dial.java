@@ -17,17 +17,17 @@ import org.muster.core.runtime.Cancellable;
 import org.muster.runtime.loop.EventLoops;
 import org.muster.runtime.loop.NettyLoop;
 
-/** One attempt to reach a peer and greet it. */
+/** One attempt to connect to a peer and complete the handshake with it. */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty tells the handlers of every failure.
 final class Dial implements Cancellable {
   /** The other machine's kernel answers this, however busy its peer is. */
   private static final int CONNECT_MILLIS = 2_000;
 
   private final NettyLoop loop;
-  private final Greeter greeter;
+  private final Handshaker handshaker;
   private final LinkSettings settings;
   private final @Nullable String site;
-  private final Consumer<Optional<Greeted>> done;
+  private final Consumer<Optional<AuthenticatedSocket>> done;
   private final long addedRoundTripMillis;
   private @Nullable Channel channel;
   private boolean over;
@@ -35,12 +35,12 @@ final class Dial implements Cancellable {
   /** With no site, any member may answer. */
   Dial(
       NettyLoop loop,
-      Greeter greeter,
+      Handshaker handshaker,
       LinkSettings settings,
       @Nullable String site,
-      Consumer<Optional<Greeted>> done) {
+      Consumer<Optional<AuthenticatedSocket>> done) {
     this.loop = loop;
-    this.greeter = greeter;
+    this.handshaker = handshaker;
     this.settings = settings;
     this.site = site;
     this.done = done;
@@ -49,7 +49,7 @@ final class Dial implements Cancellable {
 
   /** Never ends within this call. */
   void start(String address) {
-    // TCP costs one round trip here; TLS and the hellos cost two more in the greeting.
+    // TCP costs one round trip here; TLS and the hellos cost two more in the handshake.
     loop.schedule(addedRoundTripMillis, () -> resolve(address));
   }
 
@@ -57,8 +57,8 @@ final class Dial implements Cancellable {
     loop.execute(() -> end(Optional.empty()));
   }
 
-  /** Whether the other machine has taken the connection, and its peer has yet to greet. */
-  boolean isGreeting() {
+  /** Whether the other machine has accepted the connection, but the handshake is not complete. */
+  boolean isHandshaking() {
     return channel != null && channel.isActive();
   }
 
@@ -113,7 +113,7 @@ final class Dial implements Cancellable {
             (ChannelFutureListener)
                 connected -> {
                   if (connected.isSuccess()) {
-                    greet(connected.channel());
+                    startHandshake(connected.channel());
                   } else {
                     failSoon();
                   }
@@ -129,11 +129,11 @@ final class Dial implements Cancellable {
   }
 
   /** Not before the connection is there: a TLS engine is a third of what a dead site costs. */
-  private void greet(Channel connected) {
-    greeter.greet(
+  private void startHandshake(Channel connected) {
+    handshaker.startHandshake(
         connected,
-        new Greeting.Dialled(site, 2 * addedRoundTripMillis),
-        greeted -> end(Optional.of(greeted)));
+        new Handshake.Dialled(site, 2 * addedRoundTripMillis),
+        authenticated -> end(Optional.of(authenticated)));
   }
 
   /** So that a firewall sees all of a site's traffic under the one address that it published. */
@@ -145,7 +145,7 @@ final class Dial implements Cancellable {
         && (!own.isLoopbackAddress() || target.isLoopbackAddress());
   }
 
-  private void end(Optional<Greeted> result) {
+  private void end(Optional<AuthenticatedSocket> result) {
     if (!over) {
       over = true;
       done.accept(result);

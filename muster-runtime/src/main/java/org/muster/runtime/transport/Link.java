@@ -65,8 +65,8 @@ final class Link {
   Optional<LinkReport> report(Loop clock) {
     long ownOrigin = clock.wallClock() - clock.now();
     return Optional.ofNullable(writer)
-        .map(Connection::greeted)
-        .map(greeted -> new LinkReport(site, greeted.clockOriginMillis() - ownOrigin));
+        .map(Connection::authenticated)
+        .map(authenticated -> new LinkReport(site, authenticated.clockOriginMillis() - ownOrigin));
   }
 
   boolean needsDial() {
@@ -82,11 +82,11 @@ final class Link {
   }
 
   /**
-   * Drops the frames but goes on with a greeting that is under way, if that is all there is. A busy
-   * peer would otherwise work through one abandoned handshake after another, and finish none.
+   * Drops the frames but goes on with a handshake that is under way, if that is all there is. A
+   * busy peer would otherwise work through one abandoned handshake after another, and finish none.
    */
-  boolean keepOnlyGreeting() {
-    if (dial == null || !dial.isGreeting() || !connections.isEmpty()) {
+  boolean keepOnlyHandshake() {
+    if (dial == null || !dial.isHandshaking() || !connections.isEmpty()) {
       return false;
     }
     wanted = false;
@@ -129,9 +129,9 @@ final class Link {
    * newer connection wins: the other end would not have dialled if it still had the older.
    */
   private boolean keeps(Connection older, Connection newer) {
-    return older.establishedAt() + SIMULTANEOUS_MILLIS >= newer.greeted().startedAt()
-        && older.greeted().dialled() == ownDialWins
-        && newer.greeted().dialled() != ownDialWins;
+    return older.establishedAt() + SIMULTANEOUS_MILLIS >= newer.authenticated().startedAt()
+        && older.authenticated().dialled() == ownDialWins
+        && newer.authenticated().dialled() != ownDialWins;
   }
 
   void lost(Connection connection, boolean retired) {
@@ -187,7 +187,8 @@ final class Link {
   boolean wasProvedBy(Member member) {
     return connections.stream()
         .allMatch(
-            connection -> connection.greeted().member().publicKey().equals(member.publicKey()));
+            connection ->
+                connection.authenticated().member().publicKey().equals(member.publicKey()));
   }
 
   void retireIfUnusedSince(long time) {

@@ -7,14 +7,14 @@ import java.net.InetSocketAddress;
  *
  * @param listen outgoing connections come from this address too, unless it is a wildcard
  * @param uplinkMegabits the pace of all links together; 0 for none
- * @param greetingMillis for TLS and the hellos. Long, since a busy peer is not a dead one
+ * @param handshakeMillis for TLS and the hellos. Long, since a busy peer is not a dead one
  * @param idleMillis after which an unused link closes
  */
 public record LinkSettings(
     InetSocketAddress listen,
     int uplinkMegabits,
     TrafficShaper shaper,
-    long greetingMillis,
+    long handshakeMillis,
     long idleMillis) {
 
   public static LinkSettings listeningOn(InetSocketAddress listen) {
@@ -22,10 +22,10 @@ public record LinkSettings(
   }
 
   public LinkSettings withUplinkMegabits(int megabits) {
-    return new LinkSettings(listen, megabits, shaper, greetingMillis, idleMillis);
+    return new LinkSettings(listen, megabits, shaper, handshakeMillis, idleMillis);
   }
 
   public LinkSettings withShaper(TrafficShaper other) {
-    return new LinkSettings(listen, uplinkMegabits, other, greetingMillis, idleMillis);
+    return new LinkSettings(listen, uplinkMegabits, other, handshakeMillis, idleMillis);
   }
 }

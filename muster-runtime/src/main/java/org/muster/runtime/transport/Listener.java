@@ -25,17 +25,21 @@ import org.muster.runtime.loop.NettyLoop;
 final class Listener {
   static final int MAX_STRANGERS = 1024;
 
-  private final Greeter greeter;
+  private final Handshaker handshaker;
   private final TrafficShaper shaper;
-  private final Consumer<Greeted> accepted;
+  private final Consumer<AuthenticatedSocket> accepted;
   private final Map<Channel, InetAddress> strangers = new LinkedHashMap<>();
   private final Multiset<InetAddress> strangersFrom = HashMultiset.create();
   private final Channel port;
 
   /** Blocks until the port is bound. Nothing is accepted before {@link #open}. */
-  Listener(NettyLoop loop, Greeter greeter, LinkSettings settings, Consumer<Greeted> accepted)
+  Listener(
+      NettyLoop loop,
+      Handshaker handshaker,
+      LinkSettings settings,
+      Consumer<AuthenticatedSocket> accepted)
       throws IOException {
-    this.greeter = greeter;
+    this.handshaker = handshaker;
     this.shaper = settings.shaper();
     this.accepted = accepted;
     ChannelFuture bound =
@@ -80,12 +84,12 @@ final class Listener {
     strangersFrom.add(from);
     channel.closeFuture().addListener(_ -> forget(channel));
     SocketOptions.apply(channel, shaper);
-    greeter.greet(
+    handshaker.startHandshake(
         channel,
         null,
-        greeted -> {
+        authenticated -> {
           forget(channel);
-          accepted.accept(greeted);
+          accepted.accept(authenticated);
         });
   }
 

@@ -26,7 +26,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final NettyLoop loop;
   private final Credentials credentials;
   private final LinkSettings settings;
-  private final Greeter greeter;
+  private final Handshaker handshaker;
   private final Uplink uplink;
   private final Reassembler.Budget reassembly =
       new Reassembler.Budget(
@@ -46,9 +46,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
     this.loop = loop;
     this.credentials = credentials;
     this.settings = settings;
-    greeter = new Greeter(loop, tls, credentials, settings.greetingMillis());
+    handshaker = new Handshaker(loop, tls, credentials, settings.handshakeMillis());
     uplink = new Uplink(loop, settings.uplinkMegabits());
-    listener = new Listener(loop, greeter, settings, this::accept);
+    listener = new Listener(loop, handshaker, settings, this::accept);
   }
 
   /**
@@ -79,7 +79,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     link.want();
     if (!uplink.offer(link, frame, order, left)) {
       link.traffic().framesDropped++;
-      greeter.warn("No room for " + frame.getSerializedSize() + " more bytes to " + site);
+      handshaker.warn("No room for " + frame.getSerializedSize() + " more bytes to " + site);
       loop.execute(left);
     }
     if (link.needsDial()) {
@@ -96,7 +96,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   @Override
   public void disconnect(String site) {
     Link link = links.get(site);
-    if (link != null && !link.keepOnlyGreeting()) {
+    if (link != null && !link.keepOnlyHandshake()) {
       remove(link);
     }
   }
@@ -114,13 +114,13 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   @Override
-  public void greet(String address, Consumer<String> answered) {
-    Consumer<Greeted> done =
-        greeted -> {
-          adopt(greeted);
-          loop.execute(() -> answered.accept(greeted.member().site()));
+  public void identify(String address, Consumer<String> answered) {
+    Consumer<AuthenticatedSocket> done =
+        authenticated -> {
+          adopt(authenticated);
+          loop.execute(() -> answered.accept(authenticated.member().site()));
         };
-    new Dial(loop, greeter, settings, null, result -> result.ifPresent(done)).start(address);
+    new Dial(loop, handshaker, settings, null, result -> result.ifPresent(done)).start(address);
   }
 
   public List<LinkReport> links() {
@@ -172,15 +172,15 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   private void dial(Link link) {
-    Consumer<Optional<Greeted>> done =
+    Consumer<Optional<AuthenticatedSocket>> done =
         result ->
             result.ifPresentOrElse(
-                greeted -> {
+                authenticated -> {
                   link.dialSucceeded();
-                  adopt(greeted);
+                  adopt(authenticated);
                 },
                 link::dialFailed);
-    Dial dial = new Dial(loop, greeter, settings, link.site(), done);
+    Dial dial = new Dial(loop, handshaker, settings, link.site(), done);
     link.dialling(dial);
     credentials
         .roster()
@@ -189,25 +189,25 @@ public final class NettyTransport implements Transport, AutoCloseable {
         .ifPresentOrElse(dial::start, dial::failSoon);
   }
 
-  private void accept(Greeted greeted) {
+  private void accept(AuthenticatedSocket authenticated) {
     dialsAccepted++;
-    adopt(greeted);
+    adopt(authenticated);
   }
 
-  private void adopt(Greeted greeted) {
+  private void adopt(AuthenticatedSocket authenticated) {
     if (closed) {
-      greeted.channel().close();
+      authenticated.channel().close();
       return;
     }
-    String site = greeted.member().site();
+    String site = authenticated.member().site();
     Link known = links.get(site);
-    if (known != null && !known.wasProvedBy(greeted.member())) {
+    if (known != null && !known.wasProvedBy(authenticated.member())) {
       owner.finished(known, true);
     }
     Link link = linkTo(site);
-    Connection connection = new Connection(link, greeted, new Reassembler(reassembly), loop);
-    settings.shaper().attach(loop, greeted.channel(), site, connection);
-    greeted.channel().pipeline().addLast(connection);
+    Connection connection = new Connection(link, authenticated, new Reassembler(reassembly), loop);
+    settings.shaper().attach(loop, authenticated.channel(), site, connection);
+    authenticated.channel().pipeline().addLast(connection);
     link.add(connection);
     loop.run(() -> requireNonNull(receiver).heard(site));
   }

@@ -28,8 +28,9 @@ public interface TrafficShaper {
   default void configure(ChannelConfig socket) {}
 
   /**
-   * Called when a connection to the site has been greeted. The shaper may add a handler to the end
-   * of the channel's pipeline, and must then pass all that arrives on to the receiver itself.
+   * Called when a connection to the site has been authenticated. The shaper may add a handler to
+   * the end of the channel's pipeline, and must then pass all that arrives on to the receiver
+   * itself.
    */
   default void attach(Loop loop, Channel channel, String site, Receiver receiver) {}
 }

@@ -34,7 +34,7 @@ final class Uplink {
       Comparator.comparing(link -> link.outbox().next());
 
   private final NettyLoop loop;
-  private final Pace pace;
+  private final Pacer pace;
   private final Set<Link> woken = new LinkedHashSet<>();
   private long turns;
   private long weight;
@@ -42,7 +42,7 @@ final class Uplink {
 
   Uplink(NettyLoop loop, int megabits) {
     this.loop = loop;
-    this.pace = new Pace(megabits);
+    this.pace = new Pacer(megabits);
   }
 
   /** False, with nothing done, if there is no room for the frame. */

@@ -3,7 +3,7 @@
  *
  * <p>{@link NettyTransport} keeps one {@code Link} for each site that it talks to. A link has an
  * {@code Outbox} of frames and usually one {@code Connection}. A new socket first goes through a
- * {@code Greeting}, in which each end proves its name. Frames then travel in {@code Chunks}, so
+ * {@code Handshake}, in which each end proves its name. Frames then travel in {@code Chunks}, so
  * that an urgent one can pass a large one. The {@code Uplink} decides which link writes next, and
  * the {@code Reassembler} puts frames together again.
  *

@@ -175,7 +175,7 @@ class HostileLinksTest {
   }
 
   @Test
-  void aSlowGreetingIsCutOff() throws Exception {
+  void aSlowHandshakeIsCutOff() throws Exception {
     network.start(
         3, usual -> new LinkSettings(usual.listen(), 0, TrafficShaper.NONE, 300, 600_000));
     InetSocketAddress impatient = network.address(3);

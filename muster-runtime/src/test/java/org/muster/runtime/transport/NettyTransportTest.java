@@ -243,7 +243,7 @@ class NettyTransportTest {
     Endpoint newcomer = network.start(20);
     newcomer.directory.learn(List.of(network.pact.admit(network.details(20))));
 
-    newcomer.run(() -> newcomer.transport.greet(network.details(0).getAddress(), _ -> {}));
+    newcomer.run(() -> newcomer.transport.identify(network.details(0).getAddress(), _ -> {}));
 
     assertThat(next(newcomer.heard)).isEqualTo(name(0));
     assertThat(member.directory.get().find(name(20))).isPresent();

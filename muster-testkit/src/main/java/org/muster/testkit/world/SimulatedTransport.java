@@ -63,7 +63,7 @@ public final class SimulatedTransport implements Transport {
 
   /** Leaves no link behind. A host's address is its name, followed by a dot and anything. */
   @Override
-  public void greet(String address, Consumer<String> answered) {
+  public void identify(String address, Consumer<String> answered) {
     Host remote = network.find(address.substring(0, address.indexOf('.')));
     if (remote != null) {
       loop.schedule(

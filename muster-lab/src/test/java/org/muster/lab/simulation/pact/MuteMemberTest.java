@@ -24,7 +24,7 @@ class MuteMemberTest {
   private static final Terms TERMS =
       Terms.newBuilder().setMinCoverage(0.5).setDeadlineMillis(20_000).build();
 
-  /** Every pair is tried, so the mute one is convener, delegate, witness and replica in turn. */
+  /** Every pair is tried, so the mute one is coordinator, delegate, witness and replica in turn. */
   @ParameterizedTest
   @ValueSource(ints = {4, 7, 12})
   void keepsNoOtherSiteFromBecomingReady(int sites) {

@@ -140,7 +140,7 @@ class DeliberateBugsTest {
         Bug.of(
                 "lost copies are not repaired",
                 "progress",
-                "answers/Pulls.java",
+                "answers/RepairFetcher.java",
                 "wanted.addAll(shuffled);",
                 "")
             .under(Scenario.DURABILITY),

@@ -6,18 +6,18 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.muster.core.roster.Member;
-import org.muster.core.runtime.SharedRounds;
-import org.muster.protocol.membership.Gathering.Patience;
-import org.muster.protocol.membership.Summoning.Candidates;
-import org.muster.protocol.membership.Summoning.Waiter;
+import org.muster.core.runtime.GroupCommit;
+import org.muster.protocol.membership.RollCallRequests.Candidates;
+import org.muster.protocol.membership.RollCallRequests.Waiter;
+import org.muster.protocol.membership.ScatterGather.Patience;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
 import org.muster.protocol.overlay.RenewalPolicy;
 
-/** Holds a roll call of the whole pact, through one {@link Delegate} in each cell. */
-final class Convener {
-  static final Procedure<Summons, Tally> CONVENE =
+/** Holds a roll call of the whole pact, through one {@link CellRollCall} in each cell. */
+final class RollCallCoordinator {
+  static final Procedure<Summons, Tally> COORDINATE =
       new Procedure<>("roll.convene", Summons.parser(), Tally.parser(), RenewalPolicy.NORMAL);
 
   /** Its owners keep links to one another, so a roll call dials nobody. */
@@ -31,14 +31,14 @@ final class Convener {
 
   private final Overlay overlay;
   private final Gossip gossip;
-  private final Summoning summoning;
-  private final SharedRounds<Waiter<Tally>> rounds = new SharedRounds<>(this::callPact);
+  private final RollCallRequests requests;
+  private final GroupCommit<Waiter<Tally>> rounds = new GroupCommit<>(this::callPact);
   private long pactCalledAt;
 
-  Convener(Overlay overlay, Gossip gossip, Summoning summoning) {
+  RollCallCoordinator(Overlay overlay, Gossip gossip, RollCallRequests requests) {
     this.overlay = overlay;
     this.gossip = gossip;
-    this.summoning = summoning;
+    this.requests = requests;
     this.pactCalledAt = overlay.loop().now();
   }
 
@@ -55,17 +55,17 @@ final class Convener {
       return;
     }
     pactCalledAt = overlay.loop().now();
-    Summons summons = summoning.summonsFor(waiters);
-    List<Gathering.Party> parties = new ArrayList<>();
+    Summons request = requests.summonsFor(waiters);
+    List<ScatterGather.Party> parties = new ArrayList<>();
     for (int cell = 0; cell < cells.count(); cell++) {
       Stream<Member> delegates =
           cells.ranked(SLOT, cell).stream()
-              .filter(member -> summoning.seemsAlive(member.site()))
-              .sorted(Comparator.comparing(member -> summoning.wasOverdue(member.site())));
+              .filter(member -> requests.seemsAlive(member.site()))
+              .sorted(Comparator.comparing(member -> requests.wasOverdue(member.site())));
       parties.add(
           new Candidates(
               delegates.limit(DELEGATES_TRIED).iterator(),
-              summons.toBuilder().setCellBits(cells.bits()).setCell(cell).build()));
+              request.toBuilder().setCellBits(cells.bits()).setCell(cell).build()));
     }
     Consumer<Attendance> report =
         attendance -> {
@@ -81,7 +81,7 @@ final class Convener {
           }
           finished.run();
         };
-    summoning.gathering(Delegate.CALL_CELL, report).start(parties, PACT_PATIENCE);
+    requests.gathering(CellRollCall.CALL_CELL, report).start(parties, PACT_PATIENCE);
   }
 
   /**
@@ -90,13 +90,13 @@ final class Convener {
    * so a round is still held now and then.
    */
   private boolean isHopeless(Tally sample) {
-    return sample.getAnswered() + sample.getSilent() >= Summoning.FAIR_SAMPLE
+    return sample.getAnswered() + sample.getSilent() >= RollCallRequests.FAIR_SAMPLE
         && sample.getSilent() > 2 * sample.getAnswered()
         && overlay.loop().now() - pactCalledAt < HOPELESS_GAP_MILLIS;
   }
 
   private Tally sampleOwnCell(Cells cells) {
-    List<Member> mates = cells.members(cells.cellOf(summoning.ownId()));
+    List<Member> mates = cells.members(cells.cellOf(requests.ownId()));
     int reachable =
         (int) mates.stream().map(Member::site).filter(overlay.detector()::isReachable).count();
     return Tally.newBuilder()

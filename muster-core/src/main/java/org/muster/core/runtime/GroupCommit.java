@@ -8,13 +8,13 @@ import java.util.function.BiConsumer;
  * Does one piece of work for all who are waiting. Whoever comes during a round waits for the next,
  * so each is served by work that began after it asked.
  */
-public final class SharedRounds<W> {
+public final class GroupCommit<W> {
   private final BiConsumer<List<W>, Runnable> work;
   private List<W> waiting = new ArrayList<>();
   private boolean running;
 
   /** The work gets the waiters, and something to run when it has served them. */
-  public SharedRounds(BiConsumer<List<W>, Runnable> work) {
+  public GroupCommit(BiConsumer<List<W>, Runnable> work) {
     this.work = work;
   }
 

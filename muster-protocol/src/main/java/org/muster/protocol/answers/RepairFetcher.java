@@ -26,7 +26,7 @@ import org.muster.protocol.overlay.Overlay;
  * at a time, and fetches what is missing. The pulls share the work, so a copy is fetched once
  * however many hold it, and a slow holder delays only the few copies that it has been asked for.
  */
-final class Pulls {
+final class RepairFetcher {
   private static final int FETCHES_AT_ONCE = 16;
 
   /** A pull ends when this many of its copies have been rejected, or have found no room. */
@@ -46,16 +46,16 @@ final class Pulls {
   private final Loop loop;
   private final BackgroundCalls calls;
   private final ReplicaStore replicaStore;
-  private final Vetting vetting;
+  private final CopyValidator validator;
   private final Map<String, Pull> pullByHolder = new LinkedHashMap<>();
   private final Map<String, Result> resultByHolder = new HashMap<>();
   private final Set<String> fetching = new HashSet<>();
 
-  Pulls(Overlay overlay, ReplicaStore replicaStore, Vetting vetting) {
+  RepairFetcher(Overlay overlay, ReplicaStore replicaStore, CopyValidator validator) {
     this.loop = overlay.loop();
     this.calls = new BackgroundCalls(overlay);
     this.replicaStore = replicaStore;
-    this.vetting = vetting;
+    this.validator = validator;
   }
 
   /**
@@ -191,7 +191,7 @@ final class Pulls {
             }
             fetched(copy.getLocator(), stored);
           };
-      vetting.vet(
+      validator.vet(
           copy,
           holder,
           admitted -> {

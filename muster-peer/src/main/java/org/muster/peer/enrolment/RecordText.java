@@ -15,8 +15,8 @@ import org.muster.core.roster.Statement;
 import org.muster.core.roster.Steward;
 
 /** Says what a charter or a record means, so that nobody signs blind. */
-public final class Wording {
-  private Wording() {}
+public final class RecordText {
+  private RecordText() {}
 
   public static String of(Charter charter) {
     List<String> lines = new ArrayList<>();

@@ -22,7 +22,7 @@ import org.muster.peer.postgres.wire.SqlError.State;
 import org.muster.peer.postgres.wire.ValueType;
 
 /** The simple and the extended query protocol, with a client that has logged in. */
-final class Conversation {
+final class QueryProtocol {
   private static final int MOST_PORTALS = 16;
   private static final int MOST_CHARACTERS = 1 << 20;
 
@@ -34,7 +34,7 @@ final class Conversation {
   /** After an error in the extended protocol, all is passed over until the next Sync. */
   private boolean skipping;
 
-  Conversation(Interpreter interpreter, Outgoing output) {
+  QueryProtocol(Interpreter interpreter, Outgoing output) {
     this.interpreter = interpreter;
     this.output = output;
   }

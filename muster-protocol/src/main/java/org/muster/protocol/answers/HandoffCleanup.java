@@ -21,7 +21,7 @@ import org.muster.protocol.overlay.Overlay;
  * have each read it from their disks and signed a receipt for the same bytes. A peer relies only on
  * those before it, so two peers never both delete a copy on each other's word.
  */
-final class Strays {
+final class HandoffCleanup {
   /** Two more than are promised, so that the promise outlasts two members that lie. */
   private static final int RECEIPTS_TO_DELETE = Placement.SAFE_COPIES + 2;
 
@@ -36,7 +36,7 @@ final class Strays {
   private boolean hasAsked;
   private boolean hasDeleted;
 
-  Strays(Placement placement, ReplicaStore replicaStore, StorageSignatures signatures) {
+  HandoffCleanup(Placement placement, ReplicaStore replicaStore, StorageSignatures signatures) {
     this.overlay = signatures.overlay();
     this.placement = placement;
     this.replicaStore = replicaStore;

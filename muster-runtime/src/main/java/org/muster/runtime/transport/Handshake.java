@@ -25,29 +25,29 @@ import org.slf4j.LoggerFactory;
  * dialler has proved that it is a member.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty tells the handlers of every failure.
-final class Greeting extends SimpleChannelInboundHandler<ByteBuf> {
-  private static final Logger LOG = LoggerFactory.getLogger(Greeting.class);
+final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final Logger LOG = LoggerFactory.getLogger(Handshake.class);
 
   /** Whom this peer dialled, if it knows, and how long an emulated handshake takes. */
   record Dialled(@Nullable String site, long delayMillis) {}
 
-  private final Greeter greeter;
+  private final Handshaker handshaker;
   private final @Nullable Dialled dialled;
-  private final Consumer<Greeted> done;
+  private final Consumer<AuthenticatedSocket> done;
   private final long startedAt;
   private Cancellable timeout = Cancellable.NOTHING;
   private boolean refused;
 
-  Greeting(Greeter greeter, @Nullable Dialled dialled, Consumer<Greeted> done) {
-    this.greeter = greeter;
+  Handshake(Handshaker handshaker, @Nullable Dialled dialled, Consumer<AuthenticatedSocket> done) {
+    this.handshaker = handshaker;
     this.dialled = dialled;
     this.done = done;
-    startedAt = greeter.loop().now();
+    startedAt = handshaker.loop().now();
   }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    timeout = greeter.loop().schedule(greeter.patienceMillis(), context::close);
+    timeout = handshaker.loop().schedule(handshaker.patienceMillis(), context::close);
   }
 
   @Override
@@ -58,7 +58,9 @@ final class Greeting extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (dialled != null && event instanceof SslHandshakeCompletionEvent tls && tls.isSuccess()) {
-      greeter.loop().schedule(dialled.delayMillis(), () -> say(context.channel(), greeter.hello()));
+      handshaker
+          .loop()
+          .schedule(dialled.delayMillis(), () -> say(context.channel(), handshaker.hello()));
     }
   }
 
@@ -76,26 +78,27 @@ final class Greeting extends SimpleChannelInboundHandler<ByteBuf> {
     Hello hello = Hello.parseFrom(ByteBufUtil.getBytes(chunk));
     if (dialled != null && !hello.getRefusal().isEmpty()) {
       refused = true;
-      greeter.warn(
+      handshaker.warn(
           channel.remoteAddress() + " turned this peer away: " + printable(hello.getRefusal()));
-      greeter.credentials().directory().introduced(hello.getRecords());
+      handshaker.credentials().directory().introduced(hello.getRecords());
       channel.close();
       return;
     }
     Optional<Member> member = admit(channel, hello);
     if (member.isPresent()) {
       if (dialled == null) {
-        say(channel, greeter.hello());
+        say(channel, handshaker.hello());
       }
-      long clockOrigin = hello.getClockMillis() - greeter.loop().now();
+      long clockOrigin = hello.getClockMillis() - handshaker.loop().now();
       context.pipeline().remove(this);
-      done.accept(new Greeted(channel, member.get(), dialled != null, startedAt, clockOrigin));
+      done.accept(
+          new AuthenticatedSocket(channel, member.get(), dialled != null, startedAt, clockOrigin));
     }
   }
 
   private Optional<Member> admit(Channel channel, Hello hello)
       throws IOException, GeneralSecurityException {
-    Credentials credentials = greeter.credentials();
+    Credentials credentials = handshaker.credentials();
     String site = hello.getSite();
     WireVersions theirs = WireVersions.of(hello);
     if (!WireVersions.CURRENT.workWith(theirs)) {
@@ -128,7 +131,7 @@ final class Greeting extends SimpleChannelInboundHandler<ByteBuf> {
 
   private Optional<Member> refuse(Channel channel, String reason, ByteString records) {
     refused = true;
-    greeter.warn("Turned " + channel.remoteAddress() + " away: " + reason);
+    handshaker.warn("Turned " + channel.remoteAddress() + " away: " + reason);
     if (dialled == null) {
       Hello refusal =
           Hello.newBuilder()
@@ -157,7 +160,7 @@ final class Greeting extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    LOG.debug("The greeting of {} failed", context.channel().remoteAddress(), cause);
+    LOG.debug("The handshake of {} failed", context.channel().remoteAddress(), cause);
     refused = true;
     context.close();
   }

@@ -8,15 +8,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.muster.peer.health.HealthReport.Network;
+import org.muster.peer.health.HealthReport.Standing;
+import org.muster.peer.health.HealthReport.Storage;
 import org.muster.peer.health.Problem.Kind;
-import org.muster.peer.health.Vitals.Network;
-import org.muster.peer.health.Vitals.Standing;
-import org.muster.peer.health.Vitals.Storage;
 import org.muster.protocol.Readiness;
 import org.muster.protocol.answers.AnswerUsage;
 import org.muster.protocol.membership.Tally;
 
-class VitalsTest {
+class HealthReportTest {
   private static final long GIGABYTE = 1L << 30;
 
   private Standing standing =
@@ -94,7 +94,7 @@ class VitalsTest {
   }
 
   private List<Problem> problems() {
-    return new Vitals("a", standing, network, storage, answers).problems();
+    return new HealthReport("a", standing, network, storage, answers).problems();
   }
 
   private static Storage storage(Duration newestRecordAge, long freeGigabytes) {

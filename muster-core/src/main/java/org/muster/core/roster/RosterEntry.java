@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>{@link #merge} keeps the highest of each kind under a total order, so it is commutative,
  * associative and idempotent. That is why rosters converge, and why one site's records stay few. A
- * site that has departed keeps its dossier for ever.
+ * site that has departed keeps its entry for ever.
  */
-final class Dossier {
+final class RosterEntry {
   /** A record and what it says. */
   record Entry(SignedRecord signed, Statement statement) {
     /** Only one of the two is set, and neither for the kinds that have no order. */
@@ -39,7 +39,7 @@ final class Dossier {
   final String site;
   final long id;
 
-  /** Equal for dossiers that say the same, whichever stewards signed. Zero without records. */
+  /** Equal for entries that say the same, whichever stewards signed. Zero without records. */
   final long fingerprint;
 
   /** Null once the site has departed. */
@@ -55,7 +55,7 @@ final class Dossier {
   private final @Nullable Entry resignation;
   private final @Nullable Entry expulsion;
 
-  Dossier(
+  RosterEntry(
       String site,
       @Nullable SiteDetails details,
       @Nullable Entry admission,
@@ -74,21 +74,21 @@ final class Dossier {
     this.fingerprint = entries().findAny().isPresent() ? hashOfStatements() : 0;
   }
 
-  static Dossier ofFounder(SiteDetails details) {
-    return new Dossier(details.getSite(), details, null, null, null, null);
+  static RosterEntry ofFounder(SiteDetails details) {
+    return new RosterEntry(details.getSite(), details, null, null, null, null);
   }
 
   /** Gives one of the two themselves where it can, so that peers in one process share them. */
-  Dossier merge(Dossier other) {
+  RosterEntry merge(RosterEntry other) {
     if (other.fingerprint == fingerprint) {
       return this;
     }
     int order = PRECEDENCE.compare(admission, other.admission);
-    Dossier newer = order >= 0 ? this : other;
+    RosterEntry newer = order >= 0 ? this : other;
     // What an earlier key signed counts no longer: that key may have been stolen.
-    Dossier rival = order == 0 ? other : newer;
-    Dossier merged =
-        new Dossier(
+    RosterEntry rival = order == 0 ? other : newer;
+    RosterEntry merged =
+        new RosterEntry(
             site,
             newer.details,
             newer.admission,

@@ -10,23 +10,23 @@ import com.google.protobuf.ByteString;
 import java.util.EnumMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.muster.core.roster.Dossier.Entry;
+import org.muster.core.roster.RosterEntry.Entry;
 import org.muster.core.roster.Statement.KindCase;
 
 /**
  * Holds one site's records against the charter. The verdict depends on nothing else, so every peer
  * reaches the same one, and peers in one process reach it once. Thread-safe.
  */
-final class Examiner {
+final class RecordValidator {
   private static final int MAX_RECORDS_BYTES = 20_000;
 
   private final Charter charter;
   private final ByteString pact;
   private final ImmutableMap<String, SiteDetails> founders;
-  private final Cache<SiteRecords, Dossier> accepted =
+  private final Cache<SiteRecords, RosterEntry> accepted =
       CacheBuilder.newBuilder().weakValues().build();
 
-  Examiner(Charter charter) {
+  RecordValidator(Charter charter) {
     CharterRules.check(charter);
     this.charter = charter;
     this.pact = Records.pactOf(charter);
@@ -34,17 +34,17 @@ final class Examiner {
   }
 
   /** Throws InvalidRecordException unless every record is in order. */
-  Dossier examine(SiteRecords records) {
-    return dossier(records, true);
+  RosterEntry examine(SiteRecords records) {
+    return entry(records, true);
   }
 
   /** For records that this peer examined before it stored them: signatures are not checked. */
-  Dossier recall(SiteRecords records) {
-    return dossier(records, false);
+  RosterEntry recall(SiteRecords records) {
+    return entry(records, false);
   }
 
-  private Dossier dossier(SiteRecords records, boolean checkSignatures) {
-    Dossier known = accepted.getIfPresent(records);
+  private RosterEntry entry(SiteRecords records, boolean checkSignatures) {
+    RosterEntry known = accepted.getIfPresent(records);
     if (known != null) {
       return known;
     }
@@ -60,16 +60,16 @@ final class Examiner {
         checkSignatures(entry, details);
       }
     }
-    Dossier dossier =
-        new Dossier(
+    RosterEntry entry =
+        new RosterEntry(
             records.getSite(),
             details,
             admission,
             entries.get(KindCase.MOVE),
             entries.get(KindCase.RESIGNATION),
             entries.get(KindCase.EXPULSION));
-    accepted.put(records, dossier);
-    return dossier;
+    accepted.put(records, entry);
+    return entry;
   }
 
   private Map<KindCase, Entry> entries(SiteRecords records) {

@@ -24,7 +24,7 @@ import org.muster.protocol.overlay.Overlay;
  * <p>An unsigned copy could be a forgery under a real answer's name. The other replicas are always
  * asked about it, and it is rejected if none confirms it and one holds other bytes.
  */
-final class Vetting {
+final class CopyValidator {
   private static final long LONGEST_INQUIRY_MILLIS = 5_000;
 
   private enum Testimony {
@@ -38,7 +38,7 @@ final class Vetting {
   private final StorageSignatures signatures;
   private final DailyQuota quota;
 
-  Vetting(Placement placement, StorageSignatures signatures, DailyQuota quota) {
+  CopyValidator(Placement placement, StorageSignatures signatures, DailyQuota quota) {
     this.overlay = signatures.overlay();
     this.placement = placement;
     this.signatures = signatures;

@@ -21,9 +21,9 @@ import org.muster.store.SiteStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Takes a running peer's vitals. It logs a problem once when it appears, and once when it goes. */
-public final class Checkup {
-  private static final Logger LOG = LoggerFactory.getLogger(Checkup.class);
+/** Takes a running peer's report. It logs a problem once when it appears, and once when it goes. */
+public final class HealthMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
   private static final long GAP_MILLIS = 60_000;
 
   private final ProtocolStack stack;
@@ -36,7 +36,7 @@ public final class Checkup {
   private Set<Problem.Kind> logged = EnumSet.noneOf(Problem.Kind.class);
 
   /** Call it before the stack starts. */
-  public Checkup(
+  public HealthMonitor(
       ProtocolStack stack,
       NettyTransport transport,
       SiteStore store,
@@ -66,8 +66,8 @@ public final class Checkup {
   }
 
   /** From any thread. */
-  CompletableFuture<Vitals> vitals() {
-    CompletableFuture<Vitals> vitals = new CompletableFuture<>();
+  CompletableFuture<HealthReport> report() {
+    CompletableFuture<HealthReport> report = new CompletableFuture<>();
     overlay
         .loop()
         .execute(
@@ -77,14 +77,14 @@ public final class Checkup {
                     .offload(
                         this::storage,
                         storage ->
-                            vitals.complete(
-                                new Vitals(
+                            report.complete(
+                                new HealthReport(
                                     overlay.self(),
                                     standing(),
                                     network(),
                                     storage,
                                     stack.answerUsage(storage.freeBytes())))));
-    return vitals;
+    return report;
   }
 
   /** A time that has surely come. Empty while no other member's clock can be heard. */
@@ -98,9 +98,9 @@ public final class Checkup {
         overlay.loop()::execute);
   }
 
-  private Vitals.Standing standing() {
+  private HealthReport.Standing standing() {
     Membership membership = stack.membership();
-    return new Vitals.Standing(
+    return new HealthReport.Standing(
         stack.readiness(),
         membership.hasOutdatedContacts(),
         stack.recovery().standing() == Standing.RECOVERING,
@@ -110,17 +110,17 @@ public final class Checkup {
             .filter(tally -> !membership.isReady() && tally.getSilent() > 0));
   }
 
-  private Vitals.Network network() {
+  private HealthReport.Network network() {
     List<Long> clocks =
         transport.links().stream()
             .filter(link -> !overlay.detector().suspects(link.site()))
             .map(LinkReport::clockAheadMillis)
             .toList();
-    return new Vitals.Network(clocks, portCheck.isUnreachable());
+    return new HealthReport.Network(clocks, portCheck.isUnreachable());
   }
 
-  private Vitals.Storage storage() {
-    return new Vitals.Storage(
+  private HealthReport.Storage storage() {
+    return new HealthReport.Storage(
         store
             .head()
             .newestRecord()
@@ -134,7 +134,7 @@ public final class Checkup {
 
   private void logChanges() {
     overlay.loop().schedule(GAP_MILLIS, this::logChanges);
-    var _ = vitals().thenApply(Vitals::problems).thenAccept(this::logChanges);
+    var _ = report().thenApply(HealthReport::problems).thenAccept(this::logChanges);
   }
 
   private void logChanges(List<Problem> problems) {

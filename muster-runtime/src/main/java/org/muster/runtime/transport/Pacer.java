@@ -1,7 +1,7 @@
 package org.muster.runtime.transport;
 
 /** Spaces bytes out so that they do not exceed a rate. */
-public final class Pace {
+public final class Pacer {
   /** Timers fire late. Without this much catching up, the rate would never be reached. */
   private static final long BURST_NANOS = 5_000_000;
 
@@ -17,7 +17,7 @@ public final class Pace {
   private long freeAtNanos = System.nanoTime() - BURST_NANOS;
 
   /** No limit when {@code megabits} is 0. */
-  public Pace(int megabits) {
+  public Pacer(int megabits) {
     this.megabits = megabits;
   }
 

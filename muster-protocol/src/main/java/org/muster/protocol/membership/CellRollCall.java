@@ -6,17 +6,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.muster.core.roster.Member;
-import org.muster.core.runtime.SharedRounds;
-import org.muster.protocol.membership.Gathering.Patience;
-import org.muster.protocol.membership.Summoning.Candidates;
-import org.muster.protocol.membership.Summoning.Waiter;
+import org.muster.core.runtime.GroupCommit;
+import org.muster.protocol.membership.RollCallRequests.Candidates;
+import org.muster.protocol.membership.RollCallRequests.Waiter;
+import org.muster.protocol.membership.ScatterGather.Patience;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
 import org.muster.protocol.overlay.RenewalPolicy;
 
-/** Holds a roll call of this peer's cell, for a {@link Convener}. */
-final class Delegate {
+/** Holds a roll call of this peer's cell, for a {@link RollCallCoordinator}. */
+final class CellRollCall {
   static final Procedure<Summons, Attendance> CALL_CELL =
       new Procedure<>("roll.cell", Summons.parser(), Attendance.parser(), RenewalPolicy.NORMAL);
   static final Procedure<Summons, Attendance> CALL_MEMBER =
@@ -33,46 +33,46 @@ final class Delegate {
 
   private final Overlay overlay;
   private final Gossip gossip;
-  private final Summoning summoning;
-  private final Map<Cell, SharedRounds<Waiter<Attendance>>> delegated = new HashMap<>();
+  private final RollCallRequests requests;
+  private final Map<Cell, GroupCommit<Waiter<Attendance>>> delegated = new HashMap<>();
 
-  Delegate(Overlay overlay, Gossip gossip, Summoning summoning) {
+  CellRollCall(Overlay overlay, Gossip gossip, RollCallRequests requests) {
     this.overlay = overlay;
     this.gossip = gossip;
-    this.summoning = summoning;
+    this.requests = requests;
   }
 
   void join(Waiter<Attendance> waiter) {
-    Cell cell = new Cell(waiter.summons().getCellBits(), waiter.summons().getCell());
-    // A convener that knows few members would have this peer dial much of the pact.
+    Cell cell = new Cell(waiter.request().getCellBits(), waiter.request().getCell());
+    // A coordinator that knows few members would have this peer dial much of the pact.
     int fewestBits = Math.max(1, Cells.of(overlay.roster()).bits() - 1);
     if (cell.bits() < fewestBits
         || cell.bits() > Cells.MOST_BITS
-        || cell.number() != new Cells(overlay.roster(), cell.bits()).cellOf(summoning.ownId())) {
+        || cell.number() != new Cells(overlay.roster(), cell.bits()).cellOf(requests.ownId())) {
       waiter.responder().reply(Attendance.newBuilder().setDigest(gossip.digest()).build());
       return;
     }
     delegated
         .computeIfAbsent(
-            cell, _ -> new SharedRounds<>((waiters, end) -> callCell(cell, waiters, end)))
+            cell, _ -> new GroupCommit<>((waiters, end) -> callCell(cell, waiters, end)))
         .join(waiter);
   }
 
   private void callCell(Cell cell, List<Waiter<Attendance>> waiters, Runnable finished) {
-    Summons summons = summoning.summonsFor(waiters);
-    List<Gathering.Party> parties = new ArrayList<>();
+    Summons request = requests.summonsFor(waiters);
+    List<ScatterGather.Party> parties = new ArrayList<>();
     for (Member member : new Cells(overlay.roster(), cell.bits()).members(cell.number())) {
-      parties.add(new Candidates(List.of(member).iterator(), summons));
+      parties.add(new Candidates(List.of(member).iterator(), request));
     }
     Consumer<Attendance> report =
         attendance -> {
           waiters.forEach(waiter -> waiter.responder().reply(attendance));
-          if (parties.size() < Summoning.FAIR_SAMPLE || summons.getRecordsCount() == 0) {
+          if (parties.size() < RollCallRequests.FAIR_SAMPLE || request.getRecordsCount() == 0) {
             finished.run();
           } else {
             overlay.loop().schedule(CELL_REST_MILLIS, finished);
           }
         };
-    summoning.gathering(CALL_MEMBER, report).start(parties, CELL_PATIENCE);
+    requests.gathering(CALL_MEMBER, report).start(parties, CELL_PATIENCE);
   }
 }

@@ -13,16 +13,16 @@ import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
 import org.muster.protocol.overlay.Responder;
 
-/** What conveners and delegates share: making a summons, sending it out, and whom not to ask. */
-final class Summoning {
+/** What conveners and delegates share: making a request, sending it out, and whom not to ask. */
+final class RollCallRequests {
   /** A cell of so many says how the whole pact is doing. */
   static final int FAIR_SAMPLE = 16;
 
   private static final long PASSED_OVER_MILLIS = 600_000;
 
-  record Waiter<R>(Summons summons, Responder<R> responder) {}
+  record Waiter<R>(Summons request, Responder<R> responder) {}
 
-  record Candidates(Iterator<Member> members, Summons summons) implements Gathering.Party {
+  record Candidates(Iterator<Member> members, Summons request) implements ScatterGather.Party {
     @Override
     public Optional<String> nextSite() {
       return members.hasNext() ? Optional.of(members.next().site()) : Optional.empty();
@@ -35,13 +35,13 @@ final class Summoning {
   /** A site that keeps its link up and never replies is not suspected, but must not lead again. */
   private final Map<String, Long> overdueAt = new HashMap<>();
 
-  Summoning(Overlay overlay, Gossip gossip) {
+  RollCallRequests(Overlay overlay, Gossip gossip) {
     this.overlay = overlay;
     this.gossip = gossip;
   }
 
-  Gathering gathering(Procedure<Summons, Attendance> procedure, Consumer<Attendance> report) {
-    return new Gathering(overlay, gossip, procedure, this::noteOverdue, report);
+  ScatterGather gathering(Procedure<Summons, Attendance> procedure, Consumer<Attendance> report) {
+    return new ScatterGather(overlay, gossip, procedure, this::noteOverdue, report);
   }
 
   /** Carries this peer's newest records of every site that any of the waiters named. */
@@ -51,7 +51,7 @@ final class Summoning {
         .setDigest(gossip.digest())
         .addAllRecords(
             waiters.stream()
-                .flatMap(waiter -> waiter.summons().getRecordsList().stream())
+                .flatMap(waiter -> waiter.request().getRecordsList().stream())
                 .map(SiteRecords::getSite)
                 .distinct()
                 .flatMap(site -> roster.recordsOf(site).stream())

@@ -12,18 +12,18 @@ import org.muster.protocol.overlay.Procedure;
  * One level of a roll call: asks several parties, learns what each knows, and adds up who attended.
  * It ends when all have replied or fallen silent, and waits for stragglers only so long.
  */
-final class Gathering {
+final class ScatterGather {
   /** Gives the next site to try for one party. */
   interface Party {
     Optional<String> nextSite();
 
-    Summons summons();
+    Summons request();
   }
 
   /** How long stragglers are awaited while they are at most a fifth, or half, of the parties. */
   record Patience(long forFifthMillis, long forHalfMillis) {}
 
-  /** Short enough for a convener to try another delegate before its own caller gives up. */
+  /** Short enough for a coordinator to try another delegate before its own caller gives up. */
   private static final long LONGEST_CALL_MILLIS = 30_000;
 
   private final Overlay overlay;
@@ -39,7 +39,7 @@ final class Gathering {
   private long repliesPerStraggler = Integer.MAX_VALUE;
   private boolean ended;
 
-  Gathering(
+  ScatterGather(
       Overlay overlay,
       Gossip gossip,
       Procedure<Summons, Attendance> procedure,
@@ -82,7 +82,7 @@ final class Gathering {
                             overlay,
                             site,
                             procedure,
-                            party.summons(),
+                            party.request(),
                             reply -> count(party, site, reply),
                             () -> ask(party))
                         .within(LONGEST_CALL_MILLIS, () -> overdue.accept(site))),

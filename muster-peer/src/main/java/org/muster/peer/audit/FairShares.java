@@ -24,7 +24,7 @@ import java.util.function.Predicate;
  * more, the largest loses its oldest entries first, but none from the last three days. If that does
  * not make room, those sites' questions are turned away.
  */
-final class Shares {
+final class FairShares {
   private static final Duration PROTECTED = Duration.ofDays(3);
 
   /** The rest is for the sites that are still admitted when the log is full. */

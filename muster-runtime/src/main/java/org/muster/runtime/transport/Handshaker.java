@@ -8,9 +8,9 @@ import org.muster.core.runtime.Loop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Starts the {@link Greeting} of each of a peer's new sockets, and holds what they share. */
-final class Greeter {
-  private static final Logger LOG = LoggerFactory.getLogger(Greeter.class);
+/** Starts the {@link Handshake} of each of a peer's new sockets, and holds what they share. */
+final class Handshaker {
+  private static final Logger LOG = LoggerFactory.getLogger(Handshaker.class);
   private static final long QUIET_MILLIS = 10_000;
 
   private final Loop loop;
@@ -20,7 +20,7 @@ final class Greeter {
   private final long patienceMillis;
   private long quietUntil;
 
-  Greeter(Loop loop, Tls tls, Credentials credentials, long patienceMillis) {
+  Handshaker(Loop loop, Tls tls, Credentials credentials, long patienceMillis) {
     this.loop = loop;
     this.tls = tls;
     this.credentials = credentials;
@@ -29,13 +29,14 @@ final class Greeter {
   }
 
   /** If the other end fails to prove itself, the channel closes and {@code done} is not called. */
-  void greet(Channel channel, Greeting.@Nullable Dialled dialled, Consumer<Greeted> done) {
+  void startHandshake(
+      Channel channel, Handshake.@Nullable Dialled dialled, Consumer<AuthenticatedSocket> done) {
     channel
         .pipeline()
         .addLast(
             tls.newHandler(channel, dialled != null),
             Chunks.newSplitter(),
-            new Greeting(this, dialled, done));
+            new Handshake(this, dialled, done));
   }
 
   Hello hello() {

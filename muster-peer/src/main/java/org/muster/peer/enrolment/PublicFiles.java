@@ -21,8 +21,8 @@ import org.muster.core.roster.SiteRecords;
 import org.muster.core.roster.Steward;
 
 /** Reads and writes the public files. Given the wrong kind, it says so. */
-public final class Papers {
-  private Papers() {}
+public final class PublicFiles {
+  private PublicFiles() {}
 
   /** The roster that the charter founds. */
   public static Roster charter(Path file) throws IOException {

@@ -11,5 +11,5 @@ import org.muster.core.roster.Member;
  * @param clockOriginMillis what to add to the loop's time, which never jumps, to get that end's
  *     clock
  */
-record Greeted(
+record AuthenticatedSocket(
     Channel channel, Member member, boolean dialled, long startedAt, long clockOriginMillis) {}

@@ -7,13 +7,13 @@ import java.util.concurrent.TimeUnit;
  * Notices that the thread which reads requests has stood still, as in a long collection or on a
  * starved machine. A request that is read just afterwards may have been waiting all that time.
  */
-final class Pulse {
+final class PauseDetector {
   private static final long GAP_MILLIS = 200;
 
   private volatile long beatAtNanos = System.nanoTime();
   private volatile long lastBeatLateMillis;
 
-  Pulse(ScheduledExecutorService thread) {
+  PauseDetector(ScheduledExecutorService thread) {
     var _ = thread.scheduleWithFixedDelay(this::beat, 0, GAP_MILLIS, TimeUnit.MILLISECONDS);
   }
 

@@ -12,7 +12,7 @@ import org.muster.protocol.answers.AnswerUsage;
 import org.muster.protocol.membership.Tally;
 
 /** What one peer can see of itself at one moment. */
-record Vitals(
+record HealthReport(
     String site, Standing standing, Network network, Storage storage, AnswerUsage answers) {
   private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(5);
   private static final Duration LONGEST_QUIET = Duration.ofMinutes(10);
