@@ -6,8 +6,12 @@ import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 
 /** Carries out one machine's part of a schedule, and logs what it did in {@code faults.log}. */
 public final class Injector {
@@ -27,7 +31,12 @@ public final class Injector {
   }
 
   /** Returns when the last fault has been undone. Faults that are already over are passed over. */
-  public void run(List<Fault> schedule) throws IOException, InterruptedException {
+  void run(List<Fault> schedule) throws IOException, InterruptedException {
+    run(schedule, new CountDownLatch(1));
+  }
+
+  /** The same, but once the latch opens it begins no more faults, and undoes the present ones. */
+  void run(List<Fault> schedule, CountDownLatch stop) throws IOException, InterruptedException {
     List<Step> steps = new ArrayList<>();
     for (Fault fault : schedule) {
       boolean join = fault.kind() == Fault.Kind.JOIN;
@@ -39,8 +48,14 @@ public final class Injector {
       }
     }
     steps.sort(Comparator.comparingLong(Step::millis));
+    Set<Fault> inflicted = new HashSet<>();
     for (Step step : steps) {
-      Thread.sleep(Math.max(0, step.millis() - System.currentTimeMillis()));
+      boolean stopped =
+          stop.await(step.millis() - System.currentTimeMillis(), TimeUnit.MILLISECONDS);
+      if (stopped && !inflicted.contains(step.fault())) {
+        continue;
+      }
+      inflicted.add(step.fault());
       if (step.undo()) {
         undo(step.fault());
       } else {
