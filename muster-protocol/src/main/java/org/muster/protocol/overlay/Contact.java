@@ -4,61 +4,91 @@ import java.util.ArrayList;
 import java.util.List;
 import org.muster.core.runtime.Cancellable;
 
-/** What this peer believes about one other. */
+/** What this peer knows about one other. Only {@link FailureDetector} changes it. */
 final class Contact {
   static final long NEVER = Long.MIN_VALUE / 2;
 
+  /** The failure detector's states. ARCHITECTURE.md draws the transitions. */
+  enum State {
+    /** Nothing speaks against the site. A site that has never been tried starts here. */
+    TRUSTED,
+
+    /** A probe is unanswered, and its timeout is running. */
+    PROBED,
+
+    /** Like {@link #PROBED}, but a neighbour has already told everyone that the site is silent. */
+    DOUBTED,
+
+    /** Suspected for an unknown reason. The site may be down, or only the way to it may be cut. */
+    SILENT,
+
+    /** Suspected, but its machine acknowledges what is sent, so its process is standing still. */
+    STALLED,
+
+    /** Suspected because a dial failed, although the site had been heard before. */
+    REFUSED,
+
+    /** A neighbour that refused a dial. It will dial this peer itself when it starts again. */
+    GONE;
+
+    boolean isAwaited() {
+      return this == PROBED || this == DOUBTED;
+    }
+
+    boolean isSuspected() {
+      return this != TRUSTED && !isAwaited();
+    }
+  }
+
+  /** What is known about the direct link, whichever route is in use. */
+  enum Link {
+    /** There is no link, or it is still being dialled. */
+    NONE,
+
+    /** The link is new, or a probe has come back on it since the site was last suspected. */
+    TWO_WAY,
+
+    /** Frames may come in on the link, but it is not known whether any get out. */
+    UNPROVEN
+  }
+
   final String site;
   final RoundTrip roundTrip = new RoundTrip();
+  State state = State.TRUSTED;
+  Link link = Link.NONE;
   Route route;
-  boolean linked;
-  boolean suspected;
 
-  /** It had been heard before, and is suspected because a dial failed rather than for silence. */
-  boolean refused;
+  /** The timeout while the site is awaited, and the next retry while it is suspected. */
+  Cancellable timer = Cancellable.NOTHING;
 
-  /** A neighbour has found it silent since it was last heard, and has told the others. */
-  boolean doubted;
-
-  /** While it is suspected: how it looked at the last retry. */
-  Absence absence = Absence.UNEXPLAINED;
+  /** The callbacks that wait for the outcome of a second look. */
+  final List<Runnable> onlookers = new ArrayList<>(0);
 
   long heardAt = NEVER;
   long hurriedAt = NEVER;
   long wantedAt;
   long suspectedAt;
 
-  /** When it was first heard, or last came back from a real absence. */
+  /** When the site was first heard, or last came back from a real absence. */
   long arrivedAt;
 
-  /** Its link is new, or a probe has come back on it since it was last suspected. */
-  boolean proven;
-
-  /** When it was last dialled, or its link last seemed to work. */
-  long triedSince;
-
-  /** Those who wait for the outcome of a second look. */
-  final List<Runnable> onlookers = new ArrayList<>(0);
-
-  /** While a probe is unanswered, the verdict; while suspected, the next retry. */
-  Cancellable timer = Cancellable.NOTHING;
-
-  boolean awaited;
+  /** When the site was last dialled, or its link was last known to work. */
+  long triedAt;
 
   Contact(String site) {
     this.site = site;
     this.route = Route.direct(site);
   }
 
-  void endSecondLook() {
-    List<Runnable> waiting = List.copyOf(onlookers);
-    onlookers.clear();
-    waiting.forEach(Runnable::run);
+  boolean hasLink() {
+    return link != Link.NONE;
   }
 
-  void stopTimer() {
-    timer.cancel();
-    timer = Cancellable.NOTHING;
-    awaited = false;
+  boolean isRelayed() {
+    return route.relay() != null;
+  }
+
+  boolean wasEverHeard() {
+    return heardAt != NEVER;
   }
 }

@@ -1,62 +1,110 @@
 package org.muster.protocol.overlay;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
+import org.muster.core.transport.Frame;
 import org.muster.core.transport.Transport;
+import org.muster.protocol.overlay.Contact.Link;
+import org.muster.protocol.overlay.Contact.State;
 
 /**
- * This peer's local, fallible opinion of who is alive.
+ * This peer's local, fallible opinion of which sites are alive, and of the route to each.
  *
- * <p>A site is suspected when a probe goes unanswered or a dial fails, and cleared by any sign of
- * life ({@link Verdicts}). The opinion outlasts the query that formed it, so only the first query
- * pays for a stall. Suspected sites are tried again in the background ({@link Retries}).
+ * <p>Each site is in one {@link State}, and every transition is in this class. A site is suspected
+ * when a probe times out or a dial fails, and any sign of life makes it trusted again. The opinion
+ * outlasts the query that formed it, so only the first query pays for a stall. As in SWIM, a
+ * suspected site is also probed through a neighbour, and a new suspicion is passed on. Unlike in
+ * SWIM, no peer takes another's word: it probes for itself.
+ *
+ * <p>The scripts in this package's test resources show the transitions one event at a time.
  */
 public final class FailureDetector {
-  private static final long LATELY_MILLIS = 15_000;
+  /** Marks a probe whose reply would say nothing about the round trip. */
+  private static final long UNTIMED = Long.MIN_VALUE;
+
+  /** A timer that is this late shows that this peer was not running, so it could not have heard. */
+  private static final long OWN_STALL_MILLIS = 100;
+
+  /** A shorter suspicion may have been no more than a busy moment. */
+  private static final long ABSENCE_MILLIS = 3_000;
+
+  /** The gap between retries starts at this, and grows by as much each time. */
+  private static final long RETRY_STEP_MILLIS = 500;
+
+  private static final long LONGEST_RETRY_GAP_MILLIS = 4_000;
+  private static final long RETRY_GAP_WHEN_GONE_MILLIS = 20_000;
+  private static final int RETRIES_PER_RELAY = 4;
+
+  /** TCP waits ever longer on a dead link, so a fresh dial notices a healed cut sooner. */
+  private static final long REDIAL_MILLIS = 6_000;
+
+  /** How long a silent link is kept because the machine at its other end acknowledges frames. */
+  private static final long LONGEST_STALL_MILLIS = 120_000;
+
+  /** A site that has been suspected for longer than this gets no second look. */
+  private static final long SECOND_LOOK_MILLIS = 15_000;
+
+  /** A shorter silence may be congestion, and a fresh dial would drop what is queued. */
+  private static final long SHORTEST_CUT_MILLIS = 1_000;
+
+  private static final long HEALING_GAP_MILLIS = 2_000;
+
+  /** If this share of the neighbours seems cut off, the cause is a partition and not churn. */
+  private static final double PARTITION_SHARE = 1 / 8.0;
+
+  private static final long FORGET_MILLIS = 60_000;
 
   /** Hears when the opinion of a site changes. */
   interface Listener {
     void suspected(String site);
 
-    /** The site is back, or reached by a new link or route: frames may have been lost. */
+    /** The site is back, or is reached by a new link or route, so frames may have been lost. */
     void reconnected(String site);
   }
 
   private final String self;
   private final Loop loop;
-  private final Router router;
-  private final Contacts contacts;
+  private final Transport transport;
+  private final BiConsumer<Route, Frame> sender;
+  private final Listener listener;
+  private final Map<String, Contact> contacts = new LinkedHashMap<>();
   private final Neighbourhood neighbours;
-  private final TimeoutEstimator patience = new TimeoutEstimator();
+  private final TimeoutEstimator timeouts = new TimeoutEstimator();
   private final Tempo tempo;
-  private final Retries retries;
-  private final Verdicts verdicts;
+  private long healedAt = Contact.NEVER;
 
+  /**
+   * @param sender sends a frame ahead of all queues
+   */
   FailureDetector(
       String self,
       Loop loop,
       Transport transport,
-      Router router,
+      BiConsumer<Route, Frame> sender,
       Supplier<List<String>> neighbours,
       Listener listener) {
     this.self = self;
     this.loop = loop;
-    this.router = router;
-    this.contacts = new Contacts(loop);
+    this.transport = transport;
+    this.sender = sender;
+    this.listener = listener;
     this.neighbours = new Neighbourhood(loop, neighbours, this::isLinked);
     this.tempo = new Tempo(loop);
-    this.retries = new Retries(loop, transport, router, this.neighbours, tempo);
-    this.verdicts =
-        new Verdicts(loop, router, contacts, this.neighbours, patience, retries, listener);
   }
+
+  // What the rest of the peer can ask.
 
   /** False for a site that has never been tried. Asking keeps the background retries going. */
   public boolean suspects(String site) {
-    Contact contact = contacts.find(site);
-    if (contact == null || !contact.suspected) {
+    Contact contact = contacts.get(site);
+    if (contact == null || !contact.state.isSuspected()) {
       return false;
     }
     contact.wantedAt = loop.now();
@@ -65,53 +113,34 @@ public final class FailureDetector {
 
   /** Whether the site has been heard on a link that is still thought to be good. */
   public boolean isLinked(String site) {
-    Contact contact = contacts.find(site);
-    return contact != null && contact.linked && !contact.suspected;
+    return test(site, contact -> contact.hasLink() && !contact.state.isSuspected());
   }
 
   /** Whether the site is thought to be within reach, on a link or through a relay. */
   public boolean isReachable(String site) {
-    Contact contact = contacts.find(site);
-    return contact != null
-        && !contact.suspected
-        && (contact.linked || contact.route.relay() != null);
+    return test(
+        site,
+        contact -> (contact.hasLink() || contact.isRelayed()) && !contact.state.isSuspected());
   }
 
   /** Whether the site is linked, and needs no relay. */
   public boolean isLinkedDirectly(String site) {
-    Contact contact = contacts.find(site);
-    return contact != null && isLinked(site) && contact.route.relay() == null;
+    return isLinked(site) && !test(site, Contact::isRelayed);
   }
 
   /** Whether the site joined, or came back from an absence, within this time. */
   public boolean hasJustArrived(String site, long millis) {
-    Contact contact = contacts.find(site);
-    return contact != null
-        && contact.heardAt != Contact.NEVER
-        && loop.now() - contact.arrivedAt < millis;
+    return test(site, contact -> contact.wasEverHeard() && loop.now() - contact.arrivedAt < millis);
   }
 
   /** Whether there has been a sign of life from the site after that moment. */
   public boolean hasHeardSince(String site, long moment) {
-    Contact contact = contacts.find(site);
-    return contact != null && contact.heardAt > moment;
+    return test(site, contact -> contact.heardAt > moment);
   }
 
-  /** Drawn at random. */
+  /** A linked neighbour, drawn at random. */
   public Optional<String> anyLinkedNeighbour() {
     return neighbours.anyLinked();
-  }
-
-  /** Makes sure of a link that will soon be needed, unless the site was heard this recently. */
-  public void check(String site, long freshMillis) {
-    if (site.equals(self)) {
-      return;
-    }
-    Contact contact = contacts.want(site);
-    boolean fresh = contact.linked && loop.now() - contact.heardAt <= freshMillis;
-    if (!fresh && !contact.suspected && !contact.awaited) {
-      verdicts.probe(contact, List.of());
-    }
   }
 
   boolean hasMostNeighbours() {
@@ -120,38 +149,70 @@ public final class FailureDetector {
 
   /** Whether the site was heard once, and is suspected now for a better reason than load. */
   boolean hasLost(String site) {
-    Contact contact = contacts.find(site);
-    return contact != null
-        && contact.suspected
-        && contact.heardAt != Contact.NEVER
-        && (contact.refused || patience.repliesArePrompt(loop.now()));
+    return test(
+        site,
+        contact ->
+            contact.state.isSuspected()
+                && contact.wasEverHeard()
+                && (hasRefused(contact) || timeouts.repliesArePrompt(loop.now())));
   }
 
   /** About how long the site takes to reply to something that needs no work. */
   long usualMillis(String site) {
-    Contact contact = contacts.find(site);
-    return contact == null ? 0 : patience.usualMillis(contact, loop.now());
+    Contact contact = contacts.get(site);
+    return contact == null ? 0 : timeouts.usualMillis(contact, loop.now());
   }
 
   Route routeTo(String site) {
-    return site.equals(self) ? Route.direct(self) : contacts.want(site).route;
+    return site.equals(self) ? Route.direct(self) : want(site).route;
   }
 
+  State stateOf(String site) {
+    Contact contact = contacts.get(site);
+    return contact == null ? State.TRUSTED : contact.state;
+  }
+
+  Tempo tempo() {
+    return tempo;
+  }
+
+  // Events from the rest of the peer.
+
+  /** Probes a site that will soon be needed, unless it has been heard on a link this recently. */
+  public void check(String site, long freshMillis) {
+    if (site.equals(self)) {
+      return;
+    }
+    Contact contact = want(site);
+    boolean fresh = contact.hasLink() && loop.now() - contact.heardAt <= freshMillis;
+    if (!fresh && contact.state == State.TRUSTED) {
+      probe(site, List.of());
+    }
+  }
+
+  /** Asks for a sign of life and renews these calls. The site is suspected if no sign comes. */
   void probe(String site, List<Long> calls) {
     if (site.equals(self)) {
-      router.probe(Route.direct(self), Router.UNTIMED, calls);
-    } else {
-      verdicts.probe(contacts.want(site), calls);
+      sendProbe(Route.direct(self), UNTIMED, calls);
+      return;
+    }
+    Contact contact = want(site);
+    if (contact.isRelayed() && isRedialDue(contact)) {
+      redial(contact);
+    }
+    sendProbe(contact.route, contact.hasLink() ? loop.now() : UNTIMED, calls);
+    if (contact.state == State.TRUSTED) {
+      await(contact, State.PROBED);
     }
   }
 
   /** Runs the task if the probe that has just been sent takes clearly longer than usual. */
   void unlessHeardSoon(String site, Runnable task) {
-    Contact contact = contacts.find(site);
+    Contact contact = contacts.get(site);
     if (contact != null) {
       long sentAt = loop.now();
       loop.schedule(
-          patience.overdueMillis(contact, sentAt),
+          timeouts.overdueMillis(contact, sentAt),
           () -> {
             if (contact.heardAt < sentAt) {
               task.run();
@@ -164,18 +225,20 @@ public final class FailureDetector {
    * Dials a suspected site afresh, if it fell silent lately and may only have been cut off. After a
    * cut has healed, the old link can stay silent for seconds.
    *
-   * @return whether {@code over} will be run, which is when the site is heard, refuses, or has had
-   *     its time
+   * @return whether {@code over} will be run, which happens when the site is heard, refuses the
+   *     dial, or times out
    */
   boolean takeSecondLook(String site, Runnable over) {
-    Contact contact = contacts.find(site);
-    if (contact == null || !contact.suspected || loop.now() - contact.suspectedAt > LATELY_MILLIS) {
+    Contact contact = contacts.get(site);
+    if (contact == null
+        || !contact.state.isSuspected()
+        || loop.now() - contact.suspectedAt > SECOND_LOOK_MILLIS) {
       return false;
     }
     if (contact.onlookers.isEmpty()) {
-      retries.redial(contact);
+      redial(contact);
       Cancellable limit =
-          loop.schedule(patience.millis(contact, loop.now()), contact::endSecondLook);
+          loop.schedule(timeouts.millis(contact, loop.now()), () -> endSecondLook(contact));
       contact.onlookers.add(limit::cancel);
     }
     return contact.onlookers.add(over);
@@ -183,27 +246,316 @@ public final class FailureDetector {
 
   /** Tries a suspected site now, rather than at its next retry, which may be seconds away. */
   void retryNow(String site) {
-    Contact contact = contacts.find(site);
-    if (contact != null && contact.suspected) {
-      retries.hurry(contact);
+    Contact contact = contacts.get(site);
+    if (contact != null
+        && contact.state.isSuspected()
+        && loop.now() - contact.hurriedAt >= RETRY_STEP_MILLIS) {
+      contact.hurriedAt = loop.now();
+      tryRoute(Route.direct(site));
     }
   }
 
   /** Links to a site that may still count on the absent one, and tells it to look. */
   void standInFor(String absent, String site) {
     check(site, Long.MAX_VALUE);
-    router.doubt(routeTo(site), absent);
+    sender.accept(routeTo(site), Frame.newBuilder().setDoubt(absent).build());
   }
 
+  /** Forgets the sites that have no link and that nobody has asked about lately. */
   void forgetIdle() {
-    contacts.forgetIdle();
+    for (Contact contact : List.copyOf(contacts.values())) {
+      if (!contact.hasLink() && !isWanted(contact)) {
+        contact.timer.cancel();
+        contacts.remove(contact.site);
+      }
+    }
   }
 
-  Tempo tempo() {
-    return tempo;
+  // Events from the network.
+
+  /** Something has come in on the direct link: a handshake, a frame, or part of a frame. */
+  void heard(String site) {
+    Contact contact = contacts.computeIfAbsent(site, Contact::new);
+    boolean isNewLink = !contact.hasLink();
+    if (isNewLink) {
+      contact.link = Link.TWO_WAY;
+    }
+    // If a relay is in use, a direct frame shows only that the link works towards this peer.
+    if (!contact.isRelayed()) {
+      trust(contact, isNewLink);
+    }
   }
 
-  Verdicts verdicts() {
-    return verdicts;
+  /** A whole frame has come by this route. */
+  void received(Route route, Frame frame) {
+    Contact contact = contacts.get(route.site());
+    if (contact == null) {
+      return;
+    }
+    if (frame.hasProbeReply()) {
+      answered(contact, route, frame.getProbeReply().getProbeSentAt());
+    } else if (route.relay() != null && route.equals(contact.route)) {
+      trust(contact, false);
+    } else if (route.relay() != null && contact.state.isSuspected()) {
+      // The site has found a relay, which may be the only one that works.
+      tryRoute(route);
+    } else if (route.relay() == null && contact.isRelayed() && frame.hasProbe()) {
+      // A relay is one more peer that can fail, so it is left as soon as the direct link works.
+      tryRoute(route);
+    }
+  }
+
+  /** The direct link has closed, or a dial has failed. */
+  void broken(String site) {
+    Contact contact = contacts.get(site);
+    if (contact == null) {
+      return;
+    }
+    boolean dialFailed = !contact.hasLink();
+    contact.link = Link.NONE;
+    endSecondLook(contact);
+    if (contact.isRelayed() || contact.state.isSuspected()) {
+      return;
+    }
+    if (dialFailed) {
+      suspect(contact, contact.wasEverHeard() ? State.REFUSED : State.SILENT);
+    } else if (isWanted(contact)) {
+      // Live peers close links too, so this dials again. A dead peer will refuse the dial.
+      enter(contact, State.TRUSTED);
+      probe(site, List.of());
+    }
+  }
+
+  /** A neighbour says that it has found the site silent. */
+  void doubted(String site) {
+    Contact contact = contacts.get(site);
+    if (contact == null || !contact.hasLink()) {
+      return;
+    }
+    if (contact.state == State.TRUSTED) {
+      sendProbe(contact.route, loop.now(), List.of());
+      await(contact, State.DOUBTED);
+    } else if (contact.state == State.PROBED) {
+      contact.state = State.DOUBTED;
+    }
+  }
+
+  /**
+   * This peer or a neighbour has seen a cut heal. The links across a partition would come back one
+   * by one, each when TCP next tries, and answers would meanwhile leave out sites that can be
+   * reached. So every site that seems cut off is dialled afresh, and is told to do the same.
+   */
+  void healed() {
+    if (loop.now() - healedAt < HEALING_GAP_MILLIS) {
+      return;
+    }
+    healedAt = loop.now();
+    List<Contact> cutOff = contacts.values().stream().filter(this::seemsCutOff).toList();
+    boolean wasPartition = neighbours.shareOf(cutOff) >= PARTITION_SHARE;
+    for (Contact contact : cutOff) {
+      redial(contact);
+      tellHealed(contact);
+    }
+    if (wasPartition) {
+      neighbours.linked().forEach(site -> tellHealed(want(site)));
+    }
+    // Under mere churn the suspected sites are dead, and queries must not wait for them again.
+    for (Contact contact : cutOff) {
+      if (wasPartition || !contact.state.isSuspected()) {
+        await(contact, State.PROBED);
+        listener.reconnected(contact.site);
+      }
+    }
+  }
+
+  // Transitions.
+
+  /** A probe's reply proves that its route works in both directions. */
+  private void answered(Contact contact, Route route, long sentAt) {
+    boolean direct = route.relay() == null;
+    if (direct && sentAt != UNTIMED) {
+      timeouts.replied(contact, loop.now() - sentAt, loop.now());
+    }
+    if (direct && contact.hasLink()) {
+      contact.link = Link.TWO_WAY;
+    }
+    boolean moved = (direct || contact.state.isSuspected()) && !route.equals(contact.route);
+    if (moved) {
+      contact.route = route;
+    }
+    if (route.equals(contact.route)) {
+      trust(contact, moved);
+    }
+  }
+
+  /** Any state becomes TRUSTED. */
+  private void trust(Contact contact, boolean byNewWay) {
+    boolean wasSuspected = contact.state.isSuspected();
+    boolean wasCutOff = wasSuspected && contact.wasEverHeard() && seemsCutOff(contact);
+    if (!contact.wasEverHeard()
+        || (wasSuspected && loop.now() - contact.suspectedAt > ABSENCE_MILLIS)) {
+      contact.arrivedAt = loop.now();
+    }
+    contact.heardAt = loop.now();
+    enter(contact, State.TRUSTED);
+    if (wasCutOff) {
+      // The other end may never have missed this peer, and may still miss others.
+      tellHealed(contact);
+      healed();
+    }
+    if (wasSuspected || byNewWay) {
+      listener.reconnected(contact.site);
+      endSecondLook(contact);
+    }
+  }
+
+  /** Enters PROBED or DOUBTED, and starts the timeout. */
+  private void await(Contact contact, State state) {
+    enter(contact, state);
+    long timeout = timeouts.millis(contact, loop.now());
+    long due = loop.now() + timeout;
+    contact.timer = loop.schedule(timeout, () -> timedOut(contact, due));
+  }
+
+  /** PROBED or DOUBTED becomes suspected. */
+  private void timedOut(Contact contact, long due) {
+    if (loop.now() - due > OWN_STALL_MILLIS) {
+      await(contact, contact.state);
+      return;
+    }
+    // A slow handshake is more often a busy site than a stalled one, so it is not passed on.
+    boolean isNews = contact.state == State.PROBED && contact.hasLink();
+    suspect(contact, State.SILENT);
+    if (isNews && timeouts.repliesArePrompt(loop.now())) {
+      // A stall closes no socket, so each neighbour would otherwise lose a query's time to it.
+      Frame doubt = Frame.newBuilder().setDoubt(contact.site).build();
+      neighbours.audienceForDoubt().forEach(site -> sender.accept(want(site).route, doubt));
+    }
+  }
+
+  /** Enters SILENT or REFUSED, and starts the retries. */
+  private void suspect(Contact contact, State state) {
+    enter(contact, state);
+    contact.suspectedAt = loop.now();
+    contact.route = Route.direct(contact.site);
+    // TCP may have been backing off ever since the link was last known to work in both directions.
+    if (contact.link == Link.NONE) {
+      contact.triedAt = loop.now();
+    } else if (contact.link == Link.TWO_WAY) {
+      contact.triedAt = contact.heardAt;
+      contact.link = Link.UNPROVEN;
+    }
+    retry(contact, 0);
+    listener.suspected(contact.site);
+  }
+
+  /**
+   * Moves between the four suspected states, and tries the site again. A hundred neighbours try
+   * every absent site, so each state leaves out the tries that cannot help.
+   */
+  private void retry(Contact contact, int number) {
+    State state = diagnose(contact);
+    enter(contact, state);
+    if (state == State.STALLED) {
+      // A new link or a relay would do no better, and would leave the site a handshake to do.
+      tryRoute(Route.direct(contact.site));
+    } else {
+      if (isRedialDue(contact)) {
+        redial(contact);
+      } else if (number > 0) {
+        tryRoute(Route.direct(contact.site));
+      }
+      if (number % RETRIES_PER_RELAY == 0 || (number == 1 && state != State.GONE)) {
+        neighbours.anyLinked().ifPresent(relay -> tryRoute(new Route(contact.site, relay)));
+      }
+    }
+    contact.timer = loop.schedule(retryGap(contact, number), () -> retry(contact, number + 1));
+  }
+
+  private State diagnose(Contact contact) {
+    if (hasRefused(contact)) {
+      // When many refuse at once the cause is more likely a firewall, whose end nobody announces.
+      return neighbours.has(contact.site) && neighbours.isMostlyLinked()
+          ? State.GONE
+          : State.REFUSED;
+    }
+    return loop.now() - contact.suspectedAt < LONGEST_STALL_MILLIS
+            && transport.isAcknowledged(contact.site)
+        ? State.STALLED
+        : State.SILENT;
+  }
+
+  private static void enter(Contact contact, State state) {
+    contact.timer.cancel();
+    contact.timer = Cancellable.NOTHING;
+    contact.state = state;
+  }
+
+  private long retryGap(Contact contact, int number) {
+    long gap = Math.min(LONGEST_RETRY_GAP_MILLIS, RETRY_STEP_MILLIS * (number + 1));
+    if (contact.state == State.GONE) {
+      gap = number == 0 ? LONGEST_RETRY_GAP_MILLIS : RETRY_GAP_WHEN_GONE_MILLIS;
+    }
+    return loop.now() - contact.suspectedAt < ABSENCE_MILLIS ? tempo.quicken(gap) : gap;
+  }
+
+  /** After a short cut, TCP may be backing off on the link to a site that is not suspected yet. */
+  private boolean seemsCutOff(Contact contact) {
+    return switch (contact.state) {
+      case TRUSTED, PROBED, DOUBTED ->
+          contact.hasLink() ? transport.isBackingOff(contact.site) : contact.state.isAwaited();
+      case SILENT -> loop.now() - contact.heardAt > SHORTEST_CUT_MILLIS;
+      case STALLED, REFUSED, GONE -> false;
+    };
+  }
+
+  private static boolean hasRefused(Contact contact) {
+    return contact.state == State.REFUSED || contact.state == State.GONE;
+  }
+
+  private boolean isRedialDue(Contact contact) {
+    return loop.now() - contact.triedAt > REDIAL_MILLIS;
+  }
+
+  private void redial(Contact contact) {
+    transport.disconnect(contact.site);
+    contact.link = Link.NONE;
+    contact.triedAt = loop.now();
+    tryRoute(Route.direct(contact.site));
+  }
+
+  private static void endSecondLook(Contact contact) {
+    List<Runnable> waiting = List.copyOf(contact.onlookers);
+    contact.onlookers.clear();
+    waiting.forEach(Runnable::run);
+  }
+
+  /** Sends a probe that only asks whether the route works. */
+  private void tryRoute(Route route) {
+    sendProbe(route, UNTIMED, List.of());
+  }
+
+  private void sendProbe(Route route, long sentAt, List<Long> calls) {
+    var probe = Frame.Probe.newBuilder().setSentAt(sentAt).addAllCalls(calls);
+    sender.accept(route, Frame.newBuilder().setProbe(probe).build());
+  }
+
+  private void tellHealed(Contact contact) {
+    sender.accept(contact.route, Frame.newBuilder().setHealed(true).build());
+  }
+
+  private Contact want(String site) {
+    Contact contact = contacts.computeIfAbsent(site, Contact::new);
+    contact.wantedAt = loop.now();
+    return contact;
+  }
+
+  private boolean isWanted(Contact contact) {
+    return loop.now() - contact.wantedAt < FORGET_MILLIS;
+  }
+
+  private boolean test(String site, Predicate<Contact> condition) {
+    Contact contact = contacts.get(site);
+    return contact != null && condition.test(contact);
   }
 }

@@ -37,7 +37,7 @@ public final class Links {
     this.transport = transport;
     this.listener = listener;
     this.router = new Router(self, loop, transport, inbound, proofs);
-    this.detector = new FailureDetector(self, loop, transport, router, neighbours, listener);
+    this.detector = new FailureDetector(self, loop, transport, router::sendUrgently, neighbours, listener);
   }
 
   /** About how long rows that are sent now would wait for this site's line. */
@@ -76,8 +76,8 @@ public final class Links {
         heard(site);
       }
       switch (frame.getKindCase()) {
-        case DOUBT -> detector.verdicts().doubted(frame.getDoubt());
-        case HEALED -> detector.verdicts().healedElsewhere();
+        case DOUBT -> detector.doubted(frame.getDoubt());
+        case HEALED -> detector.healed();
         case TO_RELAY -> relay(site, frame.getToRelay());
         case FROM_RELAY -> {
           String origin = frame.getFromRelay().getSite();
@@ -92,16 +92,16 @@ public final class Links {
 
     @Override
     public void heard(String site) {
-      detector.verdicts().heard(site);
+      detector.heard(site);
     }
 
     @Override
     public void broken(String site) {
-      detector.verdicts().broken(site);
+      detector.broken(site);
     }
 
     private void deliver(Route route, Frame frame) {
-      detector.verdicts().received(route, frame);
+      detector.received(route, frame);
       listener.received(route, frame);
     }
   }

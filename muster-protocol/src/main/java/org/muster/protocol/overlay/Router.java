@@ -2,7 +2,7 @@ package org.muster.protocol.overlay;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.List;
+
 import java.util.Optional;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
@@ -15,8 +15,7 @@ import org.slf4j.LoggerFactory;
 final class Router {
   static final Runnable IGNORE = () -> {};
 
-  /** For a probe whose reply would say nothing of the round trip. */
-  static final long UNTIMED = Long.MIN_VALUE;
+  
 
   private final String self;
   private final Loop loop;
@@ -60,26 +59,10 @@ final class Router {
     }
   }
 
-  void probe(Route route, long sentAt, List<Long> calls) {
-    var probe = Frame.Probe.newBuilder().setSentAt(sentAt).addAllCalls(calls);
-    send(route, Frame.newBuilder().setProbe(probe).build(), Transport.URGENT, IGNORE);
-  }
+  /** Sends a small frame ahead of all queues. */
+void sendUrgently(Route route, Frame frame) { send(route, frame, Transport.URGENT, IGNORE); }
 
-  /** Asks only whether the route works. */
-  void hail(Route route) {
-    probe(route, UNTIMED, List.of());
-  }
-
-  /** Tells the site at the end of the route that another has been found silent. */
-  void doubt(Route route, String silent) {
-    send(route, Frame.newBuilder().setDoubt(silent).build(), Transport.URGENT, IGNORE);
-  }
-
-  void tellHealed(Route route) {
-    send(route, Frame.newBuilder().setHealed(true).build(), Transport.URGENT, IGNORE);
-  }
-
-  /** Passes on a frame for which this peer is the relay. */
+/** Passes on a frame for which this peer is the relay. */
   void forward(String origin, Frame.Relayed relayed) {
     Frame frame = Frame.newBuilder().setFromRelay(relayed.toBuilder().setSite(origin)).build();
     send(Route.direct(relayed.getSite()), frame, relayed.getOrder(), IGNORE);

@@ -47,7 +47,7 @@ final class TimeoutEstimator {
 
   long millis(Contact contact, long now) {
     long slack = Math.max(FLOOR_MILLIS, (long) (1.5 * lateness(contact, now)));
-    long dialling = contact.linked && contact.route.relay() == null ? 0 : DIALLING_MILLIS;
+    long dialling = contact.hasLink() && !contact.isRelayed() ? 0 : DIALLING_MILLIS;
     return contact.roundTrip.longMillis(now) + slack + dialling;
   }
 
@@ -59,7 +59,7 @@ final class TimeoutEstimator {
 
   /** The same for any sign of life. A dial gives one after two round trips. */
   long overdueMillis(Contact contact, long now) {
-    return usualMillis(contact, now) + (contact.linked ? 0 : contact.roundTrip.longMillis(now));
+    return usualMillis(contact, now) + (contact.hasLink() ? 0 : contact.roundTrip.longMillis(now));
   }
 
   /** If not, a silence is more likely to be a queue than a stall. */

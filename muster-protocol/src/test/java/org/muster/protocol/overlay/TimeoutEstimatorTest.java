@@ -50,7 +50,7 @@ class TimeoutEstimatorTest {
 
   private Contact linked(String site) {
     Contact contact = new Contact(site);
-    contact.linked = true;
+    contact.link = Contact.Link.TWO_WAY;
     patience.replied(contact, 100, 0);
     return contact;
   }
