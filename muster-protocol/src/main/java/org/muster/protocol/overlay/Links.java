@@ -37,7 +37,8 @@ public final class Links {
     this.transport = transport;
     this.listener = listener;
     this.router = new Router(self, loop, transport, inbound, proofs);
-    this.detector = new FailureDetector(self, loop, transport, router::sendUrgently, neighbours, listener);
+    this.detector =
+        new FailureDetector(self, loop, transport, router::sendUrgently, neighbours, listener);
   }
 
   /** About how long rows that are sent now would wait for this site's line. */

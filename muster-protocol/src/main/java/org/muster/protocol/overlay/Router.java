@@ -2,7 +2,6 @@ package org.muster.protocol.overlay;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-
 import java.util.Optional;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
@@ -14,8 +13,6 @@ import org.slf4j.LoggerFactory;
 /** Sends a frame along a route: to this peer itself, over a link, or wrapped for a relay. */
 final class Router {
   static final Runnable IGNORE = () -> {};
-
-  
 
   private final String self;
   private final Loop loop;
@@ -60,9 +57,11 @@ final class Router {
   }
 
   /** Sends a small frame ahead of all queues. */
-void sendUrgently(Route route, Frame frame) { send(route, frame, Transport.URGENT, IGNORE); }
+  void sendUrgently(Route route, Frame frame) {
+    send(route, frame, Transport.URGENT, IGNORE);
+  }
 
-/** Passes on a frame for which this peer is the relay. */
+  /** Passes on a frame for which this peer is the relay. */
   void forward(String origin, Frame.Relayed relayed) {
     Frame frame = Frame.newBuilder().setFromRelay(relayed.toBuilder().setSite(origin)).build();
     send(Route.direct(relayed.getSite()), frame, relayed.getOrder(), IGNORE);

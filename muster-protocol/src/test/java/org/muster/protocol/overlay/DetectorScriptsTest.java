@@ -136,7 +136,12 @@ class DetectorScriptsTest {
     } else if (frame.hasDoubt()) {
       what = "a doubt about " + frame.getDoubt();
     }
-    note("send " + route.site() + " " + what + (route.relay() == null ? "" : " via " + route.relay()));
+    note(
+        "send "
+            + route.site()
+            + " "
+            + what
+            + (route.relay() == null ? "" : " via " + route.relay()));
   }
 
   private void note(String action) {
