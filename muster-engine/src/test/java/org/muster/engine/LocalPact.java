@@ -44,7 +44,7 @@ public final class LocalPact implements AutoCloseable {
     this(directory, sites, 256 << 20);
   }
 
-  LocalPact(Path directory, int sites, long memoryBytes) throws IOException {
+  public LocalPact(Path directory, int sites, long memoryBytes) throws IOException {
     this(
         directory,
         IntStream.range(0, sites)

@@ -1,4 +1,5 @@
 package org.muster.sql;
+import org.muster.sql.cost.CostEstimator;
 
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
@@ -23,13 +24,17 @@ public final class Planner {
   private static final String TOO_DEEP =
       "an expression is nested too deeply; compute part of it in a WITH query";
 
+  /** Plans a statement for a typical pact of full size. */
+  public Plan plan(String sql, Instant asOf) {
+    return plan(sql, asOf, CostEstimator.TYPICAL);
+  }
+
   /**
    * Plans one statement, in which {@code now()} means {@code asOf}.
    *
    * @throws InvalidQueryException if the statement is wrong or unsupported
    */
-  public Plan plan(String sql, Instant asOf) {
-    try {
+public Plan plan(String sql, Instant asOf, CostEstimator estimator) { try {
       Request request = Request.of(sql);
       Plan plan =
           Distributor.distribute(
@@ -38,8 +43,8 @@ public final class Planner {
       Plan requested =
           switch (request.kind()) {
             case RUN -> plan;
-            case EXPLAIN -> listing(Explanation.of(plan));
-            case EXPLAIN_ANALYZE -> Explanation.analyzing(plan);
+            case EXPLAIN -> listing(Explanation.of(plan, estimator.estimate(plan, asOf)));
+            case EXPLAIN_ANALYZE -> Explanation.analyzing(plan, estimator.estimate(plan, asOf));
           };
       // Every peer will check it too, but could tell the analyst only that it is malformed.
       PlanChecker.check(requested);

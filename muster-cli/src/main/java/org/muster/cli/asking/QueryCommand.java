@@ -62,7 +62,7 @@ public final class QueryCommand implements Callable<Integer> {
       command.getErr().append(Errors.explain(error, sql)).flush();
       return switch (error.code()) {
         case "refused" -> REFUSED;
-        case "invalid_query", "query_failed" -> ExitCode.USAGE;
+        case "invalid_query", "query_failed", "too_expensive" -> ExitCode.USAGE;
         default -> ExitCode.SOFTWARE;
       };
     }

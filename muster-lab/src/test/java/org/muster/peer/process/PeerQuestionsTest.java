@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.sql.cost.SiteStatistics;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Terms;
 import org.muster.core.roster.Directory;
@@ -54,7 +55,7 @@ class PeerQuestionsTest {
       Terms terms = Terms.newBuilder().setDeadlineMillis(500).build();
 
       assertThat(
-              new PeerQuestions(loop, frozenStack(), commons, false)
+              new PeerQuestions(loop, frozenStack(), commons, () -> SiteStatistics.NONE, false)
                   .ask(new Question("analyst", SQL, 0, terms)))
           .succeedsWithin(Duration.ofMinutes(1))
           .matches(
@@ -70,7 +71,7 @@ class PeerQuestionsTest {
   void timeSpentUnreadCountsTowardsTheDeadline(@TempDir Path folder) throws Exception {
     try (Commons commons = new Commons(1, folder)) {
       PeerQuestions questions =
-          new PeerQuestions(commons.loops.newLoop(), frozenStack(), commons, false);
+          new PeerQuestions(commons.loops.newLoop(), frozenStack(), commons, () -> SiteStatistics.NONE, false);
       Question question =
           new Question("analyst", SQL, 0, Terms.newBuilder().setDeadlineMillis(2_000).build());
       List<String> order = new CopyOnWriteArrayList<>();
@@ -109,7 +110,7 @@ class PeerQuestionsTest {
       Question question =
           new Question("analyst", SQL, 0, Terms.newBuilder().setDeadlineMillis(1).build());
       var verdict =
-          new PeerQuestions(commons.loops.newLoop(), frozenStack(), commons, false).ask(question);
+          new PeerQuestions(commons.loops.newLoop(), frozenStack(), commons, () -> SiteStatistics.NONE, false).ask(question);
 
       // Timers of one thread keep their order, however slow the machine.
       assertThat(commons.httpThreads.schedule(verdict::isDone, 250, TimeUnit.MILLISECONDS).get())
@@ -131,7 +132,7 @@ class PeerQuestionsTest {
                 .collect(joining(" AND "));
     try (Commons commons = new Commons(1, folder)) {
       PeerQuestions questions =
-          new PeerQuestions(commons.loops.newLoop(), frozenStack(), commons, false);
+          new PeerQuestions(commons.loops.newLoop(), frozenStack(), commons, () -> SiteStatistics.NONE, false);
       Terms patient = Terms.newBuilder().setDeadlineMillis(120_000).build();
       List<CompletableFuture<Verdict>> abandoned =
           Stream.generate(() -> questions.ask(new Question("analyst", hard, 0, patient)))

@@ -1,4 +1,5 @@
 package org.muster.peer.api;
+import org.muster.sql.explain.TooExpensive;
 
 import static org.muster.peer.api.Replies.JSON;
 import static org.muster.peer.api.Replies.whenDone;
@@ -72,7 +73,8 @@ public final class QueryCalls {
             case Verdict.Invalid(InvalidQueryException problem) -> exchange.reply(invalid(problem));
             case Verdict.Failed(String message) ->
                 exchange.reply(new HttpException(422, "query_failed", message));
-            case Verdict.Overloaded(String message) ->
+            case Verdict.TurnedAway(TooExpensive why) -> exchange.reply(tooExpensive(why));
+case Verdict.Overloaded(String message) ->
                 exchange.reply(new HttpException(429, "overloaded", message));
           }
         });
@@ -97,7 +99,13 @@ public final class QueryCalls {
     return reply;
   }
 
-  private void cancel(Call call) {
+  private static HttpException tooExpensive(TooExpensive why) {
+HttpException reply = new HttpException(422, "too_expensive", why.reason() + " " + why.advice());
+reply.error().put("advice", why.advice());
+return reply;
+}
+
+private void cancel(Call call) {
     CompletableFuture<Verdict> verdict = watched.get(call.parameter());
     call.exchange()
         .reply(JSON.createObjectNode().put("cancelled", verdict != null && verdict.cancel(false)));

@@ -1,4 +1,5 @@
 package org.muster.peer.api;
+import org.muster.sql.explain.TooExpensive;
 
 import com.google.protobuf.ByteString;
 import org.muster.core.query.Outcome;
@@ -17,6 +18,9 @@ public sealed interface Verdict {
 
   /** The SQL is sound, but the data broke it: a division by zero, or too many rows. */
   record Failed(String message) implements Verdict {}
+
+  /** Not tried, because it could not finish by its deadline even in an idle pact. */
+  record TurnedAway(TooExpensive why) implements Verdict {}
 
   /** Not tried, or given up, because the pact has too much to do. */
   record Overloaded(String message) implements Verdict {}

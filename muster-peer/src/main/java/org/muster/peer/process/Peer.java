@@ -1,4 +1,5 @@
 package org.muster.peer.process;
+import org.muster.peer.statistics.StatisticsCache;
 
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
@@ -83,8 +84,8 @@ final class Peer implements Closeable {
       NettyTransport transport = listenToPeers(identity);
       ProtocolStack stack = protocol(identity, transport, books);
       stack.keepReceiptsWith(books::sealed);
-      questions =
-          new PeerQuestions(loop, stack, commons, books.policy().limits(Resource.DISCLOSED_ROWS));
+      StatisticsCache statistics = closer.register(new StatisticsCache(store, commons.housekeeping));
+questions = new PeerQuestions(loop, stack, commons, statistics, books.policy().limits(Resource.DISCLOSED_ROWS));
       List<String> contacts =
           Objects.requireNonNullElse(configuration.links().contacts(), List.of());
       Checkup checkup =

@@ -1,4 +1,9 @@
 package org.muster.peer.process;
+import org.muster.sql.explain.TooExpensive;
+import org.muster.sql.cost.CostEstimator;
+import org.muster.sql.cost.SiteStatistics;
+import java.util.function.Supplier;
+import java.time.Duration;
 
 import com.google.protobuf.ByteString;
 import java.time.Instant;
@@ -53,7 +58,8 @@ final class PeerQuestions implements Questions {
   private final Loop loop;
   private final ProtocolStack stack;
   private final Commons commons;
-  private final boolean announcesRows;
+  private final Supplier<SiteStatistics> statistics;
+private final boolean announcesRows;
   private final Set<CompletableFuture<Verdict>> open = ConcurrentHashMap.newKeySet();
   private volatile boolean leaving;
 
@@ -63,7 +69,8 @@ final class PeerQuestions implements Questions {
    * @param announcesRows whether to tell the sites how long an answer should be, which is needless
    *     in a pact without limits. See {@link AnnouncedRows}
    */
-  PeerQuestions(Loop loop, ProtocolStack stack, Commons commons, boolean announcesRows) {
+  PeerQuestions(Loop loop, ProtocolStack stack, Commons commons, Supplier<SiteStatistics> statistics, boolean announcesRows) {
+this.statistics = statistics;
     this.announcesRows = announcesRows;
     this.loop = loop;
     this.stack = stack;
@@ -117,6 +124,7 @@ final class PeerQuestions implements Questions {
     private final long deadline;
     private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
     private volatile boolean isPut;
+private volatile int members;
 
     // Touched only on the loop.
     private Cancellable timer = Cancellable.NOTHING;
@@ -171,7 +179,8 @@ final class PeerQuestions implements Questions {
 
     private void startPlanning() {
       if (!verdict.isDone()) {
-        planning = commons.planningThreads.submit(0, 0, this);
+        members = stack.overlay().roster().members().size();
+planning = commons.planningThreads.submit(0, 0, this);
       }
     }
 
@@ -180,12 +189,19 @@ final class PeerQuestions implements Questions {
       overloaded("Too many questions are waiting at this peer. Ask again soon, or ask another.");
     }
 
-    /** Plans the question. */
+    /** Plans the question, and turns it away if it could not finish. */
     @Override
     public void run() {
       try {
-        Plan plan =
-            commons.planner.plan(question.sql(), Instant.ofEpochMilli(question.asOfMillis()));
+        Instant asOf = Instant.ofEpochMilli(question.asOfMillis());
+CostEstimator estimator = new CostEstimator(statistics.get(), Math.max(1, members));
+Plan plan = commons.planner.plan(question.sql(), asOf, estimator);
+Terms terms = question.terms();
+Optional<TooExpensive> objection = TooExpensive.check(plan, asOf, estimator, Duration.ofMillis(terms.getDeadlineMillis()), terms.getMinCoverage());
+if (objection.isPresent()) {
+verdict.complete(new Verdict.TurnedAway(objection.get()));
+return;
+}
         int announced = announcesRows ? AnnouncedRows.guess(plan) : 0;
         loop.execute(() -> put(plan, announced));
       } catch (InvalidQueryException problem) {

@@ -1,4 +1,5 @@
 package org.muster.sql.explain;
+import org.muster.sql.cost.Cost;
 
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
@@ -35,8 +36,19 @@ public final class Explanation {
     return IntStream.range(0, plan.getStagesCount()).mapToObj(explanation::stage).toList();
   }
 
-  /** The plan for EXPLAIN ANALYZE. It carries its own explanation, and only counts its result. */
-  public static Plan analyzing(Plan plan) {
+  /** The same, and each text ends with its stage's estimates. */
+public static List<String> of(Plan plan, Cost cost) {
+List<String> texts = new ArrayList<>();
+for (String text : of(plan)) {
+List<String> estimates = CostText.ofStage(cost, texts.size());
+texts.add(text + "\n  " + String.join("\n  ", estimates));
+}
+texts.add(texts.removeLast() + "\n" + CostText.summary(cost));
+return texts;
+}
+
+/** The plan for EXPLAIN ANALYZE. It carries its own explanation, and only counts its result. */
+  public static Plan analyzing(Plan plan, Cost cost) {
     Type text = SqlType.TEXT.toPlan(false);
     Type number = SqlType.BIGINT.toPlan(false);
     Relation.Builder count = Relation.newBuilder();
@@ -47,7 +59,7 @@ public final class Explanation {
         .setFunction(Measure.Function.COUNT)
         .setType(number);
     Plan.Builder analyzing =
-        plan.toBuilder().clearResult().clearColumns().addAllExplanations(of(plan));
+        plan.toBuilder().clearResult().clearColumns().addAllExplanations(of(plan, cost));
     analyzing
         .addColumnsBuilder()
         .setName(COLUMN)

@@ -1,4 +1,5 @@
 package org.muster.peer.postgres.statement;
+import org.muster.sql.explain.TooExpensive;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -93,7 +94,8 @@ final class PactQuestions {
           case Verdict.Refused(Refusal refusal) -> throw refused(refusal);
           case Verdict.Invalid(InvalidQueryException problem) -> throw invalid(problem, sql);
           case Verdict.Failed(String message) -> throw new SqlError(State.QUERY_FAILED, message);
-          case Verdict.Overloaded(String message) -> throw new SqlError(State.OVERLOADED, message);
+          case Verdict.TurnedAway(TooExpensive why) -> throw new SqlError(State.TOO_EXPENSIVE, "too expensive: " + why.reason()).withHint(why.advice());
+case Verdict.Overloaded(String message) -> throw new SqlError(State.OVERLOADED, message);
         };
     lastAnswerId = answer.id();
     return AnswerRows.of(answer, coverage.fields(), coverage.values(answer));

@@ -1,0 +1,163 @@
+package org.muster.peer.statistics;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Column;
+import org.muster.core.plan.Table;
+import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.Schema;
+import org.muster.sql.cost.SiteStatistics;
+import org.muster.sql.cost.TableSample;
+import org.muster.sql.cost.ValueCodes;
+import org.muster.store.Snapshot;
+
+/** Draws a sample of each table from one snapshot. Of the logs, it reads only the newest rows. */
+public final class LogSampler {
+  /** Logs whose newest record is at most this old are taken to go on. */
+  private static final Duration LONGEST_PAUSE = Duration.ofMinutes(5);
+
+  private final Snapshot snapshot;
+  private final Statement statement;
+
+  private LogSampler(Snapshot snapshot, Statement statement) {
+    this.snapshot = snapshot;
+    this.statement = statement;
+  }
+
+  public static SiteStatistics sample(Snapshot snapshot, Instant now) throws SQLException {
+    Map<Table, TableSample> samples = new EnumMap<>(Table.class);
+    try (Statement statement = snapshot.connection().createStatement()) {
+      LogSampler sampler = new LogSampler(snapshot, statement);
+      for (Table table : List.of(Table.FLOWS, Table.FIREWALL)) {
+        sampler.log(table, now).ifPresent(sample -> samples.put(table, sample));
+      }
+      sampler.blocklist().ifPresent(sample -> samples.put(Table.BLOCKLIST, sample));
+    }
+    return new SiteStatistics(samples);
+  }
+
+  private Optional<TableSample> log(Table table, Instant now) throws SQLException {
+    long newest = Math.min(snapshot.head().newestRecord().orElse(0L), now.toEpochMilli());
+    long from = newest - TableSample.SPAN.toMillis();
+    String recent =
+        "%s WHERE ts > epoch_ms(%d::BIGINT) AND ts <= epoch_ms(%d::BIGINT)"
+            .formatted(snapshot.relation(table), from, newest);
+    long count = number("SELECT count(*) FROM " + recent);
+    List<long[]> rows = draw(table, recent, count);
+    if (rows.isEmpty()) {
+      return Optional.empty();
+    }
+    // DuckDB answers this from the table's statistics, as long as there is no condition.
+    long oldest = number("SELECT epoch_ms(min(ts)) FROM " + Schema.name(table));
+    long oldestRecent = Math.min(Math.max(from, oldest), newest - 1);
+    boolean goOn = newest >= now.minus(LONGEST_PAUSE).toEpochMilli();
+    // A short burst, such as a file that was imported, is no rate at which the logs go on.
+    boolean isRate = newest - oldestRecent >= LONGEST_PAUSE.toMillis();
+    return Optional.of(
+        TableSample.ofLog(
+            table,
+            rows,
+            (double) count * TableSample.SPAN.toMillis() / (newest - oldestRecent),
+            Math.min(oldest, oldestRecent) * 1000,
+            goOn && isRate ? Long.MAX_VALUE : newest * 1000));
+  }
+
+  private Optional<TableSample> blocklist() throws SQLException {
+    String relation = snapshot.relation(Table.BLOCKLIST);
+    long count = number("SELECT count(*) FROM " + relation);
+    List<long[]> rows = draw(Table.BLOCKLIST, relation, count);
+    return rows.isEmpty() ? Optional.empty() : Optional.of(TableSample.ofList(rows, count));
+  }
+
+  /** Each row is drawn with the same chance, so the sample has about the size that is wanted. */
+  private List<long[]> draw(Table table, String relation, long count) throws SQLException {
+    List<Column> columns = Schema.ingestedColumns(table);
+    String sql =
+        "SELECT %s FROM (SELECT * FROM %s) WHERE random() * %d < %d"
+            .formatted(
+                columns.stream().map(LogSampler::fields).collect(Collectors.joining(", ")),
+                relation,
+                count,
+                TableSample.ROWS);
+    List<long[]> rows = new ArrayList<>();
+    try (ResultSet result = statement.executeQuery(sql)) {
+      while (result.next()) {
+        String direction = table == Table.BLOCKLIST ? null : result.getString("direction");
+        long[] row = new long[1 + columns.size()];
+        int field = 1;
+        for (int position = 0; position < columns.size(); position++) {
+          Column column = columns.get(position);
+          row[1 + position] = code(column, result, field, direction);
+          field += isAddress(column) ? 3 : 1;
+        }
+        rows.add(row);
+      }
+    }
+    return rows;
+  }
+
+  private static String fields(Column column) {
+    String name = column.getName();
+    return switch (column.getType().getKind()) {
+      case INET, CIDR ->
+          "%1$s_family, %1$s_high, %1$s_low".formatted(name);
+      case TIMESTAMP -> "epoch_us(" + name + ")";
+      case TEXT -> name;
+      default -> name + "::BIGINT";
+    };
+  }
+
+  
+
+  private static long code(Column column, ResultSet result, int field, @Nullable String direction)
+      throws SQLException {
+    if (isAddress(column)) {
+      IpAddress address =
+          new IpAddress(
+              result.getInt(field),
+              ((Number) result.getObject(field + 1)).longValue(),
+              ((Number) result.getObject(field + 2)).longValue());
+      return ValueCodes.ofAddress(address, isLocal(column, address, direction));
+    }
+    return switch (result.getObject(field)) {
+      case String text -> ValueCodes.ofText(text);
+      case Long number -> number;
+      case null, default -> ValueCodes.NULL;
+    };
+  }
+
+  /** Without a direction, only the address itself can tell. */
+  private static boolean isLocal(Column column, IpAddress address, @Nullable String direction) {
+    if (direction == null) {
+      long bits = address.low();
+      return address.family() == 4
+          && (bits >>> 24 == 10 || bits >>> 20 == 0xac1 || bits >>> 16 == 0xc0a8);
+    }
+    return direction.equals("internal")
+        || direction.equals(column.getName().equals("src_ip") ? "outbound" : "inbound");
+  }
+
+  private static boolean isAddress(Column column) {
+    return switch (column.getType().getKind()) {
+      case INET, CIDR -> true;
+      default -> false;
+    };
+  }
+
+  private long number(String sql) throws SQLException {
+    try (ResultSet result = statement.executeQuery(sql)) {
+      result.next();
+      return result.getLong(1);
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package org.muster.peer.statistics;
+
+import java.io.Closeable;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.muster.sql.cost.SiteStatistics;
+import org.muster.store.SiteStore;
+import org.muster.store.Snapshot;
+import org.muster.store.StoreException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a site's statistics, and renews them in the background, so that no question waits for them.
+ * Most sites are seldom asked, so theirs are seldom renewed.
+ */
+public final class StatisticsCache implements Supplier<SiteStatistics>, Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(StatisticsCache.class);
+  private static final Duration CHECK_EVERY = Duration.ofSeconds(2);
+  private static final Duration LIFE_IN_USE = Duration.ofMinutes(1);
+  private static final Duration LIFE_UNUSED = Duration.ofMinutes(15);
+
+  private final SiteStore store;
+  private final Future<?> checking;
+  private volatile SiteStatistics statistics = SiteStatistics.NONE;
+  private volatile boolean used;
+
+  // Touched only by the background task.
+  private long sampledSequence;
+  private Instant sampledAt = Instant.EPOCH;
+
+  public StatisticsCache(SiteStore store, ScheduledExecutorService background) {
+    this.store = store;
+    checking =
+        background.scheduleWithFixedDelay(
+            this::renewIfDue, 0, CHECK_EVERY.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public SiteStatistics get() {
+    used = true;
+    return statistics;
+  }
+
+  @Override
+  public void close() {
+    checking.cancel(false);
+  }
+
+  /** A site that is being filled for the first time changes fast, so each doubling counts too. */
+  private void renewIfDue() {
+    long sequence = store.head().sequence();
+    Instant now = Instant.now();
+    boolean old = now.isAfter(sampledAt.plus(used ? LIFE_IN_USE : LIFE_UNUSED));
+    if (sequence == sampledSequence || (!old && sequence < 2 * sampledSequence)) {
+      return;
+    }
+    sampledSequence = sequence;
+    sampledAt = now;
+    used = false;
+    try (Snapshot snapshot = store.pin()) {
+      statistics = LogSampler.sample(snapshot, now);
+    } catch (SQLException | StoreException e) {
+      LOG.warn("The logs could not be sampled, so estimates rest on older ones: {}", e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package org.muster.sql.cost;
+
+import com.google.common.collect.ImmutableList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * What a plan is estimated to cost.
+ *
+ * @param sites how many sites the estimate is for
+ * @param perSite all that the mean site sends
+ * @param sent what the mean site sends on each exchange. For an exchange of a later stage, it is
+ *     what all the stage's peers send together
+ * @param atSites the step at the sites. It is as slow as the largest site
+ * @param aggregators the step in which each aggregator merges its sites' rows
+ * @param reducers a step for each stage after the first
+ */
+public record Cost(
+    int sites, Volume perSite, List<Volume> sent, Step atSites, Step aggregators, List<Step> reducers) {
+  /** Rows, and their size when packed. */
+  public record Volume(double rows, double bytes) {
+    static final Volume NONE = new Volume(0, 0);
+
+    Volume plus(Volume other) {
+      return new Volume(rows + other.rows, bytes + other.bytes);
+    }
+
+    Volume times(double factor) {
+      return new Volume(rows * factor, bytes * factor);
+    }
+  }
+
+  /** Why a step takes as long as it does. */
+  public enum Burden {
+    /** Reading and grouping a site's logs. */
+    LOGS,
+    /** The rows that the sites send, even though they are spread evenly. */
+    ROWS,
+    /** Rows from all over the pact that must meet at one peer. */
+    FUNNEL,
+    /** The pairs of rows that a join tries. */
+    PAIRS,
+    /** The same, where rows meet those of other sites, so that pairs grow as sites squared. */
+    PAIRS_OF_SITES
+  }
+
+  /**
+   * The work of some peers side by side.
+   *
+   * @param intake what the busiest of them takes in
+   * @param seconds how long that one needs
+   */
+  public record Step(int peers, Volume intake, double seconds, Burden burden) {}
+
+  /** The plan's way down, the manifest, and storing the answer, over links of 30 to 250 ms. */
+  private static final double FIXED_SECONDS = 0.7;
+
+  private static final double SECONDS_PER_HOP = 0.15;
+
+  /** The wait for the answer, in a pact with nothing else to do. */
+  public double waitSeconds() {
+    return FIXED_SECONDS + SECONDS_PER_HOP * reducers.size() + workSeconds();
+  }
+
+  /** The part of the wait that is not the network's delay. */
+  public double workSeconds() {
+    return steps().stream().mapToDouble(Step::seconds).sum();
+  }
+
+  public Step slowest() {
+    return steps().stream().max(Comparator.comparingDouble(Step::seconds)).orElseThrow();
+  }
+
+  private List<Step> steps() {
+    return ImmutableList.<Step>builder().add(atSites, aggregators).addAll(reducers).build();
+  }
+}

@@ -1,0 +1,35 @@
+package org.muster.sql.cost;
+
+import java.time.Instant;
+import org.muster.core.plan.Plan;
+
+/**
+ * Estimates plans for a pact of some size, from the statistics of one of its sites.
+ *
+ * @param sites the members of the pact
+ */
+public record CostEstimator(SiteStatistics statistics, int sites) {
+  /** For the pact that Muster was designed for, when nothing is known of a real one. */
+  public static final CostEstimator TYPICAL = new CostEstimator(SiteStatistics.NONE, 3000);
+
+  private static final int LARGE_PACT = 1000;
+
+/** The likely cost of a plan in which {@code now()} was {@code asOf}. */
+  public Cost estimate(Plan plan, Instant asOf) {
+    return estimate(plan, asOf, Outlook.EXPECTED);
+  }
+
+  /**
+   * The cost if all that is unknown turns out well: the other sites are small, the peers are fast,
+   * and a test that cannot be tried on the sample passes hardly a row.
+   */
+  public Cost bestCase(Plan plan, Instant asOf) {
+    return estimate(plan, asOf, sites < LARGE_PACT ? Outlook.BEST_IN_SMALL_PACT : Outlook.BEST_IN_LARGE_PACT);
+  }
+
+  private Cost estimate(Plan plan, Instant asOf, Outlook outlook) {
+    var setting =
+        new SampleRelations.Setting(statistics, sites, asOf.toEpochMilli() * 1000, outlook);
+    return new Estimation(plan, setting).cost();
+  }
+}
