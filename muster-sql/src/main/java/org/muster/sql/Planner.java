@@ -1,5 +1,4 @@
 package org.muster.sql;
-import org.muster.sql.cost.CostEstimator;
 
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import org.muster.core.plan.Plan;
 import org.muster.core.plan.checks.PlanChecker;
 import org.muster.sql.bind.Listings;
 import org.muster.sql.bind.QueryBinder;
+import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.distribute.Distributor;
 import org.muster.sql.explain.Explanation;
 import org.muster.sql.rewrite.Optimizer;
@@ -34,7 +34,8 @@ public final class Planner {
    *
    * @throws InvalidQueryException if the statement is wrong or unsupported
    */
-public Plan plan(String sql, Instant asOf, CostEstimator estimator) { try {
+  public Plan plan(String sql, Instant asOf, CostEstimator estimator) {
+    try {
       Request request = Request.of(sql);
       Plan plan =
           Distributor.distribute(

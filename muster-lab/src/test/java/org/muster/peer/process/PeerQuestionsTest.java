@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.muster.sql.cost.SiteStatistics;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Terms;
 import org.muster.core.roster.Directory;
@@ -33,6 +32,7 @@ import org.muster.peer.api.Verdict;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.answers.AnswerLimits;
 import org.muster.sql.Planner;
+import org.muster.sql.cost.SiteStatistics;
 import org.muster.testkit.SeededPact;
 import org.muster.testkit.world.Host;
 import org.muster.testkit.world.World;
@@ -71,7 +71,8 @@ class PeerQuestionsTest {
   void timeSpentUnreadCountsTowardsTheDeadline(@TempDir Path folder) throws Exception {
     try (Commons commons = new Commons(1, folder)) {
       PeerQuestions questions =
-          new PeerQuestions(commons.loops.newLoop(), frozenStack(), commons, () -> SiteStatistics.NONE, false);
+          new PeerQuestions(
+              commons.loops.newLoop(), frozenStack(), commons, () -> SiteStatistics.NONE, false);
       Question question =
           new Question("analyst", SQL, 0, Terms.newBuilder().setDeadlineMillis(2_000).build());
       List<String> order = new CopyOnWriteArrayList<>();
@@ -110,7 +111,9 @@ class PeerQuestionsTest {
       Question question =
           new Question("analyst", SQL, 0, Terms.newBuilder().setDeadlineMillis(1).build());
       var verdict =
-          new PeerQuestions(commons.loops.newLoop(), frozenStack(), commons, () -> SiteStatistics.NONE, false).ask(question);
+          new PeerQuestions(
+                  commons.loops.newLoop(), frozenStack(), commons, () -> SiteStatistics.NONE, false)
+              .ask(question);
 
       // Timers of one thread keep their order, however slow the machine.
       assertThat(commons.httpThreads.schedule(verdict::isDone, 250, TimeUnit.MILLISECONDS).get())
@@ -132,7 +135,8 @@ class PeerQuestionsTest {
                 .collect(joining(" AND "));
     try (Commons commons = new Commons(1, folder)) {
       PeerQuestions questions =
-          new PeerQuestions(commons.loops.newLoop(), frozenStack(), commons, () -> SiteStatistics.NONE, false);
+          new PeerQuestions(
+              commons.loops.newLoop(), frozenStack(), commons, () -> SiteStatistics.NONE, false);
       Terms patient = Terms.newBuilder().setDeadlineMillis(120_000).build();
       List<CompletableFuture<Verdict>> abandoned =
           Stream.generate(() -> questions.ask(new Question("analyst", hard, 0, patient)))

@@ -1,5 +1,4 @@
 package org.muster.peer.api;
-import org.muster.sql.explain.TooExpensive;
 
 import static org.muster.peer.api.Replies.JSON;
 import static org.muster.peer.api.Replies.whenDone;
@@ -18,6 +17,7 @@ import org.muster.peer.api.Routes.Call;
 import org.muster.peer.http.Exchange;
 import org.muster.peer.http.HttpException;
 import org.muster.sql.InvalidQueryException;
+import org.muster.sql.explain.TooExpensive;
 
 /** Asking, watching, cancelling, and fetching an answer again. */
 public final class QueryCalls {
@@ -74,7 +74,7 @@ public final class QueryCalls {
             case Verdict.Failed(String message) ->
                 exchange.reply(new HttpException(422, "query_failed", message));
             case Verdict.TurnedAway(TooExpensive why) -> exchange.reply(tooExpensive(why));
-case Verdict.Overloaded(String message) ->
+            case Verdict.Overloaded(String message) ->
                 exchange.reply(new HttpException(429, "overloaded", message));
           }
         });
@@ -100,12 +100,13 @@ case Verdict.Overloaded(String message) ->
   }
 
   private static HttpException tooExpensive(TooExpensive why) {
-HttpException reply = new HttpException(422, "too_expensive", why.reason() + " " + why.advice());
-reply.error().put("advice", why.advice());
-return reply;
-}
+    HttpException reply =
+        new HttpException(422, "too_expensive", why.reason() + " " + why.advice());
+    reply.error().put("advice", why.advice());
+    return reply;
+  }
 
-private void cancel(Call call) {
+  private void cancel(Call call) {
     CompletableFuture<Verdict> verdict = watched.get(call.parameter());
     call.exchange()
         .reply(JSON.createObjectNode().put("cancelled", verdict != null && verdict.cancel(false)));

@@ -1,9 +1,9 @@
 package org.muster.peer.api;
-import org.muster.sql.explain.TooExpensive;
 
 import com.google.protobuf.ByteString;
 import org.muster.core.query.Outcome;
 import org.muster.sql.InvalidQueryException;
+import org.muster.sql.explain.TooExpensive;
 
 /** How a question ended. */
 public sealed interface Verdict {

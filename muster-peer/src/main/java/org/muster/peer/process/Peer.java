@@ -1,5 +1,4 @@
 package org.muster.peer.process;
-import org.muster.peer.statistics.StatisticsCache;
 
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
@@ -35,6 +34,7 @@ import org.muster.peer.policy.Bookkeeper;
 import org.muster.peer.policy.GuardedEngine;
 import org.muster.peer.policy.Resource;
 import org.muster.peer.postgres.PostgresServer;
+import org.muster.peer.statistics.StatisticsCache;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.answers.AnswerLimits;
 import org.muster.protocol.dataflow.engine.Engine;
@@ -84,8 +84,11 @@ final class Peer implements Closeable {
       NettyTransport transport = listenToPeers(identity);
       ProtocolStack stack = protocol(identity, transport, books);
       stack.keepReceiptsWith(books::sealed);
-      StatisticsCache statistics = closer.register(new StatisticsCache(store, commons.housekeeping));
-questions = new PeerQuestions(loop, stack, commons, statistics, books.policy().limits(Resource.DISCLOSED_ROWS));
+      StatisticsCache statistics =
+          closer.register(new StatisticsCache(store, commons.housekeeping));
+      questions =
+          new PeerQuestions(
+              loop, stack, commons, statistics, books.policy().limits(Resource.DISCLOSED_ROWS));
       List<String> contacts =
           Objects.requireNonNullElse(configuration.links().contacts(), List.of());
       Checkup checkup =

@@ -1,11 +1,7 @@
 package org.muster.peer.process;
-import org.muster.sql.explain.TooExpensive;
-import org.muster.sql.cost.CostEstimator;
-import org.muster.sql.cost.SiteStatistics;
-import java.util.function.Supplier;
-import java.time.Duration;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
 import org.muster.client.display.DeclineText;
@@ -40,6 +37,9 @@ import org.muster.protocol.answers.AnswerCodec;
 import org.muster.protocol.dataflow.asking.Asking;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
 import org.muster.sql.InvalidQueryException;
+import org.muster.sql.cost.CostEstimator;
+import org.muster.sql.cost.SiteStatistics;
+import org.muster.sql.explain.TooExpensive;
 
 /** Takes a client's question through the planner, onto the loop, and back. */
 @SuppressWarnings("UndefinedEquals") // A future is equal only to itself, which is what is meant.
@@ -59,7 +59,7 @@ final class PeerQuestions implements Questions {
   private final ProtocolStack stack;
   private final Commons commons;
   private final Supplier<SiteStatistics> statistics;
-private final boolean announcesRows;
+  private final boolean announcesRows;
   private final Set<CompletableFuture<Verdict>> open = ConcurrentHashMap.newKeySet();
   private volatile boolean leaving;
 
@@ -69,8 +69,13 @@ private final boolean announcesRows;
    * @param announcesRows whether to tell the sites how long an answer should be, which is needless
    *     in a pact without limits. See {@link AnnouncedRows}
    */
-  PeerQuestions(Loop loop, ProtocolStack stack, Commons commons, Supplier<SiteStatistics> statistics, boolean announcesRows) {
-this.statistics = statistics;
+  PeerQuestions(
+      Loop loop,
+      ProtocolStack stack,
+      Commons commons,
+      Supplier<SiteStatistics> statistics,
+      boolean announcesRows) {
+    this.statistics = statistics;
     this.announcesRows = announcesRows;
     this.loop = loop;
     this.stack = stack;
@@ -124,7 +129,7 @@ this.statistics = statistics;
     private final long deadline;
     private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
     private volatile boolean isPut;
-private volatile int members;
+    private volatile int members;
 
     // Touched only on the loop.
     private Cancellable timer = Cancellable.NOTHING;
@@ -180,7 +185,7 @@ private volatile int members;
     private void startPlanning() {
       if (!verdict.isDone()) {
         members = stack.overlay().roster().members().size();
-planning = commons.planningThreads.submit(0, 0, this);
+        planning = commons.planningThreads.submit(0, 0, this);
       }
     }
 
@@ -194,14 +199,14 @@ planning = commons.planningThreads.submit(0, 0, this);
     public void run() {
       try {
         Instant asOf = Instant.ofEpochMilli(question.asOfMillis());
-CostEstimator estimator = new CostEstimator(statistics.get(), Math.max(1, members));
-Plan plan = commons.planner.plan(question.sql(), asOf, estimator);
-Terms terms = question.terms();
-Optional<TooExpensive> objection = TooExpensive.check(plan, asOf, estimator, Duration.ofMillis(terms.getDeadlineMillis()), terms.getMinCoverage());
-if (objection.isPresent()) {
-verdict.complete(new Verdict.TurnedAway(objection.get()));
-return;
-}
+        CostEstimator estimator = new CostEstimator(statistics.get(), Math.max(1, members));
+        Plan plan = commons.planner.plan(question.sql(), asOf, estimator);
+        Duration allowed = Duration.ofMillis(question.terms().getDeadlineMillis());
+        Optional<TooExpensive> objection = TooExpensive.check(plan, asOf, estimator, allowed);
+        if (objection.isPresent()) {
+          verdict.complete(new Verdict.TurnedAway(objection.get()));
+          return;
+        }
         int announced = announcesRows ? AnnouncedRows.guess(plan) : 0;
         loop.execute(() -> put(plan, announced));
       } catch (InvalidQueryException problem) {

@@ -22,7 +22,7 @@ import org.muster.sql.cost.ValueCodes;
 import org.muster.store.Snapshot;
 
 /** Draws a sample of each table from one snapshot. Of the logs, it reads only the newest rows. */
-public final class LogSampler {
+final class LogSampler {
   /** Logs whose newest record is at most this old are taken to go on. */
   private static final Duration LONGEST_PAUSE = Duration.ofMinutes(5);
 
@@ -34,7 +34,7 @@ public final class LogSampler {
     this.statement = statement;
   }
 
-  public static SiteStatistics sample(Snapshot snapshot, Instant now) throws SQLException {
+  static SiteStatistics sample(Snapshot snapshot, Instant now) throws SQLException {
     Map<Table, TableSample> samples = new EnumMap<>(Table.class);
     try (Statement statement = snapshot.connection().createStatement()) {
       LogSampler sampler = new LogSampler(snapshot, statement);
@@ -76,7 +76,7 @@ public final class LogSampler {
     String relation = snapshot.relation(Table.BLOCKLIST);
     long count = number("SELECT count(*) FROM " + relation);
     List<long[]> rows = draw(Table.BLOCKLIST, relation, count);
-    return rows.isEmpty() ? Optional.empty() : Optional.of(TableSample.ofList(rows, count));
+    return rows.isEmpty() ? Optional.empty() : Optional.of(TableSample.ofList(rows, (double) count));
   }
 
   /** Each row is drawn with the same chance, so the sample has about the size that is wanted. */
@@ -109,15 +109,12 @@ public final class LogSampler {
   private static String fields(Column column) {
     String name = column.getName();
     return switch (column.getType().getKind()) {
-      case INET, CIDR ->
-          "%1$s_family, %1$s_high, %1$s_low".formatted(name);
+      case INET, CIDR -> "%1$s_family, %1$s_high, %1$s_low".formatted(name);
       case TIMESTAMP -> "epoch_us(" + name + ")";
       case TEXT -> name;
       default -> name + "::BIGINT";
     };
   }
-
-  
 
   private static long code(Column column, ResultSet result, int field, @Nullable String direction)
       throws SQLException {

@@ -66,7 +66,8 @@ public final class StatisticsCache implements Supplier<SiteStatistics>, Closeabl
     try (Snapshot snapshot = store.pin()) {
       statistics = LogSampler.sample(snapshot, now);
     } catch (SQLException | StoreException e) {
-      LOG.warn("The logs could not be sampled, so estimates rest on older ones: {}", e.getMessage());
+      LOG.warn(
+          "The logs could not be sampled, so estimates rest on older ones: {}", e.getMessage());
     }
   }
 }

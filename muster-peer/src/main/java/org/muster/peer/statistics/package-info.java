@@ -1,2 +1,4 @@
-/** Samples the site's own logs, from which the planner estimates costs. No sample leaves the site. */
+/**
+ * Samples the site's own logs, from which the planner estimates costs. No sample leaves the site.
+ */
 package org.muster.peer.statistics;

@@ -1,5 +1,4 @@
 package org.muster.peer.statistics;
-import org.muster.sql.explain.Explanation;
 
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
@@ -23,6 +22,7 @@ import org.muster.sql.Planner;
 import org.muster.sql.cost.Cost;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
+import org.muster.sql.explain.Explanation;
 import org.muster.store.Snapshot;
 import org.muster.testkit.synthetic.Feeder;
 import org.muster.testkit.synthetic.LogDesign;
@@ -75,11 +75,14 @@ public final class QuestionBenchmark {
           System.out.print(number);
           try {
             Plan plan = new Planner().plan(line, NOW);
-if (Boolean.getBoolean("explain")) {
-Explanation.of(plan, new CostEstimator(benchmark.statistics.getFirst(), 3000).estimate(plan, NOW)).forEach(System.out::println);
-} else {
-benchmark.ask(plan);
-}
+            if (Boolean.getBoolean("explain")) {
+              Explanation.of(
+                      plan,
+                      new CostEstimator(benchmark.statistics.getFirst(), 3000).estimate(plan, NOW))
+                  .forEach(System.out::println);
+            } else {
+              benchmark.ask(plan);
+            }
           } catch (QueryException | AssertionError failure) {
             System.out.print("\tfailed: " + failure.getMessage());
           }

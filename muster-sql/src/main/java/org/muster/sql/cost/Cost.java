@@ -16,7 +16,12 @@ import java.util.List;
  * @param reducers a step for each stage after the first
  */
 public record Cost(
-    int sites, Volume perSite, List<Volume> sent, Step atSites, Step aggregators, List<Step> reducers) {
+    int sites,
+    Volume perSite,
+    List<Volume> sent,
+    Step atSites,
+    Step aggregators,
+    List<Step> reducers) {
   /** Rows, and their size when packed. */
   public record Volume(double rows, double bytes) {
     static final Volume NONE = new Volume(0, 0);

@@ -14,7 +14,7 @@ public record CostEstimator(SiteStatistics statistics, int sites) {
 
   private static final int LARGE_PACT = 1000;
 
-/** The likely cost of a plan in which {@code now()} was {@code asOf}. */
+  /** The likely cost of a plan in which {@code now()} was {@code asOf}. */
   public Cost estimate(Plan plan, Instant asOf) {
     return estimate(plan, asOf, Outlook.EXPECTED);
   }
@@ -24,7 +24,8 @@ public record CostEstimator(SiteStatistics statistics, int sites) {
    * and a test that cannot be tried on the sample passes hardly a row.
    */
   public Cost bestCase(Plan plan, Instant asOf) {
-    return estimate(plan, asOf, sites < LARGE_PACT ? Outlook.BEST_IN_SMALL_PACT : Outlook.BEST_IN_LARGE_PACT);
+    return estimate(
+        plan, asOf, sites < LARGE_PACT ? Outlook.BEST_IN_SMALL_PACT : Outlook.BEST_IN_LARGE_PACT);
   }
 
   private Cost estimate(Plan plan, Instant asOf, Outlook outlook) {

@@ -48,7 +48,8 @@ final class Estimation {
 
   Cost cost() {
     SampleRelations atSite = run(0, 1);
-    Volume perSite = exchangesOf(0).mapToObj(number -> sent[number]).reduce(Volume.NONE, Volume::plus);
+    Volume perSite =
+        exchangesOf(0).mapToObj(number -> sent[number]).reduce(Volume.NONE, Volume::plus);
     Step sites = siteStep(atSite, perSite);
     Step aggregators = merge(perSite);
     List<Step> reducers = new ArrayList<>();
@@ -76,7 +77,10 @@ final class Estimation {
     double cellSize = (double) setting.sites() / cells;
     double perCell = Math.min(cellSize, MOST_AGGREGATORS_PER_CELL);
     int aggregators =
-        cells * (int) Math.clamp(perSite.rows() * cellSize / ROWS_PER_AGGREGATOR, 1, Math.max(1, perCell));
+        cells
+            * (int)
+                Math.clamp(
+                    perSite.rows() * cellSize / ROWS_PER_AGGREGATOR, 1, Math.max(1, perCell));
     double sitesEach = (double) setting.sites() / aggregators;
     for (int number : exchangesOf(0).toArray()) {
       Exchange exchange = plan.getExchanges(number);
@@ -147,7 +151,7 @@ final class Estimation {
     plan.getStages(stage).getSharedList().forEach(relations::share);
     for (int number : exchangesOf(stage).toArray()) {
       Exchange exchange = plan.getExchanges(number);
-      arriving[number] = relations.estimate(exchange.getSource());
+      arriving[number] = relations.send(exchange);
       sent[number] = PackedSize.of(exchange, arriving[number], outlook);
     }
     if (stage == plan.getStagesCount() - 1) {

@@ -39,7 +39,10 @@ enum Outlook {
     this.sharedAddresses = sharedAddresses;
     this.rowsPerSecond = rowsPerSecond;
     this.pairsPerSecond = pairsPerSecond;
-    this.bytesPerSecond = bytesPerSecond; }
+    this.bytesPerSecond = bytesPerSecond;
+  }
 
-boolean isHopeful() { return this != EXPECTED; }
+  boolean isHopeful() {
+    return this != EXPECTED;
+  }
 }

@@ -56,7 +56,8 @@ final class PackedSize {
     long total = 0;
     for (int row = 0; row < sampled; row++) {
       long value = column.at(row);
-      total += value == ValueCodes.NULL ? 1 : Long.SIZE - Long.numberOfLeadingZeros(Math.abs(value));
+      total +=
+          value == ValueCodes.NULL ? 1 : Long.SIZE - Long.numberOfLeadingZeros(Math.abs(value));
     }
     return (double) total / sampled;
   }

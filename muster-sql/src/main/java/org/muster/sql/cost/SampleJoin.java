@@ -59,7 +59,10 @@ final class SampleJoin {
       double evenly = left.count() * right.count() / Math.max(leftKeys, rightKeys);
       boolean mayMiss = outlook.isHopeful() && !leftKey.isEmpty();
       boolean repeats = left.count() > 1.1 * leftKeys && right.count() > 1.1 * rightKeys;
-candidates = Math.max(mayMiss ? 0 : evenly, Math.max(pairsOfCommonKeys(), repeats ? pairsBetweenSites(leftKeys, rightKeys) : 0));
+      candidates =
+          Math.max(
+              mayMiss ? 0 : evenly,
+              Math.max(pairsOfCommonKeys(), repeats ? pairsBetweenSites(leftKeys, rightKeys) : 0));
     }
     matches = stage.where(paired.withCount(candidates), residual);
   }
@@ -147,14 +150,19 @@ candidates = Math.max(mayMiss ? 0 : evenly, Math.max(pairsOfCommonKeys(), repeat
   }
 
   /** The pairs that arise because any two sites have a share of their keys in common. */
-private double pairsBetweenSites(double leftKeys, double rightKeys) {
-double sites = Math.min(left.origin().sites(), right.origin().sites());
-double inCommon = IntStream.range(0, left.size()).mapToDouble(row -> left.weights()[row] * SampledRows.chanceElsewhere(leftKey, row, outlook)).sum();
-double keysPerSite = Math.max(leftKeys, rightKeys) / Math.pow(sites, SampledColumn.novelty(leftKey));
-return inCommon * right.count() * (sites - 1) / sites / Math.max(1, keysPerSite);
-}
+  private double pairsBetweenSites(double leftKeys, double rightKeys) {
+    double sites = Math.min(left.origin().sites(), right.origin().sites());
+    double inCommon =
+        IntStream.range(0, left.size())
+            .mapToDouble(
+                row -> left.weights()[row] * SampledRows.chanceElsewhere(leftKey, row, outlook))
+            .sum();
+    double keysPerSite =
+        Math.max(leftKeys, rightKeys) / Math.pow(sites, SampledColumn.novelty(leftKey));
+    return inCommon * right.count() * (sites - 1) / sites / Math.max(1, keysPerSite);
+  }
 
-private static IntStream columnsRead(Expression expression) {
+  private static IntStream columnsRead(Expression expression) {
     return expression.hasColumn()
         ? IntStream.of(expression.getColumn())
         : expression.getCall().getArgumentsList().stream().flatMapToInt(SampleJoin::columnsRead);

@@ -12,6 +12,7 @@ import org.muster.core.plan.Aggregate;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.Column;
+import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Filter;
 import org.muster.core.plan.Join;
@@ -23,7 +24,6 @@ import org.muster.core.plan.Table;
 import org.muster.core.plan.Values;
 import org.muster.core.plan.Window;
 import org.muster.core.runtime.Interruption;
-
 import org.muster.core.schema.Schema;
 import org.muster.sql.cost.SampledColumn.Meaning;
 import org.muster.sql.cost.SampledRows.Origin;
@@ -42,15 +42,17 @@ final class SampleRelations {
   private static final double SCAN_WORK = 0.1;
 
   /** Grouping is several times as fast while the groups fit in the processor's cache. */
-private static final int GROUPS_IN_CACHE = 100_000;
+  private static final int GROUPS_IN_CACHE = 100_000;
 
-private static final int TIME_COLUMN = 1;
+  private static final int TIME_COLUMN = 1;
 
   private final Setting setting;
   private final Outlook outlook;
   private final IntFunction<SampledRows> received;
   private final int places;
   private final List<SampledRows> shared = new ArrayList<>();
+
+  private double lastGroupedRows;
 
   /** The rows that operators have taken in, weighted by their cost. */
   double work;
@@ -76,6 +78,15 @@ private static final int TIME_COLUMN = 1;
 
   void share(Relation relation) {
     shared.add(estimate(relation));
+  }
+
+  /** Groups that are rehashed by their own keys are partial: each place may have all of them. */
+  SampledRows send(Exchange exchange) {
+    SampledRows rows = estimate(exchange.getSource());
+    boolean partial =
+        exchange.getKeysCount() > 0
+            && exchange.getKeysCount() == exchange.getSource().getAggregate().getKeysCount();
+    return partial ? rows.times(places).atMost(lastGroupedRows) : rows;
   }
 
   SampledRows estimate(Relation relation) {
@@ -189,7 +200,8 @@ private static final int TIME_COLUMN = 1;
     if (equality && expressions.compute(test.getArguments(0)).meaning() == Meaning.SITE) {
       return Math.min(1, (test.getArgumentsCount() - 1.0) / setting.sites);
     }
-    boolean lenient = test.getOperator() == Operator.NOT_EQUAL || test.getOperator() == Operator.NOT;
+    boolean lenient =
+        test.getOperator() == Operator.NOT_EQUAL || test.getOperator() == Operator.NOT;
     boolean comparesSites =
         test.getArgumentsCount() == 2
             && test.getArgumentsList().stream()
@@ -213,7 +225,7 @@ private static final int TIME_COLUMN = 1;
       if (cutsOff) {
         List<Integer> partition = window.getCallsList().getLast().getPartitionByList();
         long ranks = Math.max(0, test.getArguments(1).getLiteral().getInteger());
-        rows = rows.groupedBy(rows.at(partition), outlook).times(ranks).atMost(rows.count());
+        rows = rows.groupedBy(rows.at(partition), outlook).times((double) ranks).atMost(rows.count());
       } else {
         rows = where(rows, List.of(condition));
       }
@@ -236,7 +248,8 @@ private static final int TIME_COLUMN = 1;
     }
     SampledRows grouped = input.groupedBy(keys, outlook).withColumns(columns);
     work += input.count() * (grouped.count() > GROUPS_IN_CACHE ? 1 : 2 * SCAN_WORK);
-return keys.isEmpty() ? grouped.withCount(1) : grouped;
+    lastGroupedRows = input.count();
+    return keys.isEmpty() ? grouped.withCount(1) : grouped;
   }
 
   private SampledRows join(Join join) {
@@ -269,7 +282,8 @@ return keys.isEmpty() ? grouped.withCount(1) : grouped;
     return input.withColumns(
         ImmutableList.copyOf(
             Iterables.concat(
-                input.columns(), Iterables.transform(window.getCallsList(), _ -> computed(codes)))));
+                input.columns(),
+                Iterables.transform(window.getCallsList(), _ -> computed(codes)))));
   }
 
   private static SampledColumn computed(long[] codes) {

@@ -151,8 +151,12 @@ record SampledRows(List<SampledColumn> columns, double[] weights, Origin origin)
     // A larger site has more of those values of which this site has many, and hardly of the others.
     double exponent = Math.min(1, Math.log(Math.max(own, 1)) / Math.log(origin.population + 2));
     double perSite = own * Math.pow(origin.meanToOwn, exponent);
-    double inAll = perSite * Math.pow(origin.sites, SampledColumn.novelty(key));
-    return Math.min(Math.min(Math.max(inAll, Math.min(1, count())), count()), SampledColumn.domain(key));
+    // After a join across sites, a row has several sites, which vary independently.
+    double siteColumns = (double) key.stream().filter(column -> column.meaning() == Meaning.SITE).count();
+    double inAll =
+        perSite * Math.pow(origin.sites, Math.max(siteColumns, SampledColumn.novelty(key)));
+    return Math.min(
+        Math.min(Math.max(inAll, Math.min(1, count())), count()), SampledColumn.domain(key));
   }
 
   /** An expression that is not understood may, at best, give the same value for every row. */

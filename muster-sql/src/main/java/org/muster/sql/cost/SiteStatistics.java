@@ -47,7 +47,8 @@ public record SiteStatistics(Map<Table, TableSample> samples) {
       return outlook.isHopeful() ? 0 : 1;
     }
     double ratio = TYPICAL_FLOWS / sample(Table.FLOWS).population;
-    boolean fits = table != Table.BLOCKLIST && ratio >= 1 / LARGEST_TO_MEAN && ratio <= MEAN_TO_SMALLEST;
+    boolean fits =
+        table != Table.BLOCKLIST && ratio >= 1 / LARGEST_TO_MEAN && ratio <= MEAN_TO_SMALLEST;
     return switch (outlook) {
       case EXPECTED -> fits ? ratio : 1;
       case BEST_IN_LARGE_PACT -> fits ? Math.min(ratio, 2) : 1 / LARGEST_TO_MEAN;

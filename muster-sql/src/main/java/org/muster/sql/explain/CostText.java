@@ -26,7 +26,8 @@ final class CostText {
                   duration(cost.atSites().seconds()),
                   remark(cost.atSites())),
           "Estimated: each aggregator takes in %s, in %s"
-              .formatted(volume(cost.aggregators().intake()), duration(cost.aggregators().seconds())));
+              .formatted(
+                  volume(cost.aggregators().intake()), duration(cost.aggregators().seconds())));
     }
     Step step = cost.reducers().get(stage - 1);
     return List.of(

@@ -1,5 +1,4 @@
 package org.muster.sql.explain;
-import org.muster.sql.cost.Cost;
 
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Stage;
 import org.muster.core.plan.Type;
+import org.muster.sql.cost.Cost;
 import org.muster.sql.tree.SqlType;
 
 /** What EXPLAIN says. */
@@ -37,17 +37,17 @@ public final class Explanation {
   }
 
   /** The same, and each text ends with its stage's estimates. */
-public static List<String> of(Plan plan, Cost cost) {
-List<String> texts = new ArrayList<>();
-for (String text : of(plan)) {
-List<String> estimates = CostText.ofStage(cost, texts.size());
-texts.add(text + "\n  " + String.join("\n  ", estimates));
-}
-texts.add(texts.removeLast() + "\n" + CostText.summary(cost));
-return texts;
-}
+  public static List<String> of(Plan plan, Cost cost) {
+    List<String> texts = new ArrayList<>();
+    for (String text : of(plan)) {
+      List<String> estimates = CostText.ofStage(cost, texts.size());
+      texts.add(text + "\n  " + String.join("\n  ", estimates));
+    }
+    texts.add(texts.removeLast() + "\n" + CostText.summary(cost));
+    return texts;
+  }
 
-/** The plan for EXPLAIN ANALYZE. It carries its own explanation, and only counts its result. */
+  /** The plan for EXPLAIN ANALYZE. It carries its own explanation, and only counts its result. */
   public static Plan analyzing(Plan plan, Cost cost) {
     Type text = SqlType.TEXT.toPlan(false);
     Type number = SqlType.BIGINT.toPlan(false);

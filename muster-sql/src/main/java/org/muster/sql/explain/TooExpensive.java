@@ -17,15 +17,10 @@ public record TooExpensive(String reason, String advice) {
   /** Lesser work is too small to estimate well, and is left to run into its deadline. */
   private static final double LEAST_SECONDS = 2;
 
-  /**
-   * Turns a plan away if its work would outlast the deadline even in the best case.
-   *
-   * @param minCoverage the share of the sites with which the asker is content
-   */
+  /** Turns a plan away if its work would outlast the deadline even in the best case. */
   public static Optional<TooExpensive> check(
-      Plan plan, Instant asOf, CostEstimator estimator, Duration deadline, double minCoverage) {
-    int fewestSites = Math.max(1, (int) (minCoverage * estimator.sites()));
-    Cost best = new CostEstimator(estimator.statistics(), fewestSites).bestCase(plan, asOf);
+      Plan plan, Instant asOf, CostEstimator estimator, Duration deadline) {
+    Cost best = estimator.bestCase(plan, asOf);
     double allowed = deadline.toMillis() / 1e3;
     if (!(best.workSeconds() > Math.max(allowed, LEAST_SECONDS))) {
       return Optional.empty();

@@ -1,5 +1,4 @@
 package org.muster.peer.postgres.statement;
-import org.muster.sql.explain.TooExpensive;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -25,6 +24,7 @@ import org.muster.peer.postgres.wire.SqlError.State;
 import org.muster.peer.postgres.wire.ValueType;
 import org.muster.sql.InvalidQueryException;
 import org.muster.sql.Planner;
+import org.muster.sql.explain.TooExpensive;
 
 /** The statements of one connection that need the pact. They block, and can be cancelled. */
 final class PactQuestions {
@@ -94,8 +94,10 @@ final class PactQuestions {
           case Verdict.Refused(Refusal refusal) -> throw refused(refusal);
           case Verdict.Invalid(InvalidQueryException problem) -> throw invalid(problem, sql);
           case Verdict.Failed(String message) -> throw new SqlError(State.QUERY_FAILED, message);
-          case Verdict.TurnedAway(TooExpensive why) -> throw new SqlError(State.TOO_EXPENSIVE, "too expensive: " + why.reason()).withHint(why.advice());
-case Verdict.Overloaded(String message) -> throw new SqlError(State.OVERLOADED, message);
+          case Verdict.TurnedAway(TooExpensive why) ->
+              throw new SqlError(State.TOO_EXPENSIVE, "too expensive: " + why.reason())
+                  .withHint(why.advice());
+          case Verdict.Overloaded(String message) -> throw new SqlError(State.OVERLOADED, message);
         };
     lastAnswerId = answer.id();
     return AnswerRows.of(answer, coverage.fields(), coverage.values(answer));

@@ -8,7 +8,7 @@ public final class SqlError extends Exception {
   public enum State {
     REFUSED("MU001"),
     ANSWER_UNAVAILABLE("MU002"),
-TOO_EXPENSIVE("MU003"),
+    TOO_EXPENSIVE("MU003"),
     OVERLOADED("53000"),
     TOO_MANY_CONNECTIONS("53300"),
     OVER_LIMIT("54000"),
