@@ -1,0 +1,125 @@
+package org.muster.peer.statistics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.plan.Plan;
+import org.muster.core.query.Batch;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Query;
+import org.muster.engine.LocalPact;
+import org.muster.sql.Planner;
+import org.muster.sql.cost.Cost;
+import org.muster.sql.cost.CostEstimator;
+import org.muster.sql.cost.SiteStatistics;
+import org.muster.sql.explain.TooExpensive;
+import org.muster.store.Snapshot;
+import org.muster.testkit.synthetic.Feeder;
+import org.muster.testkit.synthetic.LogDesign;
+
+/** Estimates from the logs of three very different sites, against what a mean site really sends. */
+class EstimatesTest {
+  private static final Instant NOW = Instant.ofEpochMilli(4_000_000_000_000L);
+  private static final LogDesign LOGS =
+      new LogDesign(1, 1, NOW.toEpochMilli(), 5, new LogDesign.TwoWay(1, 1_000_000));
+
+  /** A site of about the mean size, a small one under a flood, and one of the largest. */
+  private static final List<String> SITES = List.of("site-0005", "site-0001", "site-0004");
+
+  private static final String PAIRS =
+      "SELECT count(*) FROM flows f JOIN firewall w ON w.src_ip = f.src_ip AND f.ts + w.dst_port"
+          + " * INTERVAL '1 second' > w.ts";
+
+  private static final List<SiteStatistics> STATISTICS = new ArrayList<>();
+
+  @SuppressWarnings("NullAway.Init")
+  private static LocalPact pact;
+
+  @BeforeAll
+  static void load(@TempDir Path folder) throws IOException, SQLException {
+    pact = new LocalPact(folder, SITES.size());
+    for (int site = 0; site < SITES.size(); site++) {
+      Feeder.start(pact.store(site), LOGS, SITES.get(site)).close();
+      try (Snapshot snapshot = pact.store(site).pin()) {
+        STATISTICS.add(LogSampler.sample(snapshot, NOW));
+      }
+    }
+  }
+
+  @AfterAll
+  static void close() {
+    pact.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT src_ip, sum(bytes) FROM flows GROUP BY 1",
+        "SELECT src_ip, dst_ip, dst_port, count(*) FROM flows GROUP BY 1, 2, 3",
+        "SELECT subnet(src_ip, 24), count(*) FROM flows WHERE direction = 'inbound' GROUP BY 1",
+        "SELECT src_ip, dst_ip, max(ts) FROM firewall WHERE action IN ('deny', 'drop') GROUP BY 1, 2",
+        "SELECT dst_ip, count(*) FROM flows WHERE dst_port = 22 AND ts > now() - INTERVAL '1 minute'"
+            + " GROUP BY 1"
+      })
+  void everySiteEstimatesWhatTheMeanSiteSendsWithinAFactorOfThree(String sql) {
+    Plan plan = new Planner().plan(sql, NOW);
+    Bundle sent =
+        pact.contribute(0, Query.newBuilder().setPlan(plan).build()).getRows().getBundle();
+    double rows = sent.getBatchesList().stream().mapToLong(Batch::getRows).sum();
+    for (SiteStatistics own : STATISTICS) {
+      Cost.Volume estimate = new CostEstimator(own, 3000).estimate(plan, NOW).perSite();
+      assertThat(estimate.rows() / rows).isBetween(1 / 3.0, 3.0);
+      assertThat(estimate.bytes() / sent.getSerializedSize()).isBetween(1 / 3.0, 3.0);
+    }
+  }
+
+  @Test
+  void pairsAcrossSitesAreTurnedAwayInALargePactButNotInASmallOne() {
+    for (SiteStatistics own : STATISTICS) {
+      assertThat(check(PAIRS, own, 3000).orElseThrow().advice()).contains("join on site too");
+      assertThat(check(PAIRS, own, 3)).isEmpty();
+      assertThat(check(PAIRS + " AND w.site = f.site", own, 3000)).isEmpty();
+    }
+  }
+
+  @Test
+  void rowsThatMustMeetAtOnePeerAreTurnedAway() {
+    String sql =
+        "SELECT max(gap) FROM (SELECT ts - lag(ts) OVER (ORDER BY ts) AS gap FROM flows) g";
+    assertThat(check(sql, STATISTICS.getFirst(), 3000).orElseThrow().reason()).contains("one peer");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        " AND f.src_ip = '203.0.113.9'",
+        " AND f.site = 'site-0001' AND w.site = 'site-0002'",
+        " AND w.rule LIKE 'rare%' AND host(f.dst_ip) LIKE '%.7'"
+      })
+  void aQuestionGetsTheBenefitOfTheDoubt(String condition) {
+    assertThat(check(PAIRS + condition, STATISTICS.getFirst(), 3000)).isEmpty();
+  }
+
+  @Test
+  void aSiteWithoutLogsTurnsNothingAway() {
+    assertThat(check(PAIRS, SiteStatistics.NONE, 3000)).isEmpty();
+  }
+
+  private static Optional<TooExpensive> check(String sql, SiteStatistics own, int sites) {
+    return TooExpensive.check(
+        new Planner().plan(sql, NOW), NOW, new CostEstimator(own, sites), Duration.ofSeconds(20));
+  }
+}
