@@ -1,4 +1,5 @@
 package org.muster.sql;
+import org.muster.sql.explain.EngineChoice;
 
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
@@ -24,7 +25,14 @@ public final class Planner {
   private static final String TOO_DEEP =
       "an expression is nested too deeply; compute part of it in a WITH query";
 
-  /** Plans a statement for a typical pact of full size. */
+  private final EngineChoice engines;
+
+/** A planner whose EXPLAIN names no engines. */
+public Planner() { this(EngineChoice.UNKNOWN); }
+
+public Planner(EngineChoice engines) { this.engines = engines; }
+
+/** Plans a statement for a typical pact of full size. */
   public Plan plan(String sql, Instant asOf) {
     return plan(sql, asOf, CostEstimator.TYPICAL);
   }
@@ -44,8 +52,8 @@ public final class Planner {
       Plan requested =
           switch (request.kind()) {
             case RUN -> plan;
-            case EXPLAIN -> listing(Explanation.of(plan, estimator.estimate(plan, asOf)));
-            case EXPLAIN_ANALYZE -> Explanation.analyzing(plan, estimator.estimate(plan, asOf));
+            case EXPLAIN -> listing(explain(plan, asOf, estimator));
+            case EXPLAIN_ANALYZE -> Explanation.analyzing(plan, explain(plan, asOf, estimator));
           };
       // Every peer will check it too, but could tell the analyst only that it is malformed.
       PlanChecker.check(requested);
@@ -57,7 +65,12 @@ public final class Planner {
     }
   }
 
-  private static Plan listing(List<String> texts) {
+  private List<String> explain(Plan plan, Instant asOf, CostEstimator estimator) {
+PlanChecker.check(plan);
+return Explanation.of(plan, estimator.estimate(plan, asOf), engines);
+}
+
+private static Plan listing(List<String> texts) {
     return Distributor.distribute(
         Listings.of(
             List.of(Explanation.COLUMN),

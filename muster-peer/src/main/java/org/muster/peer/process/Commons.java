@@ -1,4 +1,7 @@
 package org.muster.peer.process;
+import java.util.Optional;
+import org.muster.core.plan.Plan;
+import org.muster.engine.run.PhysicalPlanner;
 
 import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
@@ -40,7 +43,7 @@ final class Commons implements Closeable {
   private final Closer closer = Closer.create();
   private final Map<ByteString, Roster> foundingRosters = new HashMap<>();
 
-  final Planner planner = new Planner();
+  final Planner planner = new Planner(Commons::describeEngines);
   final Tls tls;
   final EventLoops loops;
   final EventLoopGroup httpThreads;
@@ -104,7 +107,14 @@ final class Commons implements Closeable {
     return roster;
   }
 
-  private Executor pool(String name, int threads) {
+  private static Optional<String> describeEngines(Plan plan, int stage) {
+return Optional.of(switch (PhysicalPlanner.enginesOf(plan, stage)) {
+case IN_MEMORY -> stage == 0 ? "in memory, or by DuckDB for older rows" : "in memory";
+case IN_MEMORY_THEN_DUCKDB -> "by DuckDB, at least in part";
+});
+}
+
+private Executor pool(String name, int threads) {
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
             threads,

@@ -282,6 +282,13 @@ paths:
                   - {$ref: "#/components/schemas/Progress"}
                   - {$ref: "#/components/schemas/Answer"}
                   - {$ref: "#/components/schemas/Error"}
+        "422":
+          description: >-
+            `query_failed` if the data broke the query. `too_expensive`, at once and with `advice`, if
+            the question could not finish by its deadline even in an idle pact.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Error"}
         "503":
           description: Refused. There are no rows, and no ID.
           content:
@@ -482,6 +489,7 @@ components:
             message: {type: string}
             line: {type: integer, description: Where the SQL is wrong.}
             column: {type: integer}
+            advice: {type: string, description: How to make a question cheaper. The message ends with it too.}
             members: {type: integer}
             reached: {type: integer}
             missing: {$ref: "#/components/schemas/Missing"}

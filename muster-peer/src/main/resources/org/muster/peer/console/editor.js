@@ -71,6 +71,9 @@ function showFailure(error, reached) {
       byId("coverage").value = percent;
       run();
     });
+  } else if (error.details?.code === "too_expensive") {
+    const button = element("button", { id: "show-estimates", type: "button", onclick: explain }, "Show the estimates");
+    showVerdict("failed", "Too expensive: the pact was not asked", element("p", {}, error.message), button);
   } else {
     const message = error.details ? error.message : "The peer cannot be reached. Any other peer will do.";
     showVerdict("failed", "No answer", element("p", {}, message));
@@ -86,7 +89,7 @@ function pointAt({ line, column }) {
 
 async function explain() {
   const plan = element("pre", { id: "plan" }, "Planning …");
-  showDialog("The plan, and what leaves each site", plan);
+  showDialog("The plan, its cost, and what leaves each site", plan);
   try {
     const { rows } = await ask({ sql: `EXPLAIN ${sql.value}`, min_coverage: 0 });
     plan.textContent = rows.map((row) => row.join("  ")).join("\n");

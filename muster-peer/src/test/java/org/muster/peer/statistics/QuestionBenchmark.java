@@ -1,4 +1,5 @@
 package org.muster.peer.statistics;
+import org.muster.sql.explain.EngineChoice;
 
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
@@ -78,8 +79,7 @@ public final class QuestionBenchmark {
             if (Boolean.getBoolean("explain")) {
               Explanation.of(
                       plan,
-                      new CostEstimator(benchmark.statistics.getFirst(), 3000).estimate(plan, NOW))
-                  .forEach(System.out::println);
+                      new CostEstimator(benchmark.statistics.getFirst(), 3000).estimate(plan, NOW), EngineChoice.UNKNOWN).forEach(System.out::println);
             } else {
               benchmark.ask(plan);
             }

@@ -36,19 +36,21 @@ public final class Explanation {
     return IntStream.range(0, plan.getStagesCount()).mapToObj(explanation::stage).toList();
   }
 
-  /** The same, and each text ends with its stage's estimates. */
-  public static List<String> of(Plan plan, Cost cost) {
+  /** The same, and each text ends with its stage's engine and estimates. */
+public static List<String> of(Plan plan, Cost cost, EngineChoice engines) {
     List<String> texts = new ArrayList<>();
     for (String text : of(plan)) {
-      List<String> estimates = CostText.ofStage(cost, texts.size());
-      texts.add(text + "\n  " + String.join("\n  ", estimates));
+      List<String> notes = new ArrayList<>();
+engines.describe(plan, texts.size()).ifPresent(engine -> notes.add("Computed " + engine));
+notes.addAll(CostText.ofStage(cost, texts.size()));
+      texts.add(text + "\n  " + String.join("\n  ", notes));
     }
     texts.add(texts.removeLast() + "\n" + CostText.summary(cost));
     return texts;
   }
 
   /** The plan for EXPLAIN ANALYZE. It carries its own explanation, and only counts its result. */
-  public static Plan analyzing(Plan plan, Cost cost) {
+  public static Plan analyzing(Plan plan, List<String> texts) {
     Type text = SqlType.TEXT.toPlan(false);
     Type number = SqlType.BIGINT.toPlan(false);
     Relation.Builder count = Relation.newBuilder();
@@ -59,7 +61,7 @@ public final class Explanation {
         .setFunction(Measure.Function.COUNT)
         .setType(number);
     Plan.Builder analyzing =
-        plan.toBuilder().clearResult().clearColumns().addAllExplanations(of(plan, cost));
+        plan.toBuilder().clearResult().clearColumns().addAllExplanations(texts);
     analyzing
         .addColumnsBuilder()
         .setName(COLUMN)
