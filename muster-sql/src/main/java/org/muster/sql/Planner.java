@@ -1,5 +1,4 @@
 package org.muster.sql;
-import org.muster.sql.explain.EngineChoice;
 
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import org.muster.sql.bind.Listings;
 import org.muster.sql.bind.QueryBinder;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.distribute.Distributor;
+import org.muster.sql.explain.EngineChoice;
 import org.muster.sql.explain.Explanation;
 import org.muster.sql.rewrite.Optimizer;
 import org.muster.sql.syntax.Parser;
@@ -27,12 +27,16 @@ public final class Planner {
 
   private final EngineChoice engines;
 
-/** A planner whose EXPLAIN names no engines. */
-public Planner() { this(EngineChoice.UNKNOWN); }
+  /** A planner whose EXPLAIN names no engines. */
+  public Planner() {
+    this(EngineChoice.UNKNOWN);
+  }
 
-public Planner(EngineChoice engines) { this.engines = engines; }
+  public Planner(EngineChoice engines) {
+    this.engines = engines;
+  }
 
-/** Plans a statement for a typical pact of full size. */
+  /** Plans a statement for a typical pact of full size. */
   public Plan plan(String sql, Instant asOf) {
     return plan(sql, asOf, CostEstimator.TYPICAL);
   }
@@ -66,11 +70,11 @@ public Planner(EngineChoice engines) { this.engines = engines; }
   }
 
   private List<String> explain(Plan plan, Instant asOf, CostEstimator estimator) {
-PlanChecker.check(plan);
-return Explanation.of(plan, estimator.estimate(plan, asOf), engines);
-}
+    PlanChecker.check(plan);
+    return Explanation.of(plan, estimator.estimate(plan, asOf), engines);
+  }
 
-private static Plan listing(List<String> texts) {
+  private static Plan listing(List<String> texts) {
     return Distributor.distribute(
         Listings.of(
             List.of(Explanation.COLUMN),

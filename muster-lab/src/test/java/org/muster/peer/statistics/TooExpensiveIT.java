@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 import static org.muster.lab.testpact.Launcher.muster;
-import org.muster.lab.testpact.Launcher.Result;
+
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.muster.client.PeerException;
 import org.muster.client.Question;
+import org.muster.lab.testpact.Launcher.Result;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.PactSite;
 import org.muster.lab.testpact.RunningPact;
@@ -23,10 +24,11 @@ import org.muster.lab.testpact.RunningPact;
 /** What each kind of client is told of a question's cost, on a running pact. */
 final class TooExpensiveIT {
   private static final String TRIPLES =
-      "SELECT count(*) FROM flows a, flows b, flows c WHERE a.bytes + b.bytes <> c.bytes";
+      "SELECT count(*) FROM flows a, flows b, flows c WHERE a.ts - b.ts <> c.ts - a.ts";
 
   @RegisterExtension
-  static final RunningPact pact = new RunningPact(PactDesign.of(4).withSitesPerProcess(4).withLogs(0.05));
+  static final RunningPact pact =
+      new RunningPact(PactDesign.of(4).withSitesPerProcess(4).withLogs(0.05));
 
   @Test
   void everyClientIsTurnedAwayAtOnceWithAdvice() throws Exception {

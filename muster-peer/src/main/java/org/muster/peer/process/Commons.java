@@ -1,7 +1,4 @@
 package org.muster.peer.process;
-import java.util.Optional;
-import org.muster.core.plan.Plan;
-import org.muster.engine.run.PhysicalPlanner;
 
 import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
@@ -16,16 +13,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.muster.core.plan.Plan;
 import org.muster.core.roster.Charter;
 import org.muster.core.roster.Roster;
 import org.muster.engine.Lanes;
 import org.muster.engine.Workers;
+import org.muster.engine.run.PhysicalPlanner;
 import org.muster.runtime.loop.EventLoops;
 import org.muster.runtime.transport.Tls;
 import org.muster.sql.Planner;
@@ -108,13 +108,14 @@ final class Commons implements Closeable {
   }
 
   private static Optional<String> describeEngines(Plan plan, int stage) {
-return Optional.of(switch (PhysicalPlanner.enginesOf(plan, stage)) {
-case IN_MEMORY -> stage == 0 ? "in memory, or by DuckDB for older rows" : "in memory";
-case IN_MEMORY_THEN_DUCKDB -> "by DuckDB, at least in part";
-});
-}
+    return Optional.of(
+        switch (PhysicalPlanner.enginesOf(plan, stage)) {
+          case IN_MEMORY -> stage == 0 ? "in memory, or by DuckDB for older rows" : "in memory";
+          case IN_MEMORY_THEN_DUCKDB -> "by DuckDB, at least in part";
+        });
+  }
 
-private Executor pool(String name, int threads) {
+  private Executor pool(String name, int threads) {
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
             threads,

@@ -76,7 +76,9 @@ final class LogSampler {
     String relation = snapshot.relation(Table.BLOCKLIST);
     long count = number("SELECT count(*) FROM " + relation);
     List<long[]> rows = draw(Table.BLOCKLIST, relation, count);
-    return rows.isEmpty() ? Optional.empty() : Optional.of(TableSample.ofList(rows, (double) count));
+    return rows.isEmpty()
+        ? Optional.empty()
+        : Optional.of(TableSample.ofList(rows, (double) count));
   }
 
   /** Each row is drawn with the same chance, so the sample has about the size that is wanted. */

@@ -1,5 +1,4 @@
 package org.muster.peer.statistics;
-import org.muster.sql.explain.EngineChoice;
 
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
@@ -23,6 +22,7 @@ import org.muster.sql.Planner;
 import org.muster.sql.cost.Cost;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
+import org.muster.sql.explain.EngineChoice;
 import org.muster.sql.explain.Explanation;
 import org.muster.store.Snapshot;
 import org.muster.testkit.synthetic.Feeder;
@@ -79,7 +79,9 @@ public final class QuestionBenchmark {
             if (Boolean.getBoolean("explain")) {
               Explanation.of(
                       plan,
-                      new CostEstimator(benchmark.statistics.getFirst(), 3000).estimate(plan, NOW), EngineChoice.UNKNOWN).forEach(System.out::println);
+                      new CostEstimator(benchmark.statistics.getFirst(), 3000).estimate(plan, NOW),
+                      EngineChoice.UNKNOWN)
+                  .forEach(System.out::println);
             } else {
               benchmark.ask(plan);
             }

@@ -225,7 +225,8 @@ final class SampleRelations {
       if (cutsOff) {
         List<Integer> partition = window.getCallsList().getLast().getPartitionByList();
         long ranks = Math.max(0, test.getArguments(1).getLiteral().getInteger());
-        rows = rows.groupedBy(rows.at(partition), outlook).times((double) ranks).atMost(rows.count());
+        rows =
+            rows.groupedBy(rows.at(partition), outlook).times((double) ranks).atMost(rows.count());
       } else {
         rows = where(rows, List.of(condition));
       }

@@ -152,7 +152,8 @@ record SampledRows(List<SampledColumn> columns, double[] weights, Origin origin)
     double exponent = Math.min(1, Math.log(Math.max(own, 1)) / Math.log(origin.population + 2));
     double perSite = own * Math.pow(origin.meanToOwn, exponent);
     // After a join across sites, a row has several sites, which vary independently.
-    double siteColumns = (double) key.stream().filter(column -> column.meaning() == Meaning.SITE).count();
+    double siteColumns =
+        (double) key.stream().filter(column -> column.meaning() == Meaning.SITE).count();
     double inAll =
         perSite * Math.pow(origin.sites, Math.max(siteColumns, SampledColumn.novelty(key)));
     return Math.min(

@@ -37,12 +37,12 @@ public final class Explanation {
   }
 
   /** The same, and each text ends with its stage's engine and estimates. */
-public static List<String> of(Plan plan, Cost cost, EngineChoice engines) {
+  public static List<String> of(Plan plan, Cost cost, EngineChoice engines) {
     List<String> texts = new ArrayList<>();
     for (String text : of(plan)) {
       List<String> notes = new ArrayList<>();
-engines.describe(plan, texts.size()).ifPresent(engine -> notes.add("Computed " + engine));
-notes.addAll(CostText.ofStage(cost, texts.size()));
+      engines.describe(plan, texts.size()).ifPresent(engine -> notes.add("Computed " + engine));
+      notes.addAll(CostText.ofStage(cost, texts.size()));
       texts.add(text + "\n  " + String.join("\n  ", notes));
     }
     texts.add(texts.removeLast() + "\n" + CostText.summary(cost));
