@@ -34,6 +34,7 @@ import org.muster.peer.policy.Bookkeeper;
 import org.muster.peer.policy.GuardedEngine;
 import org.muster.peer.policy.Resource;
 import org.muster.peer.postgres.PostgresServer;
+import org.muster.peer.statistics.StatisticsCache;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.answers.AnswerLimits;
 import org.muster.protocol.dataflow.engine.Engine;
@@ -84,8 +85,11 @@ final class Peer implements Closeable {
       NettyTransport transport = listenToPeers(identity);
       ProtocolStack stack = protocol(identity, transport, books);
       stack.keepReceiptsWith(books::sealed);
+      StatisticsCache statistics =
+          closer.register(new StatisticsCache(store, commons.housekeeping));
       questions =
-          new PeerQuestions(loop, stack, commons, books.policy().limits(Resource.DISCLOSED_ROWS));
+          new PeerQuestions(
+              loop, stack, commons, statistics, books.policy().limits(Resource.DISCLOSED_ROWS));
       List<String> contacts =
           Objects.requireNonNullElse(configuration.links().contacts(), List.of());
       HealthMonitor monitor =
