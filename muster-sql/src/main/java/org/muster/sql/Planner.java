@@ -8,7 +8,9 @@ import org.muster.core.plan.Plan;
 import org.muster.core.plan.checks.PlanChecker;
 import org.muster.sql.bind.Listings;
 import org.muster.sql.bind.QueryBinder;
+import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.distribute.Distributor;
+import org.muster.sql.explain.EngineChoice;
 import org.muster.sql.explain.Explanation;
 import org.muster.sql.rewrite.Optimizer;
 import org.muster.sql.syntax.Parser;
@@ -23,12 +25,28 @@ public final class Planner {
   private static final String TOO_DEEP =
       "an expression is nested too deeply; compute part of it in a WITH query";
 
+  private final EngineChoice engines;
+
+  /** A planner whose EXPLAIN names no engines. */
+  public Planner() {
+    this(EngineChoice.UNKNOWN);
+  }
+
+  public Planner(EngineChoice engines) {
+    this.engines = engines;
+  }
+
+  /** Plans a statement for a typical pact of full size. */
+  public Plan plan(String sql, Instant asOf) {
+    return plan(sql, asOf, CostEstimator.TYPICAL);
+  }
+
   /**
    * Plans one statement, in which {@code now()} means {@code asOf}.
    *
    * @throws InvalidQueryException if the statement is wrong or unsupported
    */
-  public Plan plan(String sql, Instant asOf) {
+  public Plan plan(String sql, Instant asOf, CostEstimator estimator) {
     try {
       Request request = Request.of(sql);
       Plan plan =
@@ -38,8 +56,8 @@ public final class Planner {
       Plan requested =
           switch (request.kind()) {
             case RUN -> plan;
-            case EXPLAIN -> listing(Explanation.of(plan));
-            case EXPLAIN_ANALYZE -> Explanation.analyzing(plan);
+            case EXPLAIN -> listing(explain(plan, asOf, estimator));
+            case EXPLAIN_ANALYZE -> Explanation.analyzing(plan, explain(plan, asOf, estimator));
           };
       // Every peer will check it too, but could tell the analyst only that it is malformed.
       PlanChecker.check(requested);
@@ -49,6 +67,11 @@ public final class Planner {
     } catch (StackOverflowError e) {
       throw invalid(sql, new Rejection(TOO_DEEP));
     }
+  }
+
+  private List<String> explain(Plan plan, Instant asOf, CostEstimator estimator) {
+    PlanChecker.check(plan);
+    return Explanation.of(plan, estimator.estimate(plan, asOf), engines);
   }
 
   private static Plan listing(List<String> texts) {
