@@ -1,12 +1,14 @@
 package org.muster.lab.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.muster.lab.simulation.scenarios.Mutant.Edit;
@@ -251,12 +253,14 @@ class DeliberateBugsTest {
 
   @ParameterizedTest
   @MethodSource("missingDefences")
+  @Execution(CONCURRENT)
   void isExploited(Bug bug, @TempDir Path folder) throws Exception {
     isCaught(bug, folder);
   }
 
   @ParameterizedTest
   @MethodSource("bugs")
+  @Execution(CONCURRENT)
   @SuppressWarnings("unchecked")
   void isCaught(Bug bug, @TempDir Path folder) throws Exception {
     try (Mutant mutant = Mutant.compile(bug.edits(), folder)) {
