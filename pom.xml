@@ -33,6 +33,7 @@
     <checkout>${maven.multiModuleProjectDirectory}</checkout>
     <build.folder>${checkout}/target</build.folder>
     <program.folder>${build.folder}/program</program.folder>
+    <prometheus.version>1.10.0</prometheus.version>
     <protobuf.version>4.36.2</protobuf.version>
     <!-- The heap that a machine of 8 GB gives by default. On a larger one it would grow for nothing. -->
     <test.jvm.options>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.nio=ALL-UNNAMED</test.jvm.options>
@@ -53,6 +54,23 @@
         <version>2.23.0</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>io.prometheus</groupId>
+        <artifactId>prometheus-metrics-core</artifactId>
+        <version>${prometheus.version}</version>
+        <exclusions>
+          <!-- It only links samples to traces, and Muster has no tracer. -->
+          <exclusion>
+            <groupId>io.prometheus</groupId>
+            <artifactId>prometheus-metrics-tracer-initializer</artifactId>
+          </exclusion>
+        </exclusions>
+      </dependency>
+      <dependency>
+        <groupId>io.prometheus</groupId>
+        <artifactId>prometheus-metrics-exposition-textformats</artifactId>
+        <version>${prometheus.version}</version>
       </dependency>
       <dependency>
         <groupId>org.bouncycastle</groupId>

@@ -44,8 +44,9 @@ class Pact:
         self.sites = {site["site"]: site for site in listed}
 
     def runs_older_version(self, name):
-        """`--older-every` has such a site run `muster cluster peer`."""
-        return self.sites[name]["command"][-3] == "cluster"
+        """Reads the settings that `cluster up --older-every` has left beside the site's configuration."""
+        settings = Path(self.sites[name]["pid_file"]).with_name(f"{name}.toml.test.json")
+        return json.loads(settings.read_text())["older"]
 
     def pid(self, name):
         return int(Path(self.sites[name]["pid_file"]).read_text())
@@ -65,10 +66,10 @@ class Pact:
         Path(self.sites[name]["pid_file"]).write_text(str(process.pid))
 
     def metrics(self, name):
-        """Empty if the peer does not reply."""
+        """The metrics that have no labels, by their short names. Empty if the peer does not reply."""
         try:
             with urlopen(f"{self.sites[name]['url']}/metrics", timeout=5) as reply:
-                return {key: float(value) for key, value in re.findall(r"^muster_(\w+) (\S+)$", reply.read().decode(), re.M)}
+                return {key: float(value) for key, value in re.findall(r"^muster_(\w+?)(?:_total)? (\S+)$", reply.read().decode(), re.M)}
         except OSError:
             return {}
 

@@ -1,8 +1,8 @@
 # The journal
 
 One file for each decision: the problem, the options with their numbers, the choice, and the wrong
-guesses. Figures are those of the commit at the time, mostly from a shared machine. Older entries name
-packages without their layer. The present figures are in [bench/README.md](../bench/README.md).
+guesses. Figures are those of the commit at the time, mostly from a shared machine. Older entries use
+words and paths that have since changed, and [a table](#old-words) translates them. The present figures are in [bench/README.md](../bench/README.md).
 
 ## Start here
 
@@ -82,6 +82,8 @@ packages without their layer. The present figures are in [bench/README.md](../be
 - [overload-runs.md](overload-runs.md): the overload drill, with the cores and the speed that it really got
 - [outside-check.md](outside-check.md): the promises, checked from outside
 - [packages.md](packages.md): folders that follow a query, what they cost, and what was public without need
+- [modules.md](modules.md): twelve Maven modules, and a release without test machinery
+- [metrics.md](metrics.md): the Prometheus client, the query log, and what they cost
 - [fresh-machine.md](fresh-machine.md): the README's commands, for a new user on two cores
 - [snapshot-race.md](snapshot-race.md): the one bug that gave wrong answers under load
 - [needless-refusals.md](needless-refusals.md): questions refused just after a restart, and a special case that was needed
@@ -93,3 +95,43 @@ packages without their layer. The present figures are in [bench/README.md](../be
 sealed cells (whose figures come from an earlier timing model), tracks and keeping answers (but for how many
 tracks and keepers), the roster's records, the threshold for a hot key, our packing against Arrow, the analysts' tools,
 PostgreSQL's protocol, and builds and test pacts.
+
+## Old words
+
+Entries keep the words of their day. This table gives the present ones. Some of the mechanisms have since been removed.
+
+| an entry says | today's word |
+| --- | --- |
+| custodian | aggregator |
+| custody | aggregation: what an aggregator holds for one query |
+| track | slot |
+| heir | successor: the next owner of a role's key |
+| understudy | backup, or speculative attempt, for an aggregator |
+| deputy | backup, or speculative attempt, for a reducer |
+| keeper, `Keepers` | replica of an answer, `Placement` |
+| shelf, `Shelves` | range of answers, `ReplicaStore` |
+| stand-in, for a keeper | substitute replica (hinted handoff) |
+| `Liveness` | `FailureDetector` |
+| `Patience` | `TimeoutEstimator` |
+| `Vigilance` | `RenewalPolicy` |
+| `Dealer`, to deal | `HashPartitioner`, to partition |
+| `Sifting`, `Sieve` | `PreFilter`, `GroupFilter`: applying HAVING and LIMIT before the hand-over to DuckDB |
+| `JoinKeys` | `DynamicFilter` |
+| `CellSeat`, `Seats` | `CellTracker`, `CellTrackers` |
+| `Appointee` | `AggregatorAttempt` |
+| `Turnout` | `ContributionTracker` |
+| `Lineup` | `ShuffleAttempt` |
+| `DuckDbEngine` | `LocalEngine` |
+| `Convener`, `Delegate`, `Gathering` | `RollCallCoordinator`, `CellRollCall`, `ScatterGather` |
+| `Pulls`, `Vetting`, `Strays` | `RepairFetcher`, `CopyValidator`, `HandoffCleanup` |
+| `Dossier` | `RosterEntry` |
+| greeting | handshake |
+| `Checkup`, `Vitals`, `Pulse` | `HealthMonitor`, `HealthReport`, `PauseDetector` |
+| `data/sql`, `data/engine`, `data/store`, `data/ingest` | the modules `muster-sql`, `muster-engine`, `muster-store`, `muster-ingest` |
+| `site/…`, `site/peer` | `peer/…` and `peer/process`, in `muster-peer` |
+| `core/runtime/netty`, `core/runtime/files`, `core/transport/netty` | `runtime/loop`, `runtime/files` and `runtime/transport`, in `muster-runtime` |
+| `client/shell` | `cli/shell` |
+| `data/synthetic`, `testing/simulation/world` | `testkit/synthetic` and `testkit/world`, in `muster-testkit` |
+| `testing/…`, `cli/testing` | `lab/…` and `lab/cli`, in `muster-lab` |
+| `dataflow/custodian`, `dataflow/seams` | `dataflow/aggregator`, `dataflow/engine` |
+| `dataflow/context`, `dataflow/rules` | divided among the other packages of `protocol/dataflow`, mostly `role`, `trust` and `wire` |

@@ -1,6 +1,7 @@
 package org.muster.peer.policy;
 
 import static java.net.http.HttpRequest.BodyPublishers.ofString;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -9,6 +10,8 @@ import static org.muster.lab.testpact.Launcher.muster;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -85,6 +88,10 @@ class SiteRulesIT {
     Answer raw = ask("SELECT DISTINCT ts, src_ip, dst_ip FROM flows WHERE proto = 6");
     assertThat(declining(raw)).containsExactly(usual.site(), hospital.site());
     assertThat(raw.rows()).hasSize(FLOWS);
+    try (InputStream page = URI.create(hospital.url() + "/metrics").toURL().openStream()) {
+      assertThat(new String(page.readAllBytes(), UTF_8))
+          .containsPattern("muster_declined_questions_total.rule=.columns.. [1-9]");
+    }
 
     await()
         .atMost(PATIENCE)

@@ -15,6 +15,7 @@ import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.membership.Membership;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.recovery.Standing;
+import org.muster.runtime.loop.NettyLoop;
 import org.muster.runtime.transport.LinkReport;
 import org.muster.runtime.transport.NettyTransport;
 import org.muster.store.SiteStore;
@@ -28,6 +29,7 @@ public final class HealthMonitor {
 
   private final ProtocolStack stack;
   private final Overlay overlay;
+  private final NettyLoop loop;
   private final NettyTransport transport;
   private final SiteStore store;
   private final List<SourceStatus> sources;
@@ -37,11 +39,13 @@ public final class HealthMonitor {
 
   /** Call it before the stack starts. */
   public HealthMonitor(
+      NettyLoop loop,
       ProtocolStack stack,
       NettyTransport transport,
       SiteStore store,
       List<SourceStatus> sources,
       Path stateFolder) {
+    this.loop = loop;
     this.sources = sources;
     this.stack = stack;
     this.overlay = stack.overlay();
@@ -62,28 +66,25 @@ public final class HealthMonitor {
                     "{} has joined; members: {}",
                     overlay.self(),
                     overlay.roster().members().size()));
-    overlay.loop().schedule(GAP_MILLIS, this::logChanges);
+    loop.schedule(GAP_MILLIS, this::logChanges);
   }
 
   /** From any thread. */
   CompletableFuture<HealthReport> report() {
     CompletableFuture<HealthReport> report = new CompletableFuture<>();
-    overlay
-        .loop()
-        .execute(
-            () ->
-                overlay
-                    .loop()
-                    .offload(
-                        this::storage,
-                        storage ->
-                            report.complete(
-                                new HealthReport(
-                                    overlay.self(),
-                                    standing(),
-                                    network(),
-                                    storage,
-                                    stack.answerUsage(storage.freeBytes())))));
+    loop.execute(
+        () ->
+            loop.offload(
+                this::storage,
+                storage ->
+                    report.complete(
+                        new HealthReport(
+                            overlay.self(),
+                            standing(),
+                            network(),
+                            storage,
+                            stack.answerUsage(storage.freeBytes()),
+                            loop.failedCallbacks()))));
     return report;
   }
 
@@ -91,11 +92,11 @@ public final class HealthMonitor {
   public CompletableFuture<OptionalLong> confirmedTime() {
     return CompletableFuture.supplyAsync(
         () -> {
-          long own = overlay.loop().wallClock();
+          long own = loop.wallClock();
           boolean alone = stack.isReady() && overlay.roster().members().size() == 1;
           return alone ? OptionalLong.of(own) : network().confirmedTime(own);
         },
-        overlay.loop()::execute);
+        loop::execute);
   }
 
   private HealthReport.Standing standing() {
@@ -121,10 +122,7 @@ public final class HealthMonitor {
 
   private HealthReport.Storage storage() {
     return new HealthReport.Storage(
-        store
-            .head()
-            .newestRecord()
-            .map(time -> Duration.ofMillis(overlay.loop().wallClock() - time)),
+        store.head().newestRecord().map(time -> Duration.ofMillis(loop.wallClock() - time)),
         stateFolder.getUsableSpace(),
         stateFolder.getTotalSpace(),
         sources.stream()
@@ -133,7 +131,7 @@ public final class HealthMonitor {
   }
 
   private void logChanges() {
-    overlay.loop().schedule(GAP_MILLIS, this::logChanges);
+    loop.schedule(GAP_MILLIS, this::logChanges);
     var _ = report().thenApply(HealthReport::problems).thenAccept(this::logChanges);
   }
 

@@ -13,7 +13,12 @@ import org.muster.protocol.membership.Tally;
 
 /** What one peer can see of itself at one moment. */
 record HealthReport(
-    String site, Standing standing, Network network, Storage storage, AnswerUsage answers) {
+    String site,
+    Standing standing,
+    Network network,
+    Storage storage,
+    AnswerUsage answers,
+    long failedCallbacks) {
   private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(5);
   private static final Duration LONGEST_QUIET = Duration.ofMinutes(10);
   private static final long LEAST_FREE_BYTES = 1L << 30;
@@ -94,6 +99,14 @@ record HealthReport(
     }
     addStorageProblems(problems);
     addAnswerProblems(problems);
+    if (failedCallbacks > 0) {
+      problems.add(
+          new Problem(
+              Kind.INTERNAL_ERROR,
+              ("%d of this peer's callbacks failed, because of a bug. Please report the lines"
+                      + " after event=callback_failed in its log, and restart it.")
+                  .formatted(failedCallbacks)));
+    }
     return problems;
   }
 

@@ -20,7 +20,8 @@ record Problem(Kind kind, String message) {
     DISK_NEARLY_FULL,
     ANSWERS_NEARLY_FULL,
     ANSWER_QUOTA_NEARLY_USED,
-    ANSWERS_TOO_NEW;
+    ANSWERS_TOO_NEW,
+    INTERNAL_ERROR;
 
     String code() {
       return name().toLowerCase(Locale.ROOT);

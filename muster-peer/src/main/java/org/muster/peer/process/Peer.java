@@ -21,6 +21,7 @@ import org.muster.peer.access.TokenFile;
 import org.muster.peer.api.Pages;
 import org.muster.peer.api.PseudonymCalls;
 import org.muster.peer.api.QueryCalls;
+import org.muster.peer.api.Questions;
 import org.muster.peer.api.Routes;
 import org.muster.peer.api.SiteCalls;
 import org.muster.peer.api.SourceCalls;
@@ -30,6 +31,7 @@ import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.peer.health.HealthCalls;
 import org.muster.peer.health.HealthMonitor;
 import org.muster.peer.http.HttpServer;
+import org.muster.peer.metrics.PeerMetrics;
 import org.muster.peer.policy.Bookkeeper;
 import org.muster.peer.policy.GuardedEngine;
 import org.muster.peer.policy.Resource;
@@ -54,6 +56,7 @@ final class Peer implements Closeable {
   private static final Duration CLIENT_PATIENCE = Duration.ofSeconds(30);
 
   private final Closer closer = Closer.create();
+  private final PeerMetrics metrics = new PeerMetrics();
   private final SiteConfiguration configuration;
   private final SiteStore store;
   private final Commons commons;
@@ -89,7 +92,8 @@ final class Peer implements Closeable {
       List<String> contacts =
           Objects.requireNonNullElse(configuration.links().contacts(), List.of());
       HealthMonitor monitor =
-          new HealthMonitor(stack, transport, store, logs.statuses(), configuration.stateDir());
+          new HealthMonitor(
+              loop, stack, transport, store, logs.statuses(), configuration.stateDir());
       loop.execute(() -> stack.start(contacts));
       loop.execute(monitor::start);
       logs.keepTidy(monitor::confirmedTime);
@@ -97,8 +101,10 @@ final class Peer implements Closeable {
       Callers callers = new Callers(configuration.api().tokenSha256(), TokenFile.of(configuration));
       Routes routes = new Routes(callers);
       PseudonymCalls.addTo(routes, identity.pseudonyms());
+      Questions logged = metrics.measure(questions, configuration.site());
+      QueryCalls.addTo(routes, logged);
       serveHttp(routes, stack, transport, monitor);
-      serveSql(callers);
+      serveSql(callers, logged);
     } catch (IOException failure) {
       closer.close();
       throw failure;
@@ -157,7 +163,7 @@ final class Peer implements Closeable {
         transport,
         identity.directory(),
         identity.notary(),
-        hooks.engine(configuration.site(), guarded),
+        hooks.engine(configuration.site(), metrics.measure(guarded)),
         storage);
   }
 
@@ -179,11 +185,13 @@ final class Peer implements Closeable {
     PeerSite site = new PeerSite(loop, stack, transport, questions, store);
     Pages.addTo(routes);
     SiteCalls.addTo(routes, site);
-    HealthCalls.addTo(routes, monitor, site);
+    HealthCalls.addTo(routes, monitor, site, metrics);
     RosterCalls.addTo(routes, stack, transport);
-    TableCalls.addTo(routes, new PeerIntake(store, loop, stack.recovery(), commons));
+    TableCalls.addTo(
+        routes,
+        metrics.measure(new PeerIntake(store, loop, stack.recovery(), commons), logs.statuses()));
     SourceCalls.addTo(routes, logs.statuses());
-    QueryCalls.addTo(routes, questions);
+
     new Replays(configuration.site(), questions, engine, commons).addTo(routes);
     HttpServer.Settings settings =
         new HttpServer.Settings(
@@ -194,13 +202,12 @@ final class Peer implements Closeable {
     closer.register(new HttpServer(commons.httpThreads, settings, routes)::close);
   }
 
-  private void serveSql(Callers callers) throws IOException {
+  private void serveSql(Callers callers, Questions logged) throws IOException {
     if (configuration.sql() instanceof SiteConfiguration.Sql(HostAndPort listen)) {
       Optional<SSLContext> tls = ClientTls.forPlainSockets(listen, configuration.api());
       closer.register(
           PostgresServer.listen(
-              SiteConfiguration.socket(listen),
-              new PostgresServer.Services(questions, callers, tls)));
+              SiteConfiguration.socket(listen), new PostgresServer.Services(logged, callers, tls)));
     }
   }
 

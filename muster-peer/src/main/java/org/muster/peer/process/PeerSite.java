@@ -3,24 +3,24 @@ package org.muster.peer.process;
 import java.io.IOException;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
-import org.muster.core.runtime.Loop;
 import org.muster.peer.api.SiteView;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.recovery.Standing;
+import org.muster.runtime.loop.NettyLoop;
 import org.muster.runtime.transport.NettyTransport;
 import org.muster.runtime.transport.Traffic;
 import org.muster.store.SiteStore;
 
 /** Reads the peer's state, on its loop, for callers on other threads. */
 final class PeerSite implements SiteView {
-  private final Loop loop;
+  private final NettyLoop loop;
   private final ProtocolStack stack;
   private final NettyTransport transport;
   private final PeerQuestions questions;
   private final SiteStore store;
 
   PeerSite(
-      Loop loop,
+      NettyLoop loop,
       ProtocolStack stack,
       NettyTransport transport,
       PeerQuestions questions,
@@ -72,6 +72,7 @@ final class PeerSite implements SiteView {
     counters.put("frames_received", traffic.framesReceived());
     counters.put("frames_dropped", traffic.framesDropped());
     counters.put("connections_made", traffic.connections());
+    counters.put("failed_callbacks", loop.failedCallbacks());
     counters.put("links", (long) transport.links().size());
     counters.put("store_memory_bytes", store.memoryBytes());
     return counters;

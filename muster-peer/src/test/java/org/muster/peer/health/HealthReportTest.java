@@ -89,12 +89,19 @@ class HealthReportTest {
     assertThat(problems().get(1).message()).contains("90 of their daily 100 MB");
   }
 
+  @Test
+  void aFailedCallbackIsReported() {
+    assertThat(new HealthReport("a", standing, network, storage, answers, 2).problems())
+        .extracting(Problem::kind)
+        .containsExactly(Kind.INTERNAL_ERROR);
+  }
+
   private static OptionalLong confirmed(Long... clocksAhead) {
     return new Network(List.of(clocksAhead), false).confirmedTime(1_000);
   }
 
   private List<Problem> problems() {
-    return new HealthReport("a", standing, network, storage, answers).problems();
+    return new HealthReport("a", standing, network, storage, answers, 0).problems();
   }
 
   private static Storage storage(Duration newestRecordAge, long freeGigabytes) {

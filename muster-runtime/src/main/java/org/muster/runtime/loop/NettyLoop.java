@@ -9,6 +9,7 @@ import java.time.Clock;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -17,7 +18,10 @@ import org.muster.core.runtime.Loop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One peer's share of an event loop. A callback that throws is logged, and the loop goes on. */
+/**
+ * One peer's share of an event loop. If a callback throws, the exception is logged and counted, and
+ * the loop goes on.
+ */
 public final class NettyLoop implements Loop, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyLoop.class);
 
@@ -26,6 +30,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final Clock wallClock;
   private final RandomGenerator random = unsharedSecureRandom();
   private final long startNanos = System.nanoTime();
+  private final LongAdder failedCallbacks = new LongAdder();
   private volatile boolean closed;
 
   NettyLoop(EventLoop eventLoop, Executor offload, Clock wallClock) {
@@ -92,8 +97,14 @@ public final class NettyLoop implements Loop, AutoCloseable {
     try {
       callback.run();
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
-      LOG.error("A callback failed; this is a bug", e);
+      failedCallbacks.increment();
+      LOG.error("event=callback_failed: this is a bug", e);
     }
+  }
+
+  /** Returns how many of this peer's callbacks have thrown. Thread-safe. */
+  public long failedCallbacks() {
+    return failedCallbacks.sum();
   }
 
   /** No further callback of this peer starts. Other peers on the event loop carry on. */

@@ -27,6 +27,7 @@ class NettyLoopTest {
           throw new IllegalStateException("expected by the test");
         });
     assertThat(events.poll(60, SECONDS)).isEqualTo("timer");
+    assertThat(loop.failedCallbacks()).isOne();
   }
 
   @Test

@@ -1,0 +1,93 @@
+package org.muster.peer.metrics;
+
+import static io.prometheus.metrics.model.snapshots.Unit.nanosToSeconds;
+
+import com.google.common.base.Throwables;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Table;
+import org.muster.ingest.RecordTally;
+import org.muster.ingest.sources.SourceStatus;
+import org.muster.peer.api.TableCalls;
+import org.muster.store.BadRowException;
+
+/**
+ * Times the batches that arrive over HTTP, and exports what became of the records of every source.
+ *
+ * <p>HTTP counts as one source. The rows of a repeated batch count as skipped. A batch is rejected
+ * at its first bad row, so it counts as one malformed record.
+ */
+final class MeteredIntake implements TableCalls.Intake {
+  private final TableCalls.Intake intake;
+  private final List<SourceStatus> sources;
+  private final Histogram durations;
+  private final LongAdder stored = new LongAdder();
+  private final LongAdder skipped = new LongAdder();
+  private final LongAdder malformed = new LongAdder();
+
+  MeteredIntake(
+      TableCalls.Intake intake,
+      List<SourceStatus> sources,
+      PrometheusRegistry registry,
+      Histogram durations) {
+    this.intake = intake;
+    this.sources = sources;
+    this.durations = durations;
+    CounterWithCallback.builder()
+        .name("muster_ingest_records")
+        .help("Log records that were stored, skipped or malformed, by their source.")
+        .labelNames("source", "outcome")
+        .callback(this::report)
+        .register(registry);
+  }
+
+  @Override
+  public CompletableFuture<TableCalls.Outcome> append(
+      Table table, InputStream csv, Optional<String> key) {
+    long startNanos = System.nanoTime();
+    return intake
+        .append(table, csv, key)
+        .whenComplete(
+            (outcome, problem) ->
+                durations
+                    .labelValues(count(outcome, problem))
+                    .observe(nanosToSeconds(System.nanoTime() - startNanos)));
+  }
+
+  /** Counts a batch's records, and returns the label for its outcome. */
+  private String count(TableCalls.@Nullable Outcome outcome, @Nullable Throwable problem) {
+    if (outcome != null) {
+      (outcome.replayed() ? skipped : stored).add(outcome.receipt().rows());
+      return outcome.replayed() ? "repeated" : "stored";
+    }
+    if (problem != null
+        && Throwables.getCausalChain(problem).stream()
+            .anyMatch(BadRowException.class::isInstance)) {
+      malformed.increment();
+      return "malformed";
+    }
+    return "failed";
+  }
+
+  /** A source's name holds a path or an address, so its label is its format and its position. */
+  private void report(CounterWithCallback.Callback samples) {
+    samples.call(stored.doubleValue(), "http", "stored");
+    samples.call(skipped.doubleValue(), "http", "skipped");
+    samples.call(malformed.doubleValue(), "http", "malformed");
+    int position = 0;
+    for (SourceStatus source : sources) {
+      String label = source.name().replaceFirst("(?s) .*", "") + "-" + ++position;
+      RecordTally tally = source.tally();
+      samples.call((double) tally.stored(), label, "stored");
+      samples.call((double) tally.skipped(), label, "skipped");
+      samples.call((double) tally.malformedInAll(), label, "malformed");
+    }
+  }
+}

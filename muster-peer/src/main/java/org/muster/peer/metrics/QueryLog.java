@@ -1,0 +1,151 @@
+package org.muster.peer.metrics;
+
+import static io.prometheus.metrics.model.snapshots.Unit.nanosToSeconds;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.protobuf.ByteString;
+import io.prometheus.metrics.core.metrics.Histogram;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Outcome;
+import org.muster.core.query.Progress;
+import org.muster.peer.api.Questions;
+import org.muster.peer.api.Verdict;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes one {@code key=value} log line for each query that was asked at this peer, when it ends,
+ * and records its wait in a histogram.
+ *
+ * <p>The line holds neither the SQL nor the answer's ID. The ID is the key that decrypts the
+ * answer, and a process log usually has more readers than the answers should.
+ */
+final class QueryLog implements Questions {
+  private static final Logger LOG = LoggerFactory.getLogger(QueryLog.class);
+  private static final JsonFactory JSON = new JsonFactory();
+  private static final Pattern NEEDS_NO_QUOTES = Pattern.compile("[\\w.@-]+");
+
+  /**
+   * How a query ended.
+   *
+   * @param details more pairs for the log line, each after a space
+   */
+  private record Ending(String outcome, String details) {}
+
+  private final Questions questions;
+  private final String site;
+  private final Histogram waits;
+
+  QueryLog(Questions questions, String site, Histogram waits) {
+    this.questions = questions;
+    this.site = site;
+    this.waits = waits;
+  }
+
+  @Override
+  public CompletableFuture<Verdict> ask(Question question) {
+    return observe(question, System.nanoTime(), questions.ask(question));
+  }
+
+  @Override
+  public CompletableFuture<Verdict> ask(Question question, Consumer<Progress> watcher) {
+    return observe(question, System.nanoTime(), questions.ask(question, watcher));
+  }
+
+  @Override
+  public boolean isAnswerId(String text) {
+    return questions.isAnswerId(text);
+  }
+
+  @Override
+  public CompletableFuture<Optional<ByteString>> fetch(String id) {
+    return questions.fetch(id);
+  }
+
+  /** Returns the very future that it was given, so that cancelling it still cancels the query. */
+  private CompletableFuture<Verdict> observe(
+      Question question, long startNanos, CompletableFuture<Verdict> pending) {
+    var _ =
+        pending.whenComplete(
+            (verdict, problem) -> {
+              long nanos = System.nanoTime() - startNanos;
+              Ending ending = ending(verdict, problem);
+              waits.labelValues(ending.outcome()).observe(nanosToSeconds(nanos));
+              LOG.info(
+                  "event=query site={} analyst={} outcome={} wait_ms={} deadline_ms={}{}",
+                  site,
+                  quoted(question.analyst()),
+                  ending.outcome(),
+                  nanos / 1_000_000,
+                  question.terms().getDeadlineMillis(),
+                  ending.details());
+            });
+    return pending;
+  }
+
+  private static Ending ending(@Nullable Verdict verdict, @Nullable Throwable problem) {
+    return switch (verdict) {
+      case null -> new Ending(problem instanceof CancellationException ? "cancelled" : "error", "");
+      case Verdict.Answered(ByteString json) -> new Ending("answered", describe(json));
+      case Verdict.Refused(Outcome.Refusal refusal) ->
+          new Ending(
+              "refused",
+              coverage(refusal.getReached(), refusal.getReached() + refusal.getMissingCount()));
+      case Verdict.Invalid _ -> new Ending("invalid", "");
+      case Verdict.Failed _ -> new Ending("failed", "");
+      case Verdict.Overloaded _ -> new Ending("overloaded", "");
+    };
+  }
+
+  /** Reads the coverage and the query's key from an answer, without building its rows. */
+  private static String describe(ByteString answer) {
+    String query = "";
+    int members = 0;
+    int covered = 0;
+    try (JsonParser json = JSON.createParser(answer.newInput())) {
+      json.nextToken();
+      while (json.nextFieldName() instanceof String field) {
+        json.nextToken();
+        switch (field) {
+          case "query" -> query = json.getText();
+          case "manifest" -> {} // The loop goes on with the manifest's own fields.
+          case "members" -> members = json.getIntValue();
+          case "covered" -> {
+            for (; json.nextToken() == JsonToken.START_OBJECT; json.skipChildren()) {
+              covered++;
+            }
+          }
+          default -> json.skipChildren();
+        }
+      }
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+    return coverage(covered, members) + " query=" + quoted(query);
+  }
+
+  private static String coverage(int covered, int members) {
+    return String.format(
+        Locale.ROOT,
+        " coverage=%.4f covered=%d members=%d",
+        covered / (double) Math.max(1, members),
+        covered,
+        members);
+  }
+
+  /** Quotes and escapes a value if need be, so that it cannot forge another pair or line. */
+  private static String quoted(String value) {
+    return NEEDS_NO_QUOTES.matcher(value).matches() ? value : TextNode.valueOf(value).toString();
+  }
+}
