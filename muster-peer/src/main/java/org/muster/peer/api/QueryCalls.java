@@ -17,6 +17,7 @@ import org.muster.peer.api.Routes.Call;
 import org.muster.peer.http.Exchange;
 import org.muster.peer.http.HttpException;
 import org.muster.sql.InvalidQueryException;
+import org.muster.sql.explain.TooExpensive;
 
 /** Asking, watching, cancelling, and fetching an answer again. */
 public final class QueryCalls {
@@ -72,6 +73,7 @@ public final class QueryCalls {
             case Verdict.Invalid(InvalidQueryException problem) -> exchange.reply(invalid(problem));
             case Verdict.Failed(String message) ->
                 exchange.reply(new HttpException(422, "query_failed", message));
+            case Verdict.TurnedAway(TooExpensive why) -> exchange.reply(tooExpensive(why));
             case Verdict.Overloaded(String message) ->
                 exchange.reply(new HttpException(429, "overloaded", message));
           }
@@ -94,6 +96,13 @@ public final class QueryCalls {
     if (problem.line() > 0) {
       reply.error().put("line", problem.line()).put("column", problem.column());
     }
+    return reply;
+  }
+
+  private static HttpException tooExpensive(TooExpensive why) {
+    HttpException reply =
+        new HttpException(422, "too_expensive", why.reason() + " " + why.advice());
+    reply.error().put("advice", why.advice());
     return reply;
   }
 

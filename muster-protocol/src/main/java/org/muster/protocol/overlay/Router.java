@@ -2,7 +2,6 @@ package org.muster.protocol.overlay;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.List;
 import java.util.Optional;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
@@ -14,9 +13,6 @@ import org.slf4j.LoggerFactory;
 /** Sends a frame along a route: to this peer itself, over a link, or wrapped for a relay. */
 final class Router {
   static final Runnable IGNORE = () -> {};
-
-  /** For a probe whose reply would say nothing of the round trip. */
-  static final long UNTIMED = Long.MIN_VALUE;
 
   private final String self;
   private final Loop loop;
@@ -60,23 +56,9 @@ final class Router {
     }
   }
 
-  void probe(Route route, long sentAt, List<Long> calls) {
-    var probe = Frame.Probe.newBuilder().setSentAt(sentAt).addAllCalls(calls);
-    send(route, Frame.newBuilder().setProbe(probe).build(), Transport.URGENT, IGNORE);
-  }
-
-  /** Asks only whether the route works. */
-  void hail(Route route) {
-    probe(route, UNTIMED, List.of());
-  }
-
-  /** Tells the site at the end of the route that another has been found silent. */
-  void doubt(Route route, String silent) {
-    send(route, Frame.newBuilder().setDoubt(silent).build(), Transport.URGENT, IGNORE);
-  }
-
-  void tellHealed(Route route) {
-    send(route, Frame.newBuilder().setHealed(true).build(), Transport.URGENT, IGNORE);
+  /** Sends a small frame ahead of all queues. */
+  void sendUrgently(Route route, Frame frame) {
+    send(route, frame, Transport.URGENT, IGNORE);
   }
 
   /** Passes on a frame for which this peer is the relay. */
