@@ -104,6 +104,7 @@ final class QueryLog implements Questions {
               coverage(refusal.getReached(), refusal.getReached() + refusal.getMissingCount()));
       case Verdict.Invalid _ -> new Ending("invalid", "");
       case Verdict.Failed _ -> new Ending("failed", "");
+      case Verdict.TurnedAway _ -> new Ending("too_expensive", "");
       case Verdict.Overloaded _ -> new Ending("overloaded", "");
     };
   }
