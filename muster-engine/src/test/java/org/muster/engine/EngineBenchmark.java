@@ -1,4 +1,10 @@
 package org.muster.engine;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.muster.testkit.questions.BenchQuestion;
+import org.muster.testkit.questions.ShapeMix;
+import org.muster.testkit.synthetic.HuntQuestions;
+import org.muster.engine.rows.QueryException;
 
 import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
@@ -47,9 +53,10 @@ import org.muster.testkit.synthetic.SyntheticQuestion;
  * Seven questions come in each second of a simulated clock, while the sites go on ingesting.
  *
  * <p>Arguments: scale, sites, questions, megabytes of rows on the heap (0 leaves all to DuckDB).
- * With {@code -Dmask=true} the sites mask their own hosts, and with {@code -DtwoWay=true} those
- * hosts are sources as well as destinations. With 47 sites, the later stages get about as many rows
- * and batches as one reducer of a pact of 3,000 does.
+ * The questions are the hunt's, over masked logs of both directions. {@code -Dattack=true} asks the
+ * attack's instead, {@code -Dshapes=REGEX} only some shapes, and {@code -Dflood=N} floods the second
+ * site from so many sources. {@code -DsitesOnly=true} leaves out the later steps. With 47 sites,
+ * the later stages get about as many rows and batches as one reducer of a pact of 3,000 does.
  */
 @SuppressWarnings("EnumOrdinal") // Indexes an array of totals.
 public final class EngineBenchmark {
@@ -75,7 +82,7 @@ public final class EngineBenchmark {
   private final List<Pseudonyms> pseudonyms;
   private final Memory memory;
   private final Workspace workspace;
-  private final Map<QuestionKind, double[]> totals = new EnumMap<>(QuestionKind.class);
+  private final Map<String, double[]> totals = new TreeMap<>();
   private double[] figures = {};
 
   private EngineBenchmark(LogDesign scenario, int sites, long memoryBytes, Path directory) {
@@ -92,8 +99,7 @@ public final class EngineBenchmark {
             1,
             Double.parseDouble(arguments[0]),
             ORIGIN_MILLIS,
-            20,
-            Boolean.getBoolean("twoWay") ? new LogDesign.TwoWay(0, 0) : null);
+            30, new LogDesign.TwoWay(1, Integer.getInteger("flood", 0)));
     Path directory = Files.createTempDirectory("engine-benchmark");
     try {
       new EngineBenchmark(
@@ -108,10 +114,7 @@ public final class EngineBenchmark {
   }
 
   private Pseudonyms pseudonymsOf(int site) {
-    return Boolean.getBoolean("mask")
-        ? new Pseudonyms(
-            name(site).getBytes(StandardCharsets.UTF_8), scenario.site(site).networks())
-        : Pseudonyms.NONE;
+    return new Pseudonyms(name(site).getBytes(StandardCharsets.UTF_8), scenario.site(site).networks());
   }
 
   private SiteStore load(int site, Path directory) {
@@ -128,7 +131,7 @@ public final class EngineBenchmark {
   }
 
   private void run(int questions) throws Exception {
-    QuestionMix mix = new QuestionMix(scenario, 3000, QuestionKind.ofAttack(), 1);
+    Supplier<? extends BenchQuestion> mix = Boolean.getBoolean("attack") ? new QuestionMix(scenario, 3000, QuestionKind.ofAttack(), 1) : new ShapeMix(new HuntQuestions(scenario, 3000).shapes(), Long.getLong("seed", 1));
     Planner planner = new Planner();
     for (int number = 0; number < questions; number++) {
       if (number == questions / 3) {
@@ -136,22 +139,39 @@ public final class EngineBenchmark {
       }
       long now = ORIGIN_MILLIS + number * 1000L / 7;
       IntStream.range(0, stores.size()).forEach(site -> ingest(site, now));
-      SyntheticQuestion question = mix.get();
-      figures = totals.computeIfAbsent(question.shape(), _ -> new double[Figure.values().length]);
-      ask(planner.plan(question.sql(), Instant.ofEpochMilli(now)));
+      BenchQuestion question = mix.get();
+      String shape = question.questionClass().label() + "/" + question.shapeName();
+      if (shape.matches(System.getProperty("shapes", ".*"))) {
+        figures = totals.computeIfAbsent(shape, _ -> new double[Figure.values().length]);
+        add(Figure.QUESTIONS, 1);
+        try {
+          ask(planner.plan(question.sql(), Instant.ofEpochMilli(now)));
+        } catch (QueryException failure) {
+          System.out.println(shape + " failed: " + failure.getMessage());
+        }
+        workspace.tidy();
+      }
     }
-    System.out.printf("%-24s", "mean, after a warm-up");
+    System.out.printf("%-52s", "mean, after a warm-up");
     Arrays.stream(Figure.values()).forEach(figure -> System.out.printf("%16s", figure));
-    totals.forEach(
-        (shape, sums) -> {
-          System.out.printf("%n%-24s", shape.label());
-          Arrays.stream(sums)
-              .limit(sums.length - 1)
-              .forEach(sum -> System.out.printf("%16.2f", sum / sums[sums.length - 1]));
-          System.out.printf("%16.0f", sums[sums.length - 1]);
-        });
+    Map<String, double[]> classes = new TreeMap<>();
+    totals.forEach((shape, sums) -> {
+      for (String name : List.of(shape.substring(0, shape.indexOf('/')), "whole mix")) {
+        double[] all = classes.computeIfAbsent(name, _ -> new double[sums.length]);
+        Arrays.setAll(all, figure -> all[figure] + sums[figure]);
+      }
+    });
+    totals.forEach(EngineBenchmark::print);
+    classes.forEach(EngineBenchmark::print);
     System.out.printf("%nMB of rows in memory: %d%n", memory.copiedBytes() >> 20);
     stores.forEach(SiteStore::close);
+  }
+
+  private static void print(String name, double[] sums) {
+    double questions = sums[Figure.QUESTIONS.ordinal()];
+    System.out.printf("%n%-52s", name);
+    Arrays.stream(sums).limit(sums.length - 1).forEach(sum -> System.out.printf("%16.2f", sum / questions));
+    System.out.printf("%16.0f", questions);
   }
 
   private void ingest(int site, long now) {
@@ -203,7 +223,8 @@ public final class EngineBenchmark {
           .forEach(batch -> add(Figure.SITE_ROWS, (double) batch.getRows() / stores.size()));
       contributions.add(bundle);
     }
-    Bundle seal = timed(Figure.MERGE_MS, () -> computation.merge(contributions, List.of()).rows());
+    if (Boolean.getBoolean("sitesOnly")) { return; }
+ Bundle seal = timed(Figure.MERGE_MS, () -> computation.merge(contributions, List.of()).rows());
     add(Figure.SEAL_BYTES, seal.getSerializedSize());
     List<Bundle> slices = new ArrayList<>(List.of(seal));
     timed(Figure.SPLIT_MS, () -> computation.split(seal, MANY));
@@ -212,11 +233,9 @@ public final class EngineBenchmark {
       slices.addAll(timed(Figure.LATER_STAGES_MS, () -> computation.reduce(number, slices, ONE)));
     }
     timed(Figure.LATER_STAGES_MS, () -> computation.finish(slices));
-    add(Figure.QUESTIONS, 1);
-    workspace.tidy();
-  }
+    }
 
-  private <T> T timed(Figure figure, Callable<T> step) throws Exception {
+ private <T> T timed(Figure figure, Callable<T> step) throws Exception {
     long start = cpuNanos();
     T result = step.call();
     add(figure, (cpuNanos() - start) / 1e6);
