@@ -1,10 +1,4 @@
 package org.muster.engine;
-import java.util.TreeMap;
-import java.util.function.Supplier;
-import org.muster.testkit.questions.BenchQuestion;
-import org.muster.testkit.questions.ShapeMix;
-import org.muster.testkit.synthetic.HuntQuestions;
-import org.muster.engine.rows.QueryException;
 
 import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
@@ -21,11 +15,12 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.Plan;
@@ -34,19 +29,22 @@ import org.muster.core.query.Layout;
 import org.muster.engine.duckdb.AddedFunctions;
 import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.memory.Memory;
+import org.muster.engine.rows.QueryException;
 import org.muster.engine.run.Computation;
 import org.muster.engine.run.SiteData;
 import org.muster.sql.Planner;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
+import org.muster.testkit.questions.BenchQuestion;
+import org.muster.testkit.questions.ShapeMix;
 import org.muster.testkit.synthetic.Batch;
 import org.muster.testkit.synthetic.BatchText;
 import org.muster.testkit.synthetic.Feeder;
+import org.muster.testkit.synthetic.HuntQuestions;
 import org.muster.testkit.synthetic.LogDesign;
 import org.muster.testkit.synthetic.QuestionKind;
 import org.muster.testkit.synthetic.QuestionMix;
 import org.muster.testkit.synthetic.SiteLogs;
-import org.muster.testkit.synthetic.SyntheticQuestion;
 
 /**
  * Measures the CPU of each of the engine's steps for one cell, on one thread, with no network.
@@ -54,9 +52,10 @@ import org.muster.testkit.synthetic.SyntheticQuestion;
  *
  * <p>Arguments: scale, sites, questions, megabytes of rows on the heap (0 leaves all to DuckDB).
  * The questions are the hunt's, over masked logs of both directions. {@code -Dattack=true} asks the
- * attack's instead, {@code -Dshapes=REGEX} only some shapes, and {@code -Dflood=N} floods the second
- * site from so many sources. {@code -DsitesOnly=true} leaves out the later steps. With 47 sites,
- * the later stages get about as many rows and batches as one reducer of a pact of 3,000 does.
+ * attack's instead, {@code -Dshapes=REGEX} only some shapes, and {@code -Dflood=N} floods the
+ * second site from so many sources. {@code -DsitesOnly=true} leaves out the later steps. With 47
+ * sites, the later stages get about as many rows and batches as one reducer of a pact of 3,000
+ * does.
  */
 @SuppressWarnings("EnumOrdinal") // Indexes an array of totals.
 public final class EngineBenchmark {
@@ -99,7 +98,8 @@ public final class EngineBenchmark {
             1,
             Double.parseDouble(arguments[0]),
             ORIGIN_MILLIS,
-            30, new LogDesign.TwoWay(1, Integer.getInteger("flood", 0)));
+            30,
+            new LogDesign.TwoWay(1, Integer.getInteger("flood", 0)));
     Path directory = Files.createTempDirectory("engine-benchmark");
     try {
       new EngineBenchmark(
@@ -114,7 +114,8 @@ public final class EngineBenchmark {
   }
 
   private Pseudonyms pseudonymsOf(int site) {
-    return new Pseudonyms(name(site).getBytes(StandardCharsets.UTF_8), scenario.site(site).networks());
+    return new Pseudonyms(
+        name(site).getBytes(StandardCharsets.UTF_8), scenario.site(site).networks());
   }
 
   private SiteStore load(int site, Path directory) {
@@ -131,7 +132,10 @@ public final class EngineBenchmark {
   }
 
   private void run(int questions) throws Exception {
-    Supplier<? extends BenchQuestion> mix = Boolean.getBoolean("attack") ? new QuestionMix(scenario, 3000, QuestionKind.ofAttack(), 1) : new ShapeMix(new HuntQuestions(scenario, 3000).shapes(), Long.getLong("seed", 1));
+    Supplier<? extends BenchQuestion> mix =
+        Boolean.getBoolean("attack")
+            ? new QuestionMix(scenario, 3000, QuestionKind.ofAttack(), 1)
+            : new ShapeMix(new HuntQuestions(scenario, 3000).shapes(), Long.getLong("seed", 1));
     Planner planner = new Planner();
     for (int number = 0; number < questions; number++) {
       if (number == questions / 3) {
@@ -155,12 +159,13 @@ public final class EngineBenchmark {
     System.out.printf("%-52s", "mean, after a warm-up");
     Arrays.stream(Figure.values()).forEach(figure -> System.out.printf("%16s", figure));
     Map<String, double[]> classes = new TreeMap<>();
-    totals.forEach((shape, sums) -> {
-      for (String name : List.of(shape.substring(0, shape.indexOf('/')), "whole mix")) {
-        double[] all = classes.computeIfAbsent(name, _ -> new double[sums.length]);
-        Arrays.setAll(all, figure -> all[figure] + sums[figure]);
-      }
-    });
+    totals.forEach(
+        (shape, sums) -> {
+          for (String name : List.of(shape.substring(0, shape.indexOf('/')), "whole mix")) {
+            double[] all = classes.computeIfAbsent(name, _ -> new double[sums.length]);
+            Arrays.setAll(all, figure -> all[figure] + sums[figure]);
+          }
+        });
     totals.forEach(EngineBenchmark::print);
     classes.forEach(EngineBenchmark::print);
     System.out.printf("%nMB of rows in memory: %d%n", memory.copiedBytes() >> 20);
@@ -170,7 +175,9 @@ public final class EngineBenchmark {
   private static void print(String name, double[] sums) {
     double questions = sums[Figure.QUESTIONS.ordinal()];
     System.out.printf("%n%-52s", name);
-    Arrays.stream(sums).limit(sums.length - 1).forEach(sum -> System.out.printf("%16.2f", sum / questions));
+    Arrays.stream(sums)
+        .limit(sums.length - 1)
+        .forEach(sum -> System.out.printf("%16.2f", sum / questions));
     System.out.printf("%16.0f", questions);
   }
 
@@ -223,8 +230,10 @@ public final class EngineBenchmark {
           .forEach(batch -> add(Figure.SITE_ROWS, (double) batch.getRows() / stores.size()));
       contributions.add(bundle);
     }
-    if (Boolean.getBoolean("sitesOnly")) { return; }
- Bundle seal = timed(Figure.MERGE_MS, () -> computation.merge(contributions, List.of()).rows());
+    if (Boolean.getBoolean("sitesOnly")) {
+      return;
+    }
+    Bundle seal = timed(Figure.MERGE_MS, () -> computation.merge(contributions, List.of()).rows());
     add(Figure.SEAL_BYTES, seal.getSerializedSize());
     List<Bundle> slices = new ArrayList<>(List.of(seal));
     timed(Figure.SPLIT_MS, () -> computation.split(seal, MANY));
@@ -233,9 +242,9 @@ public final class EngineBenchmark {
       slices.addAll(timed(Figure.LATER_STAGES_MS, () -> computation.reduce(number, slices, ONE)));
     }
     timed(Figure.LATER_STAGES_MS, () -> computation.finish(slices));
-    }
+  }
 
- private <T> T timed(Figure figure, Callable<T> step) throws Exception {
+  private <T> T timed(Figure figure, Callable<T> step) throws Exception {
     long start = cpuNanos();
     T result = step.call();
     add(figure, (cpuNanos() - start) / 1e6);

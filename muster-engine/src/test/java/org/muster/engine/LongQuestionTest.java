@@ -34,7 +34,6 @@ import org.muster.core.schema.IpAddress;
 import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.memory.Memory;
 import org.muster.engine.memory.RecentRows;
-import org.muster.engine.memory.Selection;
 import org.muster.engine.memory.TableCopy;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.run.Computation;
@@ -155,8 +154,7 @@ class LongQuestionTest {
           public void readBatchesAfter(long sequence, long fromMicros, RowSink sink) {}
         };
     try {
-      return copy.covering(
-          new Selection(Table.FLOWS, List.of(1), List.of(), from), pact.store(0).head(), reader);
+      return copy.covering(from, pact.store(0).head(), reader);
     } catch (SQLException e) {
       throw new AssertionError(e);
     }

@@ -57,6 +57,8 @@ final class InputFunction implements DuckDBTableFunction<Integer, InputFunction.
       int filled = 0;
       while (filled < capacity) {
         if (page == null || next == page.size()) {
+          // Asking for the next page may overwrite this one.
+          page = null;
           if (!pages.hasNext()) {
             break;
           }

@@ -66,7 +66,8 @@ public final class Workspace implements AutoCloseable {
 
   /** Whether this many rows may be held on the heap until {@link #tidy}. */
   public boolean reserveHeap(long rows, int bytesPerRow) {
-    int kilobytes = Ints.saturatedCast(LongMath.saturatedMultiply(rows, bytesPerRow) >> 10);
+    int kilobytes =
+        Ints.saturatedCast(Math.ceilDiv(LongMath.saturatedMultiply(rows, bytesPerRow), 1024));
     boolean granted = rows >= 0 && heapKilobytes.tryAcquire(kilobytes);
     reservedKilobytes += granted ? kilobytes : 0;
     return granted;

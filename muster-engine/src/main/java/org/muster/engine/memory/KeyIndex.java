@@ -17,14 +17,15 @@ import org.muster.engine.rows.ordering.Groups;
 
 /**
  * Gives every recent row the number of its group, once, for all the queries that group by the same
- * keys. Whatever their windows, filters and measures, they then only add into arrays, and read the
- * groups out in order. Immutable; a number keeps its meaning in the indexes that follow this one.
+ * column. Whatever their windows, filters and measures, they then only add into arrays, and read
+ * the groups out in order. Immutable; a number keeps its meaning in the indexes that follow this
+ * one.
  */
 public final class KeyIndex {
   private static final int MOST_KEYS = 600_000;
   private static final int SEGMENTS_AT_A_TIME = 64;
 
-  private final List<Key> keys;
+  private final int column;
   private final Object lineage;
   private final RecentRows rows;
   private final Map<Segment, NarrowVector> numbers;
@@ -35,14 +36,14 @@ public final class KeyIndex {
   private final long numbersBytes;
 
   private KeyIndex(
-      List<Key> keys,
+      int column,
       Object lineage,
       RecentRows rows,
       Map<Segment, NarrowVector> numbers,
       Rows sortedKeys,
       int[] numberOfSorted,
       int keysAtFirst) {
-    this.keys = keys;
+    this.column = column;
     this.lineage = lineage;
     this.rows = rows;
     this.numbers = numbers;
@@ -52,16 +53,16 @@ public final class KeyIndex {
     numbersBytes = numbers.values().stream().mapToLong(NarrowVector::bytes).sum();
   }
 
-  static KeyIndex empty(List<Key> keys, RecentRows none) {
-    Rows noKeys = none.emptyRows(none.fieldsOf(Lists.transform(keys, Key::column)));
-    return new KeyIndex(keys, new Object(), none, Map.of(), noKeys, new int[0], 0);
+  static KeyIndex empty(int column, RecentRows none) {
+    Rows noKeys = none.emptyRows(none.fieldsOf(column));
+    return new KeyIndex(column, new Object(), none, Map.of(), noKeys, new int[0], 0);
   }
 
   RecentRows rows() {
     return rows;
   }
 
-  /** The same for indexes whose numbers agree, and whose later segments follow the earlier ones. */
+  /** The same for indexes whose numbers agree. */
   Object lineage() {
     return lineage;
   }
@@ -72,10 +73,16 @@ public final class KeyIndex {
 
   /** The groups that have rows, in order. */
   Rows result(Totals totals) {
-    return totals.result(sortedKeys, numberOfSorted);
+    int[] places = totals.placesWithRows(numberOfSorted);
+    if (places.length == keyCount()) {
+      return totals.result(sortedKeys.vectors(), numberOfSorted);
+    }
+    Rows keys = sortedKeys.pick(places, places.length);
+    Arrays.setAll(places, i -> numberOfSorted[places[i]]);
+    return totals.result(keys.vectors(), places);
   }
 
-  public int keyCount() {
+  int keyCount() {
     return numberOfSorted.length;
   }
 
@@ -89,7 +96,7 @@ public final class KeyIndex {
       return Optional.of(this);
     }
     // Keys of dropped rows are never taken out, so now and then the index starts again.
-    KeyIndex index = keyCount() > 2 * keysAtFirst + Segment.MOST_ROWS ? empty(keys, newer) : this;
+    KeyIndex index = keyCount() > 2 * keysAtFirst + Segment.MOST_ROWS ? empty(column, newer) : this;
     boolean fresh = index.keyCount() == 0;
     IdentityHashMap<Segment, NarrowVector> kept = new IdentityHashMap<>();
     List<Segment> unnumbered = new ArrayList<>();
@@ -103,8 +110,8 @@ public final class KeyIndex {
     }
     index =
         new KeyIndex(
-            keys,
-            newer.follow(rows) ? index.lineage : new Object(),
+            column,
+            index.lineage,
             newer,
             kept,
             index.sortedKeys,
@@ -150,20 +157,13 @@ public final class KeyIndex {
     }
 
     return new KeyIndex(
-        keys, lineage, rows, numbers, groups.keys(), numberOfGroup, fresh ? next : keysAtFirst);
+        column, lineage, rows, numbers, groups.keys(), numberOfGroup, fresh ? next : keysAtFirst);
   }
 
   private void appendKeys(Segment segment, Rows target) {
-    int position = 0;
-    for (Key key : keys) {
-      for (int field : rows.fieldsOf(List.of(key.column()))) {
-        Vector vector = target.vector(position++);
-        int first = vector.size();
-        segment.vector(field).appendTo(vector, Segment.EVERY_ROW, segment.size());
-        for (int row = first; key.bucketMicros() > 0 && row < vector.size(); row++) {
-          vector.values()[row] -= Math.floorMod(vector.values()[row], key.bucketMicros());
-        }
-      }
+    int[] fields = rows.fieldsOf(column);
+    for (int i = 0; i < fields.length; i++) {
+      segment.appendTo(fields[i], target.vector(i), Segment.EVERY_ROW, segment.size());
     }
   }
 }

@@ -1,31 +1,25 @@
 package org.muster.engine.memory;
 
-import com.google.common.collect.Iterators;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
 import org.muster.core.schema.Schema;
 import org.muster.engine.rows.Field;
-import org.muster.engine.rows.HeldRows;
-import org.muster.engine.rows.RowSource;
 import org.muster.engine.rows.Rows;
-import org.muster.engine.rows.operators.Combiner;
-import org.muster.engine.rows.operators.Totals;
 
 /** An immutable copy of a table's later rows. Copies that follow one another share segments. */
 public final class RecentRows {
-  private static final int FEW_ROWS = 20_000;
 
   private final List<Type> types;
   private final List<Segment> segments;
   private final long bytes;
+  private final Object lineage;
 
-  private RecentRows(List<Type> types, List<Segment> segments) {
+  private RecentRows(List<Type> types, List<Segment> segments, Object lineage) {
+    this.lineage = lineage;
     this.types = types;
     this.segments = segments;
     bytes = segments.stream().mapToLong(Segment::bytes).sum();
@@ -33,65 +27,18 @@ public final class RecentRows {
 
   static RecentRows none(Table table) {
     return new RecentRows(
-        Schema.ingestedColumns(table).stream().map(Column::getType).toList(), List.of());
+        Schema.ingestedColumns(table).stream().map(Column::getType).toList(),
+        List.of(),
+        new Object());
   }
 
-  public RowSource select(Selection selection) {
-    List<Segment.Test> tests = testsOf(selection.allRanges());
-    List<Segment> candidates = segments.stream().filter(segment -> segment.mayPass(tests)).toList();
-    int[] fields = fieldsOf(selection.columns());
-    return new RowSource() {
-      @Override
-      public long count() {
-        return candidates.stream().mapToLong(Segment::size).sum();
-      }
-
-      @Override
-      public Iterator<Rows> read() {
-        Segment.Picks picks = new Segment.Picks();
-        Rows page = emptyRows(fields);
-        return Iterators.transform(
-            candidates.iterator(),
-            segment -> {
-              segment.select(tests, picks);
-              page.clear();
-              for (int i = 0; i < fields.length; i++) {
-                segment.vector(fields[i]).appendTo(page.vector(i), picks.rows, picks.count);
-              }
-              return page;
-            });
-      }
-    };
+  /** The same for copies of which one is the other with more rows at its end. */
+  Object lineage() {
+    return lineage;
   }
 
-  /** The one row of an aggregate without keys, whose input is the selection's columns. */
-  public Rows total(Selection selection, Combiner combiner) {
-    List<Segment.Test> tests = testsOf(selection.allRanges());
-    Adder adder = new Adder(this, selection, combiner);
-    Totals totals = combiner.totals(1);
-    segments.forEach(segment -> adder.add(segment, null, tests, totals));
-    return totals.finish(List.of());
-  }
-
-  /** The same with keys, which must be columns. Empty unless the selection finds few rows. */
-  public Optional<HeldRows> groupFew(Selection selection, Combiner combiner) {
-    Rows rows = emptyRows(fieldsOf(selection.columns()));
-    for (Iterator<Rows> pages = select(selection).read(); pages.hasNext(); ) {
-      rows.append(pages.next());
-      if (rows.size() > FEW_ROWS) {
-        return Optional.empty();
-      }
-    }
-    HeldRows groups = new HeldRows();
-    combiner.combine(rows, groups);
-    return Optional.of(groups);
-  }
-
-  /** Whether these begin with all the segments of the others but the last, which may fill up. */
-  boolean follow(RecentRows earlier) {
-    int closed = Math.max(0, earlier.segments.size() - 1);
-    return segments.size() >= earlier.segments.size()
-        && segments.subList(0, closed).equals(earlier.segments.subList(0, closed));
+  List<Type> types() {
+    return types;
   }
 
   List<Segment> segments() {
@@ -118,24 +65,22 @@ public final class RecentRows {
       longer.add(new Segment(open));
       next += taken;
     }
-    return new RecentRows(types, longer);
+    return new RecentRows(types, longer, lineage);
   }
 
   /** Without any row from before this time. */
   RecentRows since(long micros) {
-    List<Segment.Test> later = List.of(Segment.Test.ofTime(micros, Long.MAX_VALUE));
+    TimeWindow later = TimeWindow.since(micros);
     List<Segment> kept = new ArrayList<>();
-    Segment.Picks picks = new Segment.Picks();
     for (Segment segment : segments) {
-      if (segment.mayPass(later)) {
-        segment.select(later, picks);
-        kept.add(
-            picks.count == segment.size()
-                ? segment
-                : new Segment(rowsOf(segment, picks.rows, picks.count)));
+      if (segment.isWithin(later)) {
+        kept.add(segment);
+      } else if (segment.overlaps(later)) {
+        int[] rows = Rows.numbers(0, segment.size());
+        kept.add(new Segment(rowsOf(segment, rows, segment.keepWithin(later, rows, rows.length))));
       }
     }
-    return new RecentRows(types, kept);
+    return new RecentRows(types, kept, new Object());
   }
 
   private Rows rowsOf(Segment segment, int[] picks, int count) {
@@ -146,18 +91,8 @@ public final class RecentRows {
     return rows;
   }
 
-  List<Segment.Test> testsOf(List<Range> ranges) {
-    List<Segment.Test> tests = new ArrayList<>();
-    for (Range range : ranges) {
-      int field = fieldsOf(List.of(range.column()))[range.part()];
-      tests.add(new Segment.Test(field, range.least(), range.greatest()));
-    }
-    return tests;
-  }
-
-  /** The copy has every column of the common schema but the first, which is {@code site}. */
-  int[] fieldsOf(List<Integer> columns) {
-    return Field.positions(types, columns.stream().map(column -> column - 1).toList());
+  int[] fieldsOf(int column) {
+    return Field.positions(types, List.of(column));
   }
 
   Rows emptyRows(int[] fields) {

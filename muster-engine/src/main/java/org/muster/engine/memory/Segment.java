@@ -1,28 +1,18 @@
 package org.muster.engine.memory;
 
 import java.util.List;
-import org.muster.core.runtime.Interruption;
+import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.rows.NarrowVector;
 import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.Vector;
 
 /** Some thousands of rows that arrived together, and never change. */
-final class Segment {
-  static final int MOST_ROWS = 4096;
+final class Segment implements Page.Block {
+  static final int MOST_ROWS = Page.MOST_ROWS;
   static final int[] EVERY_ROW = Rows.numbers(0, MOST_ROWS);
 
-  /** A range whose column and part have been found among the fields. */
-  record Test(int field, long least, long greatest) {
-    static Test ofTime(long least, long greatest) {
-      return new Test(0, least, greatest);
-    }
-  }
-
-  /** Room for the numbers of the rows that pass some tests. */
-  static final class Picks {
-    private final int[] room = new int[MOST_ROWS];
-    int[] rows = EVERY_ROW;
-    int count;
-  }
+  /** The place of {@code ts} among the stored columns of both logs, and among their fields. */
+  static final int TIME = 0;
 
   private final List<NarrowVector> vectors;
   private final int size;
@@ -46,29 +36,25 @@ final class Segment {
     return vectors.get(field);
   }
 
-  boolean mayPass(List<Test> tests) {
-    for (Test test : tests) {
-      NarrowVector vector = vectors.get(test.field);
-      if (test.least > test.greatest
-          || test.least > vector.greatest()
-          || test.greatest < vector.least()) {
-        return false;
-      }
-    }
-    return true;
+  @Override
+  public void appendTo(int field, Vector target, int[] rows, int count) {
+    vectors.get(field).appendTo(target, rows, count);
   }
 
-  void select(List<Test> tests, Picks picks) {
-    Interruption.check();
+  boolean overlaps(TimeWindow window) {
+    NarrowVector times = vectors.get(TIME);
+    return !window.isEmpty() && window.from() <= times.greatest() && window.until() > times.least();
+  }
 
-    picks.rows = EVERY_ROW;
-    picks.count = size;
-    for (Test test : tests) {
-      NarrowVector vector = vectors.get(test.field);
-      if (vector.hasNulls() || test.least > vector.least() || test.greatest < vector.greatest()) {
-        picks.count = vector.select(picks.rows, picks.count, test.least, test.greatest, picks.room);
-        picks.rows = picks.room;
-      }
-    }
+  boolean isWithin(TimeWindow window) {
+    NarrowVector times = vectors.get(TIME);
+    return window.from() <= times.least() && window.until() > times.greatest();
+  }
+
+  /** Keeps those of the first {@code count} rows named that are in the window, and counts them. */
+  int keepWithin(TimeWindow window, int[] rows, int count) {
+    return isWithin(window)
+        ? count
+        : vectors.get(TIME).select(rows, count, window.from(), window.until() - 1, rows);
   }
 }

@@ -5,7 +5,6 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
@@ -41,7 +40,7 @@ public final class TableCopy {
   private static final int MOST_INDEXES = 12;
   private static final long NOTHING = Long.MAX_VALUE;
 
-  /** Reads parts of a snapshot's rows. A time may be {@link Selection#ALWAYS}. */
+  /** Reads parts of a snapshot's rows. A time may be {@link TimeWindow#ALWAYS}. */
   public interface Reader {
     /** With no end if that is the greatest long. */
     void readSpan(long fromMicros, long untilMicros, RowSink sink) throws SQLException;
@@ -72,12 +71,12 @@ public final class TableCopy {
   private final LongSupplier sharedRoom;
   private final Ticker ticker;
 
-  /** Keys whose index is too large have an empty entry. Written only under the lock. */
-  private final Map<List<Key>, Optional<KeyIndex>> indexes =
+  /** Columns whose index is too large have an empty entry. Written only under the lock. */
+  private final Map<Integer, Optional<KeyIndex>> indexes =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumSize(MOST_INDEXES)
-          .<List<Key>, Optional<KeyIndex>>build()
+          .<Integer, Optional<KeyIndex>>build()
           .asMap();
 
   // These are written only under the lock.
@@ -102,12 +101,12 @@ public final class TableCopy {
   }
 
   /**
-   * Rows among which the selection finds just what it would in the snapshot. Empty if the window is
-   * too long, the rows would not fit, the snapshot is older than the copy, or the copy is busy.
+   * Rows that include all of the snapshot's from this time on. Empty if the window is too long, the
+   * rows would not fit, the snapshot is older than the copy, or the copy is busy.
    */
-  public Optional<RecentRows> covering(Selection selection, Head head, Reader reader)
+  public Optional<RecentRows> covering(long fromMicros, Head head, Reader reader)
       throws SQLException {
-    long wanted = stepBefore(selection.fromMicros());
+    long wanted = stepBefore(fromMicros);
     if (!mayHold(wanted, head)) {
       return Optional.empty();
     }
@@ -115,11 +114,11 @@ public final class TableCopy {
     return ready.isPresent() ? ready : update(() -> bringUpTo(wanted, head, reader));
   }
 
-  /** The same rows, indexed by the keys. Also empty if the keys have too many values. */
+  /** The same rows, indexed by a stored column. Also empty if it has too many values. */
   @SuppressWarnings("ReferenceEquality") // An index is of one particular copy of the rows.
-  public Optional<KeyIndex> indexed(List<Key> keys, Selection selection, Head head, Reader reader)
+  public Optional<KeyIndex> indexed(int column, long fromMicros, Head head, Reader reader)
       throws SQLException {
-    long wanted = stepBefore(selection.fromMicros());
+    long wanted = stepBefore(fromMicros);
     if (!mayHold(wanted, head)) {
       return Optional.empty();
     }
@@ -128,11 +127,11 @@ public final class TableCopy {
             .flatMap(
                 rows ->
                     indexes
-                        .getOrDefault(keys, Optional.empty())
+                        .getOrDefault(column, Optional.empty())
                         .filter(index -> index.rows() == rows));
     return ready.isPresent()
         ? ready
-        : update(() -> bringUpTo(wanted, head, reader).flatMap(_ -> index(keys, wanted)));
+        : update(() -> bringUpTo(wanted, head, reader).flatMap(_ -> index(column, wanted)));
   }
 
   long bytes() {
@@ -153,14 +152,14 @@ public final class TableCopy {
    */
   private long horizon(Head head) {
     if (table == Table.BLOCKLIST) {
-      return Selection.ALWAYS;
+      return TimeWindow.ALWAYS;
     }
     long now = System.currentTimeMillis();
     return stepBefore(Math.min(head.newestRecord().orElse(now), now) * 1000 - MOST_SPAN_MICROS);
   }
 
   private static long stepBefore(long micros) {
-    return micros == Selection.ALWAYS ? micros : micros - Math.floorMod(micros, SPAN_STEP_MICROS);
+    return micros == TimeWindow.ALWAYS ? micros : micros - Math.floorMod(micros, SPAN_STEP_MICROS);
   }
 
   /** The rows, if they serve the query as they are and there is nothing to note. */
@@ -206,8 +205,8 @@ public final class TableCopy {
     return Optional.of(contents.rows);
   }
 
-  private Optional<KeyIndex> index(List<Key> keys, long wanted) {
-    Optional<KeyIndex> known = indexes.getOrDefault(keys, emptyIndex(keys));
+  private Optional<KeyIndex> index(int column, long wanted) {
+    Optional<KeyIndex> known = indexes.getOrDefault(column, emptyIndex(column));
     Optional<KeyIndex> index = known.flatMap(earlier -> earlier.updatedTo(contents.rows));
     if (known.isPresent()
         && index.isEmpty()
@@ -215,20 +214,20 @@ public final class TableCopy {
       // The rows of a much longer window must not cost the short ones their index.
       tooEarly = Optional.of(wanted - SMALL_MARGIN_MICROS);
       dropBefore(wanted);
-      index = emptyIndex(keys).flatMap(empty -> empty.updatedTo(contents.rows));
+      index = emptyIndex(column).flatMap(empty -> empty.updatedTo(contents.rows));
     }
-    indexes.put(keys, index);
+    indexes.put(column, index);
     long before = bytes;
     measure();
     if (bytes > before && room() < 0) {
       // Building it anew for every query would cost more than going without.
-      indexes.put(keys, Optional.empty());
+      indexes.put(column, Optional.empty());
     }
     return index;
   }
 
-  private Optional<KeyIndex> emptyIndex(List<Key> keys) {
-    return Optional.of(KeyIndex.empty(keys, RecentRows.none(table)));
+  private Optional<KeyIndex> emptyIndex(int column) {
+    return Optional.of(KeyIndex.empty(column, RecentRows.none(table)));
   }
 
   private boolean isTrimDue() {

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,27 @@ public final class Vector {
   public long[] values() {
     spellOut();
     return values;
+  }
+
+  /** The same, for code that computes in 64 bits. Throws {@link Fallback} if a value needs more. */
+  public long[] narrowValues() {
+    for (int row = 0; carries != null && row < size; row++) {
+      Fallback.unless(carries[row] == 0);
+    }
+    return values();
+  }
+
+  /** For each row of text, the number that a function gives its text. A NULL has zero. */
+  public long[] placesIn(ToIntFunction<String> otherDictionary) {
+    int[] translated = new int[Math.max(1, dictionary.size())];
+    for (int place = 0; place < dictionary.size(); place++) {
+      translated[place] = otherDictionary.applyAsInt(dictionary.get(place));
+    }
+    long[] result = new long[size];
+    for (int row = 0; row < size; row++) {
+      result[row] = isNull(row) ? 0 : translated[(int) values[row]];
+    }
+    return result;
   }
 
   public long value(int row) {
@@ -161,6 +183,11 @@ public final class Vector {
     return dictionary.size() - 1;
   }
 
+  /** The value that stands for this text, or -1 if none does. */
+  public int placeOf(String text) {
+    return places.getOrDefault(text, -1);
+  }
+
   /** Empties the vector and keeps its room. The next rows must all be given values. */
   public void clear() {
     size = 0;
@@ -271,7 +298,7 @@ public final class Vector {
     Arrays.fill(theirs, -1);
     for (int row = firstRow; row < size; row++) {
       if (!isNull(row)) {
-        int slot = (int) (values[row] % REMEMBERED);
+        int slot = (int) values[row] & (REMEMBERED - 1);
         if (theirs[slot] != values[row]) {
           theirs[slot] = values[row];
           ours[slot] = intern(theirDictionary.get((int) values[row]));

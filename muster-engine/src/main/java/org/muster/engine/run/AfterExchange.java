@@ -7,20 +7,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.muster.core.plan.Aggregate;
-import org.muster.core.plan.Expression;
 import org.muster.core.plan.Measure;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.RelationTrees;
-import org.muster.core.plan.Type;
 import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.memory.Pipeline;
 import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.operators.Combiner;
 import org.muster.engine.rows.packing.Batches;
 
 /** A merge or a later stage. The rows are other sites', so nothing is kept for later queries. */
 final class AfterExchange implements Place {
-  private record Merged(List<Type> types, HeldRows rows) {}
 
   private final Plan plan;
   private final Map<Integer, Batches> received;
@@ -28,7 +26,7 @@ final class AfterExchange implements Place {
 
   // Aggregates that differ only in their measures are one merge. The key is one without measures.
   private final Map<Aggregate, List<Measure>> measures = new HashMap<>();
-  private final Map<Aggregate, Optional<Merged>> merges = new HashMap<>();
+  private final Map<Aggregate, Optional<Pipeline.Held>> merges = new HashMap<>();
 
   AfterExchange(Plan plan, Map<Integer, Batches> received, Workspace workspace) {
     this.plan = plan;
@@ -56,19 +54,17 @@ final class AfterExchange implements Place {
     }
     Aggregate grouping = aggregate.toBuilder().clearMeasures().build();
     List<Measure> all = measures.getOrDefault(grouping, List.of());
-    List<Expression> columns = new ArrayList<>();
+    List<Integer> columns = new ArrayList<>();
     for (int key = 0; key < aggregate.getKeysCount(); key++) {
-      columns.add(Trees.column(key));
+      columns.add(key);
     }
     aggregate
         .getMeasuresList()
-        .forEach(
-            measure -> columns.add(Trees.column(aggregate.getKeysCount() + all.indexOf(measure))));
+        .forEach(measure -> columns.add(aggregate.getKeysCount() + all.indexOf(measure)));
     return merges
         .computeIfAbsent(grouping, _ -> merge(grouping.toBuilder().addAllMeasures(all).build()))
-        .flatMap(
-            merged ->
-                new Reshaping(inputs, merged.types, merged.rows).project(columns, siteName()));
+        .map(merged -> merged.columns(columns))
+        .map(wanted -> inputs.add(wanted.types(), wanted.rows()));
   }
 
   @Override
@@ -104,7 +100,7 @@ final class AfterExchange implements Place {
    * Empty unless the aggregate is simple and fits on the heap. Then it is left to DuckDB, which can
    * spill.
    */
-  private Optional<Merged> merge(Aggregate aggregate) {
+  private Optional<Pipeline.Held> merge(Aggregate aggregate) {
     int exchange = aggregate.getInput().getReceive();
     Batches batches = received.get(exchange);
     if (batches == null) {
@@ -116,7 +112,7 @@ final class AfterExchange implements Place {
             combiner -> {
               HeldRows rows = new HeldRows();
               combiner.combine(batches, rows);
-              return new Merged(combiner.resultTypes(), rows);
+              return new Pipeline.Held(combiner.resultTypes(), rows);
             });
   }
 }

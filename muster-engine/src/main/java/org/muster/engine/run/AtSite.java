@@ -10,12 +10,10 @@ import org.muster.core.plan.Table;
 import org.muster.engine.duckdb.Execution;
 import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.duckdb.sql.HomeSite;
+import org.muster.engine.memory.KeyIndex;
+import org.muster.engine.memory.Memory;
 import org.muster.engine.memory.RecentRows;
-import org.muster.engine.memory.Selection;
-import org.muster.engine.memory.SlidingTotals;
 import org.muster.engine.memory.TableCopy;
-import org.muster.engine.rows.HeldRows;
-import org.muster.engine.rows.operators.Combiner;
 import org.muster.store.SiteStore;
 
 /**
@@ -24,23 +22,6 @@ import org.muster.store.SiteStore;
  */
 record AtSite(SiteData site, Workspace workspace) implements Place {
   private record OfBlocklist(SiteStore store, long version, Exchange exchange, Class<?> form) {}
-
-  @Override
-  public Optional<Relation> supply(Relation relation, Inputs inputs) throws SQLException {
-    Optional<FilteredScan> scan = FilteredScan.match(relation);
-    if (scan.isEmpty()) {
-      Optional<ScanAggregate> aggregate = ScanAggregate.match(relation);
-      return aggregate.isPresent() ? aggregated(aggregate.get(), inputs) : Optional.empty();
-    }
-    Selection selection = scan.get().selection();
-    // The relation is given back as it is, or its scan would be tried again without the filter.
-    return Optional.of(
-        copyOf(selection.table())
-            .covering(selection, site.snapshot().head(), readerOf(selection.table()))
-            .map(recent -> inputs.add(selection.types(), recent.select(selection)))
-            .map(scan.get()::over)
-            .orElse(relation));
-  }
 
   @Override
   public void execute(Inputs inputs, List<Relation> shared, List<Target> targets)
@@ -63,8 +44,31 @@ record AtSite(SiteData site, Workspace workspace) implements Place {
   }
 
   @Override
-  public Optional<String> siteName() {
-    return Optional.of(site.name());
+  public Optional<SiteRow> siteRow() {
+    return Optional.of(new SiteRow(site.name(), site.kind(), site.region()));
+  }
+
+  @Override
+  public Optional<Memory> memory() {
+    return Optional.of(site.memory());
+  }
+
+  @Override
+  public Optional<RecentRows> recentRows(Table table, long fromMicros) {
+    try {
+      return copyOf(table).covering(fromMicros, site.snapshot().head(), readerOf(table));
+    } catch (SQLException e) {
+      throw new UncheckedSqlException(e);
+    }
+  }
+
+  @Override
+  public Optional<KeyIndex> index(Table table, int column, long fromMicros) {
+    try {
+      return copyOf(table).indexed(column, fromMicros, site.snapshot().head(), readerOf(table));
+    } catch (SQLException e) {
+      throw new UncheckedSqlException(e);
+    }
   }
 
   @Override
@@ -86,38 +90,6 @@ record AtSite(SiteData site, Workspace workspace) implements Place {
             exchange.getSource(), leaf -> leaf.getScan().getTable() == Table.BLOCKLIST)
         ? Optional.of(new OfBlocklist(site.store(), version, exchange, form))
         : Optional.empty();
-  }
-
-  private Optional<Relation> aggregated(ScanAggregate aggregate, Inputs inputs)
-      throws SQLException {
-    Optional<HeldRows> rows = withoutIndex(aggregate);
-    if (rows.isEmpty() && !aggregate.keys().isEmpty()) {
-      rows = byIndex(aggregate);
-    }
-    return rows.map(held -> inputs.add(aggregate.combiner().resultTypes(), held));
-  }
-
-  private Optional<HeldRows> withoutIndex(ScanAggregate aggregate) throws SQLException {
-    if (!aggregate.keys().isEmpty() && !aggregate.isNarrow()) {
-      return Optional.empty();
-    }
-    Selection selection = aggregate.selection();
-    Optional<RecentRows> recent =
-        copyOf(selection.table())
-            .covering(selection, site.snapshot().head(), readerOf(selection.table()));
-    return aggregate.keys().isEmpty()
-        ? recent.map(rows -> HeldRows.of(rows.total(selection, aggregate.combiner())))
-        : recent.flatMap(rows -> rows.groupFew(selection, aggregate.combiner()));
-  }
-
-  private Optional<HeldRows> byIndex(ScanAggregate aggregate) throws SQLException {
-    Selection selection = aggregate.selection();
-    Combiner combiner = aggregate.combiner();
-    return copyOf(selection.table())
-        .indexed(aggregate.keys(), selection, site.snapshot().head(), readerOf(selection.table()))
-        .filter(index -> workspace.reserveHeap(index.keyCount(), combiner.bytesPerGroup()))
-        .map(index -> new SlidingTotals(index, selection, combiner).compute(site.memory()))
-        .map(HeldRows::of);
   }
 
   private TableCopy copyOf(Table table) {

@@ -7,6 +7,7 @@ import org.muster.core.plan.Expression;
 import org.muster.core.plan.Join;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Type;
+import org.muster.engine.memory.Pipeline;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.operators.GroupFilter;
 
@@ -14,12 +15,12 @@ import org.muster.engine.rows.operators.GroupFilter;
  * Says that a join above will drop every row whose column is not among the keys of its other side.
  * When those are few, as after a HAVING, the rest can go before anything is done with them.
  */
-record DynamicFilter(int column, Reshaping keys, int keyColumn) {
+record DynamicFilter(int column, Pipeline.Held keys, int keyColumn) {
   /** With more keys than this share of the rows, too few would be dropped. */
   private static final int LEAST_ROWS_PER_KEY = 4;
 
   /** For the left side of a join that needs a match, if the join equates two columns. */
-  static Optional<DynamicFilter> of(Join join, int leftWidth, Reshaping right) {
+  static Optional<DynamicFilter> of(Join join, int leftWidth, Pipeline.Held right) {
     for (Expression condition : join.getConditionsList()) {
       List<Expression> operands = condition.getCall().getArgumentsList();
       if (condition.getCall().getOperator() == Call.Operator.EQUAL
@@ -60,7 +61,7 @@ record DynamicFilter(int column, Reshaping keys, int keyColumn) {
   }
 
   /** The input with fewer rows, if that is worth the while. */
-  Optional<Relation> narrow(Reshaping input, Place place) {
+  Optional<Pipeline.Held> narrow(Pipeline.Held input, Place place) {
     Type.Kind kind = keys.types().get(keyColumn).getKind();
     // Equal decimals may be spelled differently.
     if (kind == Type.Kind.DECIMAL
@@ -71,8 +72,9 @@ record DynamicFilter(int column, Reshaping keys, int keyColumn) {
     int[] fields = Field.positions(input.types(), List.of(column));
     int[] keyFields = Field.positions(keys.types(), List.of(keyColumn));
     return Optional.of(GroupFilter.among(input.rows(), fields, keys.rows(), keyFields))
-        .filter(rows -> place.hasRoomFor(rows, input.types()))
-        .map(rows -> input.inputs().add(input.types(), rows));
+        .filter(
+            rows -> place.reserveHeap(rows.count(), Long.BYTES * Field.of(input.types()).size()))
+        .map(rows -> new Pipeline.Held(input.types(), rows));
   }
 
   private DynamicFilter on(int otherColumn) {

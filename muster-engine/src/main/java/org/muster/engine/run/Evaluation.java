@@ -2,162 +2,262 @@ package org.muster.engine.run;
 
 import static org.muster.engine.rows.QueryException.checkPlan;
 
+import com.google.common.base.Suppliers;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Join;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.RelationTrees;
+import org.muster.core.plan.Sort;
 import org.muster.core.plan.Type;
+import org.muster.core.plan.Values;
 import org.muster.core.runtime.Interruption;
 import org.muster.engine.duckdb.sql.Statements;
+import org.muster.engine.memory.Grouping;
+import org.muster.engine.memory.HashJoin;
+import org.muster.engine.memory.InMemoryEngine;
+import org.muster.engine.memory.Pipeline;
+import org.muster.engine.memory.expressions.Expressions;
+import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.operators.NetworkSet;
 
-/** Computes some relations of one stage, in one statement and whatever must come before it. */
+/**
+ * Computes some relations of one stage. It goes up each tree, and runs the operator that the {@link
+ * PhysicalPlanner} chooses for each relation. What is left for DuckDB becomes one statement, which
+ * reads the results of the in-memory engine as its inputs.
+ */
 final class Evaluation {
   private static final List<Type> NETWORKS =
       List.of(Type.newBuilder().setKind(Type.Kind.CIDR).setNullable(true).build());
-
-  private static final Set<Join.Kind> ASKS_IF_ANY =
-      EnumSet.of(Join.Kind.SEMI, Join.Kind.ANTI, Join.Kind.MARK);
-
   private static final Set<Join.Kind> NEEDS_MATCH = EnumSet.of(Join.Kind.INNER, Join.Kind.SEMI);
 
-  private final Place place;
-  private final Inputs inputs = new Inputs();
-  private final List<Relation> shared = new ArrayList<>();
+  /** Stands in the statement for a shared relation that DuckDB does not need. */
+  private static final Relation UNUSED =
+      Relation.newBuilder().setValues(Values.getDefaultInstance()).build();
 
-  private Evaluation(Place place) {
+  /** What has been made of a relation: a pipeline if it is in memory, and a form for DuckDB. */
+  private final class Node {
+    final Optional<Pipeline> pipeline;
+    private final Supplier<Relation> forDuckDb;
+
+    /** The supplier is asked only if there is no pipeline, or if running it falls back. */
+    Node(Optional<Pipeline> pipeline, Supplier<Relation> otherwise) {
+      this.pipeline = pipeline;
+      forDuckDb =
+          Suppliers.memoize(
+              () ->
+                  pipeline
+                      .filter(rows -> !rows.outputs().isEmpty())
+                      .flatMap(rows -> attempt(() -> inputs.add(rows.types(), engine.rows(rows))))
+                      .orElseGet(otherwise));
+    }
+
+    Relation forDuckDb() {
+      return forDuckDb.get();
+    }
+
+    /** The rows, if they have been computed and are on the heap. */
+    Optional<Pipeline.Held> held() {
+      return pipeline.filter(rows -> !rows.readsLogs()).flatMap(_ -> inputs.held(forDuckDb()));
+    }
+  }
+
+  private final Place place;
+  private final InMemoryEngine engine;
+  private final Inputs inputs = new Inputs();
+  private final List<Node> sharedNodes = new ArrayList<>();
+  private final List<Relation> shared = new ArrayList<>();
+  private final List<Relation> sharedAsPlanned;
+
+  private Evaluation(Place place, List<Relation> sharedAsPlanned) {
     this.place = place;
+    this.sharedAsPlanned = sharedAsPlanned;
+    engine = new InMemoryEngine(place);
   }
 
   static void run(Place place, List<Relation> shared, List<Target> targets) throws SQLException {
     if (targets.isEmpty()) {
       return;
     }
-    Evaluation evaluation = new Evaluation(place);
-    for (Relation relation : shared) {
-      evaluation.shared.add(evaluation.rewrite(relation));
-    }
-    List<Target> rewritten = new ArrayList<>();
-    for (Target target : targets) {
-      rewritten.add(
-          new Target(evaluation.rewrite(target.relation()), target.types(), target.sink()));
-    }
-    rewritten.removeIf(evaluation.inputs::handOver);
-    if (!rewritten.isEmpty()) {
-      place.execute(evaluation.inputs, evaluation.shared, rewritten);
+    try {
+      new Evaluation(place, shared).run(targets);
+    } catch (UncheckedSqlException e) {
+      throw e.failure();
     }
   }
 
-  private Relation rewrite(Relation relation) throws SQLException {
-    return rewrite(relation, Optional.empty());
+  private void run(List<Target> targets) throws SQLException {
+    for (Relation relation : sharedAsPlanned) {
+      sharedNodes.add(share(evaluate(relation)));
+    }
+    List<Target> rest = new ArrayList<>();
+    for (Target target : targets) {
+      rest.add(new Target(evaluate(target.relation()).forDuckDb(), target.types(), target.sink()));
+    }
+    rest.removeIf(inputs::handOver);
+    if (!rest.isEmpty()) {
+      place.execute(inputs, shared, rest);
+    }
+  }
+
+  /** An input can be read again, which costs less than DuckDB's copy of a shared relation does. */
+  private Node share(Node node) {
+    int number = shared.size();
+    shared.add(UNUSED);
+    return new Node(
+        node.pipeline,
+        () -> {
+          if (node.forDuckDb().hasReceive()) {
+            return node.forDuckDb();
+          }
+          shared.set(number, node.forDuckDb());
+          return Relation.newBuilder().setShared(number).build();
+        });
+  }
+
+  private Node evaluate(Relation relation) {
+    return evaluate(relation, Optional.empty());
   }
 
   /** The result may lack rows that the keys rule out. */
-  private Relation rewrite(Relation relation, Optional<DynamicFilter> keys) throws SQLException {
+  private Node evaluate(Relation relation, Optional<DynamicFilter> keys) {
     Interruption.check();
-
-    Optional<Relation> supplied = place.supply(relation, inputs).or(() -> sharedInput(relation));
-    if (supplied.isPresent()) {
-      return keys.flatMap(
-              wanted -> inputs.held(supplied.get()).flatMap(rows -> wanted.narrow(rows, place)))
-          .orElse(supplied.get());
+    Optional<Node> ready =
+        place.supply(relation, inputs).map(this::ofInput).or(() -> shared(relation));
+    if (ready.isPresent()) {
+      return keys.flatMap(wanted -> ready.get().held().flatMap(rows -> wanted.narrow(rows, place)))
+          .map(fewer -> ofInput(inputs.add(fewer.types(), fewer.rows())))
+          .orElse(ready.get());
     }
     checkPlan(!relation.hasReceive(), "a stage reads an exchange that it does not receive");
     Optional<DynamicFilter> keysBelow = keys.flatMap(wanted -> wanted.below(relation));
     if (relation.hasJoin()) {
-      return rewriteJoin(relation, keysBelow);
+      return evaluateJoin(relation, keysBelow);
     }
-    List<Relation> below = new ArrayList<>();
-    for (Relation input : RelationTrees.inputs(relation)) {
-      below.add(rewrite(input, keysBelow));
-    }
-    List<Reshaping> held = below.stream().flatMap(input -> inputs.held(input).stream()).toList();
-    Optional<Relation> done =
-        !held.isEmpty() && held.size() == below.size() ? onHeap(relation, held) : Optional.empty();
-    return done.orElseGet(() -> RelationTrees.withInputs(relation, below));
+    return apply(
+        relation.hasSort() && place.siteRow().isPresent() ? withTiesBroken(relation) : relation,
+        RelationTrees.inputs(relation).stream().map(input -> evaluate(input, keysBelow)).toList());
   }
 
-  /** An input can be read again, which costs less than DuckDB's copy of it. */
-  private Optional<Relation> sharedInput(Relation relation) {
+  /** A replay must give the same rows, in whatever order an engine happens to meet them. */
+  private Relation withTiesBroken(Relation relation) {
+    Sort.Builder sort = relation.getSort().toBuilder();
+    if (sort.getKeysCount() > 0) {
+      IntStream.range(0, widthOf(relation))
+          .filter(
+              column ->
+                  relation.getSort().getKeysList().stream()
+                      .noneMatch(key -> key.getColumn() == column))
+          .forEach(column -> sort.addKeysBuilder().setColumn(column));
+    }
+    return Relation.newBuilder().setSort(sort).build();
+  }
+
+  private Optional<Node> shared(Relation relation) {
+    if (!relation.hasShared()) {
+      return Optional.empty();
+    }
     int number = relation.getShared();
-    return relation.hasShared() && number >= 0 && number < shared.size()
-        ? Optional.of(shared.get(number)).filter(Relation::hasReceive)
-        : Optional.empty();
+    checkPlan(number >= 0 && number < sharedNodes.size(), "no such shared relation");
+    return Optional.of(sharedNodes.get(number));
   }
 
-  private Optional<Relation> onHeap(Relation relation, List<Reshaping> held) {
-    return switch (relation.getKindCase()) {
-      case PROJECT ->
-          held.getFirst().project(relation.getProject().getExpressionsList(), place.siteName());
-      case FILTER, SORT -> PreFilter.apply(relation, held.getFirst(), place);
-      case UNION -> Reshaping.union(held, place);
-      default -> Optional.empty();
+  private Node ofInput(Relation input) {
+    return new Node(inputs.held(input).map(Pipeline::of), () -> input);
+  }
+
+  /** Computes a relation from what has been made of its inputs. */
+  private Node apply(Relation relation, List<Node> below) {
+    Supplier<Relation> inDuckDb =
+        () -> RelationTrees.withInputs(relation, below.stream().map(Node::forDuckDb).toList());
+    List<Pipeline> pipelines = below.stream().flatMap(node -> node.pipeline.stream()).toList();
+    Optional<Node> inMemory =
+        pipelines.size() < below.size()
+            ? Optional.empty()
+            : attempt(() -> applyInMemory(relation, pipelines, inDuckDb));
+    return inMemory.orElseGet(() -> new Node(Optional.empty(), inDuckDb));
+  }
+
+  private Node applyInMemory(Relation relation, List<Pipeline> below, Supplier<Relation> inDuckDb) {
+    Function<Pipeline, Node> node = pipeline -> new Node(Optional.of(pipeline), inDuckDb);
+    return switch (PhysicalPlanner.choose(relation, below, place.siteRow())) {
+      case PhysicalPlanner.Operator.Extend(Pipeline pipeline) -> node.apply(pipeline);
+      case PhysicalPlanner.Operator.FilterInPart(Pipeline pipeline, List<Expression> rest) ->
+          new Node(Optional.empty(), () -> Trees.filter(node.apply(pipeline).forDuckDb(), rest));
+      case PhysicalPlanner.Operator.Group(Grouping grouping) ->
+          node.apply(engine.aggregate(below.getFirst(), grouping));
+      case PhysicalPlanner.Operator.Match(HashJoin join) ->
+          node.apply(engine.join(below.getFirst(), below.getLast(), join));
+      case PhysicalPlanner.Operator.Concatenate _ -> node.apply(engine.union(below));
+      case PhysicalPlanner.Operator.KeepLeading _ -> keepLeading(relation, below.getFirst());
+      case PhysicalPlanner.Operator.LeaveToDuckDb _ -> new Node(Optional.empty(), inDuckDb);
     };
   }
 
-  private Relation rewriteJoin(Relation relation, Optional<DynamicFilter> keys)
-      throws SQLException {
+  /** What a site sends has no order, so it need not sort rows that are all within the limit. */
+  private Node keepLeading(Relation relation, Pipeline input) {
+    Sort sort = relation.getSort();
+    Pipeline.Held leading = engine.hold(engine.leading(input, sort));
+    Relation rows = inputs.add(leading.types(), leading.rows());
+    return place.siteRow().isPresent()
+            && sort.getOffset() == 0
+            && leading.rows().count() <= sort.getLimit()
+        ? ofInput(rows)
+        : new Node(Optional.empty(), () -> RelationTrees.withInputs(relation, List.of(rows)));
+  }
+
+  private Node evaluateJoin(Relation relation, Optional<DynamicFilter> keys) {
     Join join = relation.getJoin();
-    if (NEEDS_MATCH.contains(join.getKind()) && !mayBeSearch(join)) {
-      Relation right = rewrite(join.getRight());
+    boolean mayBeSearch = PhysicalPlanner.mayBeSearch(join);
+    if (NEEDS_MATCH.contains(join.getKind()) && !mayBeSearch) {
+      Node unrun = evaluate(join.getRight());
+      Node right = unrun.held().isPresent() ? ofInput(unrun.forDuckDb()) : unrun;
       Optional<DynamicFilter> own =
-          inputs
-              .held(right)
-              .flatMap(
-                  rows ->
-                      DynamicFilter.of(join, Trees.widthOf(join.getLeft(), this::widthOf), rows));
-      return RelationTrees.withInputs(
-          relation, List.of(rewrite(join.getLeft(), own.or(() -> keys)), right));
+          right.held().flatMap(rows -> DynamicFilter.of(join, widthOf(join.getLeft()), rows));
+      return apply(relation, List.of(evaluate(join.getLeft(), own.or(() -> keys)), right));
     }
-    Relation left = rewrite(join.getLeft(), keys);
-    Optional<NetworkSet> networks =
-        mayBeSearch(join) ? networksToSearch(join, left) : Optional.empty();
+    Node left = evaluate(join.getLeft(), keys);
+    Optional<NetworkSet> networks = mayBeSearch ? networksToSearch(join, left) : Optional.empty();
     if (networks.isEmpty()) {
-      return RelationTrees.withInputs(relation, List.of(left, rewrite(join.getRight())));
-    }
-    Optional<Reshaping> held = inputs.held(left);
-    if (held.isEmpty() || join.getKind() == Join.Kind.MARK) {
-      return RelationTrees.withInputs(relation, List.of(left, inputs.add(networks.get())));
+      return apply(relation, List.of(left, evaluate(join.getRight())));
     }
     int address = join.getConditions(0).getCall().getArguments(0).getColumn();
-    return held.get().search(address, networks.get(), join.getKind() == Join.Kind.SEMI);
+    return new Node(
+        left.pipeline.flatMap(
+            rows -> attempt(() -> engine.search(rows, address, networks.get(), join.getKind()))),
+        () ->
+            RelationTrees.withInputs(
+                relation, List.of(left.forDuckDb(), inputs.add(networks.get()))));
   }
 
-  /** Of a relation that is received or shared. */
-  private int widthOf(Relation leaf) {
-    return leaf.hasReceive()
-        ? place.widthOf(leaf.getReceive())
-        : Statements.typesOf(leaf, shared, inputs.described()).size();
+  private int widthOf(Relation relation) {
+    return Trees.widthOf(
+        relation,
+        leaf ->
+            leaf.hasReceive()
+                ? place.widthOf(leaf.getReceive())
+                : shared(leaf).map(node -> typesOf(node).size()).orElseThrow());
   }
 
-  /** A join that only asks whether each address is listed needs no pairs, just a search. */
-  private static boolean mayBeSearch(Join join) {
-    Call call =
-        join.getConditionsCount() == 1
-            ? join.getConditions(0).getCall()
-            : Call.getDefaultInstance();
-    return ASKS_IF_ANY.contains(join.getKind())
-        && call.getOperator() == Call.Operator.IP_IN
-        && call.getArgumentsCount() == 2
-        && call.getArgumentsList().stream().allMatch(Expression::hasColumn)
-        && Trees.allLeaves(join.getRight(), leaf -> !leaf.hasShared());
+  private List<Type> typesOf(Node node) {
+    return node.pipeline
+        .map(Pipeline::types)
+        .orElseGet(() -> Statements.typesOf(node.forDuckDb(), shared, inputs.described()));
   }
 
-  private Optional<NetworkSet> networksToSearch(Join join, Relation left) throws SQLException {
+  private Optional<NetworkSet> networksToSearch(Join join, Node left) {
     Call call = join.getConditions(0).getCall();
-    List<Type> leftTypes =
-        inputs
-            .held(left)
-            .map(Reshaping::types)
-            .orElseGet(() -> Statements.typesOf(left, shared, inputs.described()));
+    List<Type> leftTypes = typesOf(left);
     int address = call.getArguments(0).getColumn();
     int network = call.getArguments(1).getColumn() - leftTypes.size();
     if (network < 0
@@ -166,16 +266,29 @@ final class Evaluation {
         || leftTypes.get(address).getKind() != Type.Kind.INET) {
       return Optional.empty();
     }
-    Relation listed = Trees.project(join.getRight(), List.of(Trees.column(network)));
+    Relation listed = Trees.project(join.getRight(), List.of(Expressions.column(network)));
     Exchange name = Exchange.newBuilder().setSource(listed).build();
     Optional<NetworkSet> kept = place.kept(name, NetworkSet.class);
     if (kept.isPresent()) {
       return kept;
     }
     NetworkSet networks = new NetworkSet();
-    run(place, List.of(), List.of(new Target(listed, NETWORKS, networks)));
+    try {
+      run(place, List.of(), List.of(new Target(listed, NETWORKS, networks)));
+    } catch (SQLException e) {
+      throw new UncheckedSqlException(e);
+    }
     networks.finish();
     place.keep(name, networks, networks.bytes());
     return Optional.of(networks);
+  }
+
+  /** Empty if the in-memory engine falls back. */
+  private static <T> Optional<T> attempt(Supplier<T> operator) {
+    try {
+      return Optional.of(operator.get());
+    } catch (Fallback fallback) {
+      return Optional.empty();
+    }
   }
 }

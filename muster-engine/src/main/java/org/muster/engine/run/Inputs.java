@@ -10,6 +10,7 @@ import org.muster.engine.duckdb.Execution;
 import org.muster.engine.duckdb.sql.HomeSite;
 import org.muster.engine.duckdb.sql.Input;
 import org.muster.engine.duckdb.sql.Statements;
+import org.muster.engine.memory.Pipeline;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.RowSource;
@@ -28,24 +29,29 @@ final class Inputs {
   }
 
   /** The relation's rows, if it is an input that is on the heap. */
-  Optional<Reshaping> held(Relation relation) {
+  Optional<Pipeline.Held> held(Relation relation) {
     return relation.hasReceive()
             && inputs.get(relation.getReceive())
                 instanceof Input.OfRows(int number, List<Type> types)
             && sources.get(number) instanceof HeldRows rows
-        ? Optional.of(new Reshaping(this, types, rows))
+        ? Optional.of(new Pipeline.Held(types, rows))
         : Optional.empty();
   }
 
   /** Gives a target its rows without a statement, if they are an input just as it is. */
   boolean handOver(Target target) {
-    Optional<Reshaping> held =
-        held(target.relation())
-            .filter(
-                rows ->
-                    withoutNullability(rows.types()).equals(withoutNullability(target.types())));
-    held.ifPresent(input -> input.rows().read().forEachRemaining(target.sink()::accept));
-    return held.isPresent();
+    if (!target.relation().hasReceive()
+        || !(inputs.get(target.relation().getReceive())
+            instanceof Input.OfRows(int number, List<Type> types))
+        || !withoutNullability(types).equals(withoutNullability(target.types()))) {
+      return false;
+    }
+    if (sources.get(number) instanceof HeldRows rows) {
+      rows.read().forEachRemaining(target.sink()::accept);
+    } else {
+      RowSource.copy(sources.get(number).read(), Field.of(types), target.sink());
+    }
+    return true;
   }
 
   Relation add(NetworkSet networks) {

@@ -4,29 +4,55 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import org.muster.core.plan.Exchange;
+import org.muster.core.plan.Expression;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Type;
 import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.memory.Resources;
+import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.HeldRows;
+import org.muster.engine.rows.QueryException;
+import org.muster.engine.rows.Rows;
 
 /** Where a stage runs, which decides what rows are at hand and what may be kept. */
-sealed interface Place permits AtSite, AfterExchange {
+sealed interface Place extends Resources permits AtSite, AfterExchange {
 
-  /** An equal relation over new inputs, if this place has the rows for it at hand. */
-  Optional<Relation> supply(Relation relation, Inputs inputs) throws SQLException;
+  /** A new input with the relation's rows, if they have been received here or merged from such. */
+  default Optional<Relation> supply(Relation relation, Inputs inputs) {
+    return Optional.empty();
+  }
 
   /** Runs one statement of relations that need no more rewriting. */
   void execute(Inputs inputs, List<Relation> shared, List<Target> targets) throws SQLException;
 
   Workspace workspace();
 
-  /** Whether one more copy of some rows may stay on the heap. A plan can ask for any number. */
-  default boolean hasRoomFor(HeldRows rows, List<Type> types) {
-    return workspace().reserveHeap(rows.count(), Long.BYTES * Field.of(types).size());
+  @Override
+  default boolean reserveHeap(long rows, int bytesPerRow) {
+    return workspace().reserveHeap(rows, bytesPerRow);
   }
 
-  default Optional<String> siteName() {
+  @Override
+  default Rows evaluate(Expression expression, List<Type> types, Rows rows) {
+    Inputs inputs = new Inputs();
+    Relation values = Trees.project(inputs.add(types, HeldRows.of(rows)), List.of(expression));
+    Rows result = Rows.empty(Field.of(expression.getType()));
+    try {
+      execute(
+          inputs,
+          List.of(),
+          List.of(new Target(values, List.of(expression.getType()), result::append)));
+    } catch (QueryException perhapsForAnUnwantedRow) {
+      throw new Fallback();
+    } catch (SQLException e) {
+      throw new UncheckedSqlException(e);
+    }
+    return result;
+  }
+
+  /** Empty after the first stage. */
+  default Optional<SiteRow> siteRow() {
     return Optional.empty();
   }
 

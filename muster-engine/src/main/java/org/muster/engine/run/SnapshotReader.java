@@ -13,8 +13,8 @@ import org.muster.core.plan.Type;
 import org.muster.core.schema.Schema;
 import org.muster.engine.duckdb.Execution;
 import org.muster.engine.duckdb.sql.HomeSite;
-import org.muster.engine.memory.Selection;
 import org.muster.engine.memory.TableCopy;
+import org.muster.engine.memory.TimeWindow;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.Rows;
@@ -107,7 +107,7 @@ record SnapshotReader(SiteData site, Table table) implements TableCopy.Reader {
   }
 
   private static String since(long micros) {
-    return micros == Selection.ALWAYS ? "" : " AND ts >= " + timestamp(micros);
+    return micros == TimeWindow.ALWAYS ? "" : " AND ts >= " + timestamp(micros);
   }
 
   private static String timestamp(long micros) {

@@ -5,6 +5,7 @@ import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.muster.core.plan.Expression;
+import org.muster.core.plan.Filter;
 import org.muster.core.plan.Project;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.RelationTrees;
@@ -43,8 +44,15 @@ final class Trees {
         : inputs.stream().allMatch(input -> allLeaves(input, test));
   }
 
-  static Expression column(int position) {
-    return Expression.newBuilder().setColumn(position).build();
+  static Relation filter(Relation input, List<Expression> conditions) {
+    Relation rows = input;
+    for (Expression condition : conditions) {
+      rows =
+          Relation.newBuilder()
+              .setFilter(Filter.newBuilder().setInput(rows).setCondition(condition))
+              .build();
+    }
+    return rows;
   }
 
   static Relation project(Relation input, List<Expression> expressions) {

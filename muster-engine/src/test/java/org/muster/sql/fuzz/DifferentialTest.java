@@ -16,7 +16,8 @@ import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.sql.InvalidQueryException;
 import org.muster.sql.reference.LoadedPact;
 import org.muster.sql.reference.Postgres;
@@ -104,8 +105,10 @@ final class DifferentialTest {
     }
   }
 
-  @Test
-  void agreesWithPostgres() throws Exception {
+  /** Only a scan with a window is served from the rows in memory, and the others read the store. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void agreesWithPostgres(boolean windowed) throws Exception {
     List<Trial> trials = new ArrayList<>();
     try (Postgres postgres = new Postgres();
         ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
@@ -115,7 +118,7 @@ final class DifferentialTest {
               .collect(Collectors.groupingBy(seed -> seed / QUERIES_PER_PACT));
       List<Future<List<Trial>>> runs = new ArrayList<>();
       seedsByPact.forEach(
-          (pact, seeds) -> runs.add(threads.submit(() -> run(postgres, pact, seeds))));
+          (pact, seeds) -> runs.add(threads.submit(() -> run(postgres, pact, seeds, windowed))));
       for (Future<List<Trial>> run : runs) {
         trials.addAll(run.get());
       }
@@ -135,7 +138,8 @@ final class DifferentialTest {
         .allMatch(construct -> answered.stream().anyMatch(trial -> trial.sql.contains(construct)));
   }
 
-  private static List<Trial> run(Postgres postgres, int pactNumber, List<Integer> seeds)
+  private static List<Trial> run(
+      Postgres postgres, int pactNumber, List<Integer> seeds, boolean windowed)
       throws IOException, SQLException {
     Random random = new Random(new SplittableRandom(pactNumber).nextLong());
     // Some sites are missing, and now and then all but one.
@@ -149,12 +153,13 @@ final class DifferentialTest {
     SampleLogs logs = SampleLogs.draw(pactNumber, sites, 6 + random.nextInt(12));
     try (LoadedPact pact = new LoadedPact(logs);
         Postgres.Session reference = postgres.load(logs)) {
-      return seeds.stream().map(seed -> compare(seed, pact, reference)).toList();
+      return seeds.stream().map(seed -> compare(seed, windowed, pact, reference)).toList();
     }
   }
 
-  private static Trial compare(int seed, LoadedPact pact, Postgres.Session reference) {
-    QueryGenerator.Generated query = new QueryGenerator(seed).generate();
+  private static Trial compare(
+      int seed, boolean windowed, LoadedPact pact, Postgres.Session reference) {
+    QueryGenerator.Generated query = new QueryGenerator(seed, windowed).generate();
     ResultRows expected;
     try {
       expected = reference.ask(query.sql());

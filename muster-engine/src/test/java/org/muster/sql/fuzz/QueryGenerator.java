@@ -47,9 +47,12 @@ final class QueryGenerator {
   private final Expressions expressions;
   private final RandomJoinConditions joinConditions;
   private final Map<String, List<Kind>> definitions = new LinkedHashMap<>();
+  private final boolean windowed;
   private int aliases;
 
-  QueryGenerator(long seed) {
+  /** If {@code windowed}, it reads only the last 20 minutes of each log. */
+  QueryGenerator(long seed, boolean windowed) {
+    this.windowed = windowed;
     random = new Random(new SplittableRandom(seed).nextLong());
     expressions = new Expressions(random);
     joinConditions = new RandomJoinConditions(expressions);
@@ -393,8 +396,12 @@ final class QueryGenerator {
                 Table.BLOCKLIST,
                 Table.SITES));
     String alias = "t" + aliases++;
+    String rows =
+        windowed && (table == Table.FLOWS || table == Table.FIREWALL)
+            ? "(SELECT * FROM " + Schema.name(table) + " WHERE ts >= now() - INTERVAL '20 minutes')"
+            : Schema.name(table);
     return new Source(
-        Schema.name(table) + " " + alias,
+        rows + " " + alias,
         Schema.columns(table).stream()
             .map(column -> new Column(alias + "." + column.getName(), kindOf(column)))
             .toList());

@@ -61,15 +61,6 @@ public final class Combiner {
     return resultTypes;
   }
 
-  /** The fields of the input that the measures read. */
-  public int[] measuredFields() {
-    return steps.stream()
-        .mapToInt(Totals.Step::field)
-        .filter(field -> field >= 0)
-        .distinct()
-        .toArray();
-  }
-
   /** About how much of the heap each group takes, in the totals and in the result. */
   public int bytesPerGroup() {
     return Long.BYTES * (1 + keys.length + 2 * steps.size());
@@ -112,11 +103,6 @@ public final class Combiner {
     Rows rows = Rows.empty(fields);
     rows.vectors().forEach(vector -> vector.reserve((int) batches.count()));
     batches.read().forEachRemaining(rows::append);
-    combine(rows, sink);
-  }
-
-  /** The same for rows in any order. */
-  public void combine(Rows rows, RowSink sink) {
     combine(rows, new RadixSort(), sink);
   }
 

@@ -53,7 +53,7 @@ public final class Totals {
   }
 
   /** Ends the work, and gives a row for every group. Row i of the keys, if any, is group i. */
-  public Rows finish(List<Vector> keys) {
+  Rows finish(List<Vector> keys) {
     List<Vector> vectors = new ArrayList<>(keys);
     for (Total total : totals) {
       vectors.add(total.complete(total.results, null));
@@ -61,11 +61,8 @@ public final class Totals {
     return new Rows(vectors);
   }
 
-  /**
-   * One row for each group that has any, where row i of {@code keys} is group {@code groups[i]}.
-   * The totals stay as they are.
-   */
-  public Rows result(Rows keys, int[] groups) {
+  /** The places in the array of those groups that have any rows. */
+  public int[] placesWithRows(int[] groups) {
     int[] counts = rowCounts;
     int[] places = new int[groups.length];
     int count = 0;
@@ -73,15 +70,16 @@ public final class Totals {
       places[count] = place;
       count += -counts[groups[place]] >>> 31;
     }
-    Rows present = count == keys.size() ? keys : keys.pick(places, count);
-    for (int i = 0; i < count; i++) {
-      places[i] = groups[places[i]];
-    }
-    List<Vector> vectors = new ArrayList<>(present.vectors());
+    return count == places.length ? places : Arrays.copyOf(places, count);
+  }
+
+  /** A row for each of these groups, after its row of the keys. The totals stay as they are. */
+  public Rows result(List<Vector> keys, int[] groups) {
+    List<Vector> vectors = new ArrayList<>(keys);
     for (Total total : totals) {
       Vector result = new Vector(total.step.result);
-      result.append(total.results, places, 0, count);
-      vectors.add(total.complete(result, places));
+      result.append(total.results, groups, 0, groups.length);
+      vectors.add(total.complete(result, groups));
     }
     return new Rows(vectors);
   }

@@ -1,0 +1,217 @@
+package org.muster.engine.memory;
+
+import com.google.common.collect.Iterators;
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import it.unimi.dsi.fastutil.longs.LongPriorityQueue;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.muster.core.plan.Call;
+import org.muster.core.plan.Expression;
+import org.muster.core.plan.Join;
+import org.muster.core.plan.Literal;
+import org.muster.core.plan.Sort;
+import org.muster.core.plan.SortKey;
+import org.muster.core.plan.Type;
+import org.muster.engine.memory.expressions.Constants;
+import org.muster.engine.memory.expressions.Expressions;
+import org.muster.engine.memory.expressions.Interpreter;
+import org.muster.engine.memory.expressions.Scalar;
+import org.muster.engine.rows.Fallback;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.HeldRows;
+import org.muster.engine.rows.RowSource;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.Vector;
+import org.muster.engine.rows.operators.NetworkSet;
+
+/**
+ * The operators of the in-memory engine, for one step of one query. Each gives the rows that DuckDB
+ * would, though in no particular order, or throws {@link Fallback} and has no effect.
+ */
+public final class InMemoryEngine {
+  private static final long MOST_LEADING = 100_000;
+  private static final Set<Type.Kind> RANKED =
+      EnumSet.of(
+          Type.Kind.INTEGER,
+          Type.Kind.BIGINT,
+          Type.Kind.HUGEINT,
+          Type.Kind.TIMESTAMP,
+          Type.Kind.INTERVAL);
+
+  private final Resources resources;
+
+  public InMemoryEngine(Resources resources) {
+    this.resources = resources;
+  }
+
+  /** Whether the sort has a small limit, and a first key that is a whole number or a time. */
+  public static boolean canFindLeading(Sort sort, List<Type> types) {
+    int column = sort.getKeysCount() == 0 ? -1 : sort.getKeys(0).getColumn();
+    return sort.hasLimit()
+        && Math.min(sort.getLimit(), sort.getOffset()) >= 0
+        && Math.max(sort.getLimit(), sort.getOffset()) <= MOST_LEADING
+        && column >= 0
+        && column < types.size()
+        && RANKED.contains(types.get(column).getKind());
+  }
+
+  /** Rows that can be read without failing. Plain columns of the logs stay off the heap. */
+  public RowSource rows(Pipeline pipeline) {
+    if (!pipeline.readsLogs() || pipeline.outputs().stream().anyMatch(Expression::hasCall)) {
+      return hold(pipeline).rows();
+    }
+    StoredPages pages = (StoredPages) Pages.of(pipeline, resources);
+    long count = pages.count();
+    var _ = outputsOf(pipeline);
+    return new RowSource() {
+      @Override
+      public long count() {
+        return count;
+      }
+
+      @Override
+      public Iterator<Rows> read() {
+        Scalar outputs = outputsOf(pipeline);
+        return Iterators.transform(pages.read(), page -> new Rows(outputs.evaluate(page)));
+      }
+    };
+  }
+
+  /** The pipeline's rows, on the heap. */
+  public Pipeline.Held hold(Pipeline pipeline) {
+    if (pipeline.source() instanceof Pipeline.Held held && pipeline.conditions().isEmpty()) {
+      return project(held, pipeline.outputs());
+    }
+    HeldRows rows = new HeldRows();
+    RowSource.copy(computed(pipeline), Field.of(pipeline.types()), rows);
+    return new Pipeline.Held(pipeline.types(), rows);
+  }
+
+  public Pipeline aggregate(Pipeline input, Grouping grouping) {
+    Rows groups = new Aggregation(input, grouping, resources).run();
+    return Pipeline.of(new Pipeline.Held(grouping.combiner().resultTypes(), HeldRows.of(groups)));
+  }
+
+  public Pipeline join(Pipeline left, Pipeline right, HashJoin join) {
+    return join.run(hold(left), hold(right), resources);
+  }
+
+  /** A semi, anti or mark join that asks whether one of the networks holds a column's address. */
+  public Pipeline search(Pipeline left, int column, NetworkSet networks, Join.Kind kind) {
+    Pipeline.Held held = hold(left);
+    int[] fields = Field.positions(held.types(), List.of(column));
+    return HashJoin.marked(
+        held,
+        kind,
+        run -> networks.holds(new Rows(Arrays.stream(fields).mapToObj(run::vector).toList())),
+        resources);
+  }
+
+  /** The inputs must have the same types, but for their nullability. */
+  public Pipeline union(List<Pipeline> inputs) {
+    HeldRows all = new HeldRows();
+    inputs.forEach(input -> hold(input).rows().read().forEachRemaining(all::accept));
+    List<Type> types =
+        inputs.getFirst().types().stream()
+            .map(type -> type.toBuilder().setNullable(true).build())
+            .toList();
+    Fallback.unless(resources.reserveHeap(all.count(), Long.BYTES * Field.of(types).size()));
+    return Pipeline.of(new Pipeline.Held(types, all));
+  }
+
+  /**
+   * The rows that could be within the sort's limit, to judge by its first key. One scan of that key
+   * finds the last value that is, and a filter then keeps its ties and every NULL as well.
+   */
+  public Pipeline leading(Pipeline input, Sort sort) {
+    SortKey key = sort.getKeys(0);
+    Expression column = Expressions.column(key.getColumn());
+    Pipeline keys = input.project(List.of(column));
+    Pages pages = Pages.of(keys, resources);
+    Scalar values = outputsOf(keys);
+    int count = (int) Math.max(1, sort.getOffset() + sort.getLimit());
+    // Inverting the bits reverses the order. The queue holds the greatest, with their least first.
+    long inversion = key.getDescending() ? 0 : -1;
+    LongPriorityQueue best = new LongHeapPriorityQueue();
+    (pages instanceof StoredPages stored ? stored.read(key.getDescending()) : pages.read())
+        .forEachRemaining(page -> offer(values.evaluate(page).getFirst(), inversion, best, count));
+    if (best.size() < count) {
+      return input;
+    }
+    Type type = keys.types().getFirst();
+    Expression last =
+        Expressions.literal(
+            type.getKind(), Literal.newBuilder().setInteger(best.firstLong() ^ inversion));
+    Fallback.unless(Constants.isPlain(last.getLiteral(), type));
+    Expression within =
+        Expressions.condition(
+            key.getDescending() ? Call.Operator.GREATER_OR_EQUAL : Call.Operator.LESS_OR_EQUAL,
+            column,
+            last);
+    boolean neverNull =
+        input.readsLogs() && keys.outputs().getFirst().hasColumn() && !type.getNullable();
+    Expression isNull = Expressions.condition(Call.Operator.IS_NULL, column);
+    return input.filter(
+        List.of(neverNull ? within : Expressions.condition(Call.Operator.OR, within, isNull)));
+  }
+
+  private static void offer(Vector vector, long inversion, LongPriorityQueue best, int count) {
+    long[] values = vector.narrowValues();
+    long bar = best.size() < count ? Long.MIN_VALUE : best.firstLong();
+    for (int row = 0, size = vector.size(); row < size; row++) {
+      long value = values[row] ^ inversion;
+      if (value > bar && !vector.isNull(row)) {
+        best.enqueue(value);
+        if (best.size() > count) {
+          best.dequeueLong();
+        }
+        bar = best.size() < count ? Long.MIN_VALUE : best.firstLong();
+      }
+    }
+  }
+
+  /** A projection of all the rows. The columns that it only passes on are not copied. */
+  private Pipeline.Held project(Pipeline.Held held, List<Expression> outputs) {
+    List<Expression> made = outputs.stream().filter(output -> !output.hasColumn()).toList();
+    List<Type> madeTypes = Expressions.typesOf(made, held.types());
+    HeldRows wider = new HeldRows();
+    Scalar scalars = new Interpreter(held.types(), resources).compile(made);
+    for (Iterator<Rows> runs = held.rows().read(); runs.hasNext(); ) {
+      Rows run = runs.next();
+      Rows added = Rows.empty(Field.of(madeTypes));
+      if (!made.isEmpty()) {
+        Fallback.unless(resources.reserveHeap(run.size(), Long.BYTES * added.vectors().size()));
+        new HeldPages(new Pipeline.Held(held.types(), HeldRows.of(run)), List.of(), resources)
+            .read()
+            .forEachRemaining(page -> added.append(new Rows(scalars.evaluate(page))));
+      }
+      wider.accept(
+          new Rows(Stream.concat(run.vectors().stream(), added.vectors().stream()).toList()));
+    }
+    int[] next = {held.types().size()};
+    return new Pipeline.Held(
+            Stream.concat(held.types().stream(), madeTypes.stream()).toList(), wider)
+        .columns(
+            outputs.stream().map(each -> each.hasColumn() ? each.getColumn() : next[0]++).toList());
+  }
+
+  /** The pipeline's pages, each of which is counted against the heap as it is read. */
+  private Iterator<Rows> computed(Pipeline pipeline) {
+    Scalar outputs = outputsOf(pipeline);
+    return Iterators.transform(
+        Pages.of(pipeline, resources).read(),
+        page -> {
+          Rows rows = new Rows(outputs.evaluate(page));
+          Fallback.unless(resources.reserveHeap(page.size(), Long.BYTES * rows.vectors().size()));
+          return rows;
+        });
+  }
+
+  private Scalar outputsOf(Pipeline pipeline) {
+    return new Interpreter(pipeline.source().types(), resources).compile(pipeline.outputs());
+  }
+}

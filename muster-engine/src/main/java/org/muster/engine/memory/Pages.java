@@ -1,0 +1,18 @@
+package org.muster.engine.memory;
+
+import java.util.Iterator;
+import org.muster.engine.memory.expressions.Page;
+
+/** The rows of a pipeline's source that meet its conditions. They can be read more than once. */
+sealed interface Pages permits HeldPages, StoredPages {
+  /** Throws {@link org.muster.engine.rows.Fallback} if the rows are not in memory. */
+  static Pages of(Pipeline pipeline, Resources resources) {
+    return switch (pipeline.source()) {
+      case Pipeline.Held held -> new HeldPages(held, pipeline.conditions(), resources);
+      case Pipeline.Stored stored -> new StoredPages(stored, pipeline.conditions(), resources);
+    };
+  }
+
+  /** No page is empty, and each is overwritten by the next. */
+  Iterator<Page> read();
+}

@@ -1,0 +1,26 @@
+package org.muster.engine.memory;
+
+import java.util.Optional;
+import org.muster.core.plan.Table;
+import org.muster.engine.memory.expressions.Interpreter;
+
+/** What the in-memory engine needs from the place where a step runs. */
+public interface Resources extends Interpreter.Delegate {
+  /** Whether this many more rows may be held on the heap until the step ends. */
+  boolean reserveHeap(long rows, int bytesPerRow);
+
+  /** What the site keeps between queries. Empty after the first stage. */
+  default Optional<Memory> memory() {
+    return Optional.empty();
+  }
+
+  /** As {@link TableCopy#covering}, for the step's snapshot. */
+  default Optional<RecentRows> recentRows(Table table, long fromMicros) {
+    return Optional.empty();
+  }
+
+  /** As {@link TableCopy#indexed}, for the step's snapshot. */
+  default Optional<KeyIndex> index(Table table, int column, long fromMicros) {
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,80 @@
+package org.muster.engine.memory.expressions;
+
+import java.util.Arrays;
+import java.util.List;
+import org.muster.core.plan.Literal;
+import org.muster.core.plan.Type;
+import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.IpNetwork;
+import org.muster.core.schema.Timestamps;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.Vector;
+
+/** Turns literals into vectors. */
+public final class Constants {
+  private Constants() {}
+
+  /** Whether the literal is well formed and needs no conversion to be of the type. */
+  public static boolean isPlain(Literal literal, Type type) {
+    Type.Kind kind = type.getKind();
+    long number = literal.getInteger();
+    int addressBytes = literal.getNetwork().getAddress().size();
+    int bits = literal.getNetwork().getBits();
+    return switch (literal.getValueCase()) {
+      case VALUE_NOT_SET -> kind != Type.Kind.UNRECOGNIZED;
+      case BOOLEAN -> kind == Type.Kind.BOOLEAN;
+      case INTEGER ->
+          switch (kind) {
+            case INTEGER -> number == (int) number;
+            case BIGINT, HUGEINT, INTERVAL -> true;
+            case TIMESTAMP ->
+                number >= Timestamps.MIN_MILLIS * 1000 && number <= Timestamps.MAX_MILLIS * 1000;
+            default -> false;
+          };
+      case DIGITS -> kind == Type.Kind.HUGEINT && literal.getDigits().matches("-?[0-9]{1,18}");
+      case FLOATING -> false;
+      case TEXT -> kind == Type.Kind.TEXT && literal.getText().indexOf('\0') < 0;
+      case NETWORK ->
+          (addressBytes == 4 || addressBytes == 16)
+              && (kind == Type.Kind.INET
+                  || (kind == Type.Kind.CIDR && bits >= 0 && bits <= 8 * addressBytes));
+    };
+  }
+
+  /** One row for each of some plain literals. */
+  public static Rows column(List<Literal> literals, Type type) {
+    Rows rows = Rows.empty(Field.of(type));
+    literals.forEach(literal -> append(literal, rows.vectors(), 1));
+    return rows;
+  }
+
+  /** Appends a plain literal so many times. */
+  static void append(Literal literal, List<Vector> fields, int count) {
+    Vector first = fields.getFirst();
+    switch (literal.getValueCase()) {
+      case BOOLEAN -> first.repeat(literal.getBoolean() ? 1 : 0, count);
+      case INTEGER -> first.repeat(literal.getInteger(), count);
+      case DIGITS -> first.repeat(Long.parseLong(literal.getDigits()), count);
+      case TEXT -> first.repeat(first.intern(literal.getText()), count);
+      case NETWORK -> {
+        IpAddress address = IpAddress.of(literal.getNetwork().getAddress().toByteArray());
+        if (fields.size() > 3) {
+          address = IpNetwork.holding(address, literal.getNetwork().getBits()).address();
+          fields.get(3).repeat(literal.getNetwork().getBits(), count);
+        }
+        first.repeat(address.family(), count);
+        fields.get(1).repeat(address.high(), count);
+        fields.get(2).repeat(address.low(), count);
+      }
+      case VALUE_NOT_SET -> {
+        for (Vector vector : fields) {
+          int start = vector.grow(count);
+          Arrays.fill(vector.values(), start, start + count, 0);
+          Arrays.fill(vector.allNulls(), start, start + count, true);
+        }
+      }
+      case FLOATING -> throw new IllegalArgumentException("a double is not a plain literal");
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package org.muster.engine.memory.expressions;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.muster.core.plan.Call;
+import org.muster.core.plan.Expression;
+import org.muster.core.plan.Literal;
+import org.muster.core.plan.Type;
+
+/** Builds and takes apart the expressions of a plan. */
+public final class Expressions {
+  private Expressions() {}
+
+  public static Expression column(int position) {
+    return Expression.newBuilder().setColumn(position).build();
+  }
+
+  public static List<Expression> columns(int count) {
+    return IntStream.range(0, count).mapToObj(Expressions::column).toList();
+  }
+
+  public static Expression literal(Type.Kind kind, Literal.Builder value) {
+    return Expression.newBuilder()
+        .setType(Type.newBuilder().setKind(kind))
+        .setLiteral(value)
+        .build();
+  }
+
+  public static Expression text(String text) {
+    return literal(Type.Kind.TEXT, Literal.newBuilder().setText(text));
+  }
+
+  public static Expression call(Type type, Call.Operator operator, List<Expression> arguments) {
+    return Expression.newBuilder()
+        .setType(type)
+        .setCall(Call.newBuilder().setOperator(operator).addAllArguments(arguments))
+        .build();
+  }
+
+  public static Expression condition(Call.Operator operator, Expression... arguments) {
+    return call(Type.newBuilder().setKind(Type.Kind.BOOLEAN).build(), operator, List.of(arguments));
+  }
+
+  public static List<Type> typesOf(List<Expression> expressions, List<Type> columns) {
+    return expressions.stream()
+        .map(each -> each.hasColumn() ? columns.get(each.getColumn()) : each.getType())
+        .toList();
+  }
+
+  /** The conditions that must all hold for this one to. */
+  public static List<Expression> conjuncts(Expression condition) {
+    Call call = condition.getCall();
+    return call.getOperator() == Call.Operator.AND && call.getArgumentsCount() > 0
+        ? call.getArgumentsList().stream().flatMap(part -> conjuncts(part).stream()).toList()
+        : List.of(condition);
+  }
+
+  /** The expression with another in the place of each column. */
+  public static Expression substitute(Expression expression, IntFunction<Expression> ofColumn) {
+    return mapLeaves(
+        expression, leaf -> leaf.hasColumn() ? ofColumn.apply(leaf.getColumn()) : leaf);
+  }
+
+  /** The expression with the site's name written out. */
+  public static Expression atSite(Expression expression, String site) {
+    return mapLeaves(
+        expression,
+        leaf -> leaf.getCall().getOperator() == Call.Operator.SITE_NAME ? text(site) : leaf);
+  }
+
+  /** Whether every column that it reads is among the first so many. */
+  public static boolean readsOnly(Expression expression, int width) {
+    return columnsOf(expression).stream().allMatch(column -> column >= 0 && column < width);
+  }
+
+  /** In ascending order, and each once. */
+  static List<Integer> columnsOf(Expression expression) {
+    Set<Integer> columns = new TreeSet<>();
+    addColumns(expression, columns);
+    return List.copyOf(columns);
+  }
+
+  private static void addColumns(Expression expression, Set<Integer> columns) {
+    if (expression.hasColumn()) {
+      columns.add(expression.getColumn());
+    }
+    expression.getCall().getArgumentsList().forEach(argument -> addColumns(argument, columns));
+  }
+
+  private static Expression mapLeaves(Expression expression, UnaryOperator<Expression> change) {
+    Call call = expression.getCall();
+    return call.getArgumentsCount() == 0
+        ? change.apply(expression)
+        : call(
+            expression.getType(),
+            call.getOperator(),
+            call.getArgumentsList().stream().map(each -> mapLeaves(each, change)).toList());
+  }
+}

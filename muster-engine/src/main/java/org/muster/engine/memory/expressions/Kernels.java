@@ -1,0 +1,197 @@
+package org.muster.engine.memory.expressions;
+
+import static org.muster.core.plan.Type.Kind.BIGINT;
+import static org.muster.core.plan.Type.Kind.BOOLEAN;
+import static org.muster.core.plan.Type.Kind.CIDR;
+import static org.muster.core.plan.Type.Kind.DATE;
+import static org.muster.core.plan.Type.Kind.HUGEINT;
+import static org.muster.core.plan.Type.Kind.INET;
+import static org.muster.core.plan.Type.Kind.INTEGER;
+import static org.muster.core.plan.Type.Kind.INTERVAL;
+import static org.muster.core.plan.Type.Kind.TEXT;
+import static org.muster.core.plan.Type.Kind.TIMESTAMP;
+
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.muster.core.plan.Call;
+import org.muster.core.plan.Expression;
+import org.muster.core.plan.Literal;
+import org.muster.core.plan.Type;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.operators.KeyTable;
+
+/** The table of the operators and types that the interpreter has a kernel for. */
+final class Kernels {
+  /** Each holds every value of those before it. */
+  private static final List<Type.Kind> WHOLE = List.of(INTEGER, BIGINT, HUGEINT);
+
+  private static final Set<Type.Kind> ADDRESSES = EnumSet.of(INET, CIDR);
+  private static final Set<Type.Kind> ORDERED =
+      EnumSet.of(BOOLEAN, INTEGER, BIGINT, HUGEINT, TIMESTAMP, DATE, INTERVAL, INET, CIDR);
+
+  private final Call call;
+  private final Type type;
+  private final List<Type> types;
+  private final Type.Kind kind;
+  private final List<Type.Kind> kinds;
+
+  private Kernels(Expression expression, List<Type> argumentTypes) {
+    call = expression.getCall();
+    type = expression.getType();
+    types = argumentTypes;
+    kind = type.getKind();
+    kinds = argumentTypes.stream().map(Type::getKind).toList();
+  }
+
+  /** What makes the kernel of a call, if there is one for arguments of these types. */
+  static Optional<Supplier<Kernel>> find(Expression call, List<Type> argumentTypes) {
+    return argumentTypes.isEmpty() ? Optional.empty() : new Kernels(call, argumentTypes).find();
+  }
+
+  private Optional<Supplier<Kernel>> find() {
+    Call.Operator operator = call.getOperator();
+    int count = kinds.size();
+    return switch (operator) {
+      case AND -> when(allAre(BOOLEAN), () -> Logic.connective(0));
+      case OR -> when(allAre(BOOLEAN), () -> Logic.connective(1));
+      case NOT -> strict(count == 1 && allAre(BOOLEAN), () -> Logic::not);
+      case IS_NULL -> when(count == 1 && kind == BOOLEAN, () -> Logic::isNull);
+      case EQUAL -> comparison(false, true, false);
+      case NOT_EQUAL -> comparison(true, false, true);
+      case LESS -> comparison(true, false, false);
+      case LESS_OR_EQUAL -> comparison(true, true, false);
+      case GREATER -> comparison(false, false, true);
+      case GREATER_OR_EQUAL -> comparison(false, true, true);
+      case IS_NOT_DISTINCT_FROM -> when(count == 2 && areComparable(), () -> Logic::isNotDistinct);
+      case IN -> strict(count > 1 && areComparable() && listsValues(), this::among);
+      case CASE -> when(count >= 3 && count % 2 == 1 && isWellTypedCase(), Logic::firstThatApplies);
+      case COALESCE -> when(types.stream().allMatch(this::isResultType), Logic::firstNotNull);
+      case CAST -> count == 1 ? cast(kinds.getFirst()) : Optional.empty();
+      case ADD, SUBTRACT ->
+          strict(
+              isWholeArithmetic() || isTimeArithmetic(), () -> Arithmetic.binary(operator, kind));
+      case MULTIPLY, DIVIDE, MODULO, BIT_AND, BIT_OR ->
+          strict(isWholeArithmetic(), () -> Arithmetic.binary(operator, kind));
+      case TIME_BUCKET ->
+          strict(
+              kinds.equals(List.of(INTERVAL, TIMESTAMP))
+                  && kind == TIMESTAMP
+                  && isConstantIn(0, 1, 1L << 50),
+              () -> Arithmetic.timeBucket(constant(0)));
+      case SUBNET ->
+          strict(
+              count == 3
+                  && kinds.getFirst() == INET
+                  && kind == CIDR
+                  && isConstantIn(1, 0, 32)
+                  && isConstantIn(2, 0, 128),
+              () -> Addresses.subnet((int) constant(1), (int) constant(2)));
+      case IP_IN ->
+          strict(
+              count == 2 && kind == BOOLEAN && ADDRESSES.containsAll(kinds), () -> Addresses::isIn);
+      // The family is an address's first field, which is the one that a cast copies.
+      case FAMILY -> strict(measuresAddress(), () -> Arithmetic.cast(kind));
+      case MASKLEN -> strict(measuresAddress(), () -> Addresses::maskLength);
+      default -> Optional.empty();
+    };
+  }
+
+  private Optional<Supplier<Kernel>> cast(Type.Kind from) {
+    if (ADDRESSES.contains(from) && ADDRESSES.contains(kind)) {
+      return strict(true, () -> Addresses::convert);
+    }
+    return strict(
+        (WHOLE.contains(from) || from == BOOLEAN) && WHOLE.contains(kind),
+        () -> Arithmetic.cast(kind));
+  }
+
+  private Optional<Supplier<Kernel>> comparison(boolean less, boolean equal, boolean greater) {
+    boolean needsOrder = less != greater;
+    return strict(
+        kinds.size() == 2 && areComparable() && !(needsOrder && kinds.getFirst() == TEXT),
+        () -> Logic.comparison(less, equal, greater));
+  }
+
+  private Kernel among() {
+    List<Literal> listed =
+        call.getArgumentsList().stream().skip(1).map(Expression::getLiteral).toList();
+    KeyTable candidates = new KeyTable(Field.of(types.getFirst()));
+    candidates.add(Constants.column(listed, types.getFirst()).vectors(), new int[listed.size()]);
+    return Logic.among(candidates);
+  }
+
+  private boolean listsValues() {
+    return call.getArgumentsList().stream()
+        .skip(1)
+        .allMatch(
+            listed ->
+                listed.getLiteral().getValueCase() != Literal.ValueCase.VALUE_NOT_SET
+                    && Constants.isPlain(listed.getLiteral(), listed.getType()));
+  }
+
+  private boolean areComparable() {
+    Type.Kind first = kinds.getFirst();
+    return kind == BOOLEAN
+        && (WHOLE.containsAll(kinds)
+            || ((ORDERED.contains(first) || first == TEXT)
+                && kinds.stream().allMatch(first::equals)));
+  }
+
+  private boolean isWellTypedCase() {
+    return IntStream.range(0, types.size())
+        .allMatch(
+            i ->
+                i % 2 == 0 && i + 1 < types.size()
+                    ? kinds.get(i) == BOOLEAN
+                    : isResultType(types.get(i)));
+  }
+
+  /** DuckDB computes in the wider of the arguments' types, and overflows there. */
+  private boolean isWholeArithmetic() {
+    return kinds.size() == 2
+        && WHOLE.containsAll(kinds)
+        && WHOLE.indexOf(kind)
+            == Math.max(WHOLE.indexOf(kinds.getFirst()), WHOLE.indexOf(kinds.getLast()));
+  }
+
+  private boolean isTimeArithmetic() {
+    return (kind == TIMESTAMP && kinds.equals(List.of(TIMESTAMP, INTERVAL)))
+        || (kind == INTERVAL
+            && call.getOperator() == Call.Operator.SUBTRACT
+            && kinds.equals(List.of(TIMESTAMP, TIMESTAMP)));
+  }
+
+  private boolean measuresAddress() {
+    return kinds.size() == 1 && ADDRESSES.containsAll(kinds) && kind == INTEGER;
+  }
+
+  private boolean allAre(Type.Kind wanted) {
+    return kind == wanted && kinds.stream().allMatch(wanted::equals);
+  }
+
+  private boolean isResultType(Type other) {
+    return other.getKind() == kind && other.getScale() == type.getScale();
+  }
+
+  private boolean isConstantIn(int argument, long least, long greatest) {
+    return call.getArguments(argument).getLiteral().hasInteger()
+        && constant(argument) >= least
+        && constant(argument) <= greatest;
+  }
+
+  private long constant(int argument) {
+    return call.getArguments(argument).getLiteral().getInteger();
+  }
+
+  private static Optional<Supplier<Kernel>> when(boolean applies, Supplier<Kernel> kernel) {
+    return applies ? Optional.of(kernel) : Optional.empty();
+  }
+
+  private static Optional<Supplier<Kernel>> strict(boolean applies, Supplier<Kernel> kernel) {
+    return when(applies, () -> kernel.get().strict());
+  }
+}

@@ -1,0 +1,155 @@
+package org.muster.engine.memory.expressions;
+
+import java.util.Arrays;
+import java.util.List;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Vector;
+import org.muster.engine.rows.operators.KeyTable;
+
+/** Kernels for conditions and for choices between values. True is 1, and false and NULL are 0. */
+final class Logic {
+  private Logic() {}
+
+  /** AND is decided by a false argument, and OR by a true one. Otherwise any NULL gives NULL. */
+  static Kernel connective(long deciding) {
+    return (arguments, result, size) -> {
+      Vector target = result.getFirst();
+      long[] decided = target.values();
+      Arrays.fill(decided, 0, size, 0);
+      for (List<Vector> argument : arguments) {
+        long[] values = argument.getFirst().values();
+        boolean[] nulls = argument.getFirst().nulls();
+        boolean[] unknown = nulls == null ? null : target.allNulls();
+        for (int row = 0; nulls == null && row < size; row++) {
+          decided[row] |= values[row] ^ deciding ^ 1;
+        }
+        for (int row = 0; nulls != null && unknown != null && row < size; row++) {
+          decided[row] |= (values[row] ^ deciding ^ 1) & (nulls[row] ? 0 : 1);
+          unknown[row] |= nulls[row];
+        }
+      }
+      boolean[] unknown = target.nulls();
+      for (int row = 0; row < size; row++) {
+        boolean isNull = unknown != null && (unknown[row] &= decided[row] == 0);
+        decided[row] = (decided[row] ^ deciding ^ 1) & (isNull ? 0 : 1);
+      }
+    };
+  }
+
+  static void not(List<List<Vector>> arguments, List<Vector> result, int size) {
+    long[] values = Kernel.numbers(arguments.getFirst());
+    long[] target = result.getFirst().values();
+    for (int row = 0; row < size; row++) {
+      target[row] = values[row] ^ 1;
+    }
+  }
+
+  static void isNull(List<List<Vector>> arguments, List<Vector> result, int size) {
+    boolean[] nulls = arguments.getFirst().getFirst().nulls();
+    long[] target = result.getFirst().values();
+    for (int row = 0; row < size; row++) {
+      target[row] = nulls != null && nulls[row] ? 1 : 0;
+    }
+  }
+
+  /** The arguments say what the comparison gives if the left is less, equal and greater. */
+  static Kernel comparison(boolean less, boolean equal, boolean greater) {
+    long truths = (less ? 1 : 0) | (equal ? 2 : 0) | (greater ? 4 : 0);
+    return (arguments, result, size) -> {
+      long[] orders = result.getFirst().values();
+      compare(arguments.getFirst(), arguments.getLast(), orders, size);
+      for (int row = 0; row < size; row++) {
+        orders[row] = truths >>> (orders[row] + 1) & 1;
+      }
+    };
+  }
+
+  static void isNotDistinct(List<List<Vector>> arguments, List<Vector> result, int size) {
+    long[] orders = result.getFirst().values();
+    compare(arguments.getFirst(), arguments.getLast(), orders, size);
+    Vector left = arguments.getFirst().getFirst();
+    Vector right = arguments.getLast().getFirst();
+    for (int row = 0; row < size; row++) {
+      boolean same = left.isNull(row) ? right.isNull(row) : !right.isNull(row) && orders[row] == 0;
+      orders[row] = same ? 1 : 0;
+    }
+  }
+
+  /** Gives -1, 0 or 1 by the first field that differs. Of texts it tells only whether they do. */
+  private static void compare(List<Vector> left, List<Vector> right, long[] orders, int size) {
+    Arrays.fill(orders, 0, size, 0);
+    for (int field = left.size() - 1; field >= 0; field--) {
+      Vector one = left.get(field);
+      long[] ones = one.narrowValues();
+      long[] others =
+          one.field() == Field.VARCHAR
+              ? right.get(field).placesIn(one::placeOf)
+              : right.get(field).narrowValues();
+      long flip = one.field() == Field.UBIGINT ? Long.MIN_VALUE : 0;
+      for (int row = 0; row < size; row++) {
+        long order = Long.compare(ones[row] ^ flip, others[row] ^ flip);
+        orders[row] = order | (orders[row] & ((order & 1) - 1));
+      }
+    }
+  }
+
+  static Kernel among(KeyTable candidates) {
+    int[] numbers = new int[Page.MOST_ROWS];
+    return (arguments, result, size) -> {
+      candidates.find(arguments.getFirst(), numbers);
+      long[] target = result.getFirst().values();
+      for (int row = 0; row < size; row++) {
+        target[row] = ~numbers[row] >>> 31;
+      }
+    };
+  }
+
+  /** CASE. Every branch has been computed for every row, and the first that applies is taken. */
+  static Kernel firstThatApplies() {
+    long[] taken = new long[Page.MOST_ROWS];
+    return (arguments, result, size) -> {
+      Arrays.fill(taken, 0, size, 1);
+      overwrite(result, arguments.getLast(), taken, size);
+      for (int branch = arguments.size() - 3; branch >= 0; branch -= 2) {
+        overwrite(result, arguments.get(branch + 1), Kernel.numbers(arguments.get(branch)), size);
+      }
+    };
+  }
+
+  /** COALESCE. */
+  static Kernel firstNotNull() {
+    long[] taken = new long[Page.MOST_ROWS];
+    return (arguments, result, size) -> {
+      for (int position = arguments.size() - 1; position >= 0; position--) {
+        List<Vector> argument = arguments.get(position);
+        boolean[] nulls = position == arguments.size() - 1 ? null : argument.getFirst().nulls();
+        for (int row = 0; row < size; row++) {
+          taken[row] = nulls != null && nulls[row] ? 0 : 1;
+        }
+        overwrite(result, argument, taken, size);
+      }
+      result.forEach(Vector::dropUnusedMarks);
+    };
+  }
+
+  /** Copies the rows for which {@code taken} holds 1. */
+  private static void overwrite(List<Vector> result, List<Vector> source, long[] taken, int size) {
+    for (int field = 0; field < result.size(); field++) {
+      Vector from = source.get(field);
+      Vector to = result.get(field);
+      long[] values =
+          from.field() == Field.VARCHAR ? from.placesIn(to::intern) : from.narrowValues();
+      long[] target = to.values();
+      for (int row = 0; row < size; row++) {
+        target[row] ^= (target[row] ^ values[row]) & -taken[row];
+      }
+      boolean[] nulls = from.nulls();
+      if (nulls != null || to.nulls() != null) {
+        boolean[] marks = to.allNulls();
+        for (int row = 0; row < size; row++) {
+          marks[row] ^= (marks[row] ^ (nulls != null && nulls[row])) & (taken[row] != 0);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package org.muster.engine.memory.expressions;
+
+import java.util.List;
+import org.muster.core.plan.Type;
+import org.muster.core.runtime.Interruption;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.Vector;
+
+/**
+ * The rows that expressions are evaluated on at one time: some rows of one block. A field is copied
+ * out of the block when it is first read, so columns and rows that nobody wants cost nothing.
+ */
+public final class Page {
+  public static final int MOST_ROWS = 4096;
+
+  /** Rows in any layout. */
+  public interface Block {
+    /** Appends one field of the first {@code count} rows named, which ascend. */
+    void appendTo(int field, Vector target, int[] rows, int count);
+  }
+
+  private final Rows copied;
+  private Block block = (_, _, _, _) -> {};
+  private int[] rows = {};
+  private int size;
+
+  public Page(List<Type> types) {
+    copied = Rows.empty(Field.of(types));
+  }
+
+  /** Makes this the page of other rows. What was computed from the earlier ones becomes invalid. */
+  public Page turnTo(Block otherBlock, int[] otherRows, int count) {
+    Interruption.check();
+    block = otherBlock;
+    rows = otherRows;
+    size = count;
+    copied.clear();
+    return this;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  Vector field(int position) {
+    Vector vector = copied.vector(position);
+    if (vector.size() < size) {
+      block.appendTo(position, vector, rows, size);
+    }
+    return vector;
+  }
+}

@@ -1,0 +1,27 @@
+package org.muster.engine.memory.expressions;
+
+import java.util.List;
+import org.muster.engine.rows.Vector;
+
+/** A compiled expression, for one thread. */
+public interface Scalar {
+  /**
+   * The value for each row of the page, as one vector for each field of the expression's type. The
+   * caller must not change the vectors, and the next evaluation overwrites them.
+   */
+  List<Vector> evaluate(Page page);
+
+  /**
+   * Writes to {@code passing} those of the page's rows for which this condition is true, and says
+   * how many they are. The two arrays may be one.
+   */
+  default int select(Page page, int[] rows, int[] passing) {
+    long[] truths = evaluate(page).getFirst().values();
+    int count = 0;
+    for (int i = 0, size = page.size(); i < size; i++) {
+      passing[count] = rows[i];
+      count += (int) truths[i];
+    }
+    return count;
+  }
+}

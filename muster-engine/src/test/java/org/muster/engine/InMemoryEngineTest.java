@@ -1,0 +1,154 @@
+package org.muster.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.masking.Pseudonyms;
+import org.muster.core.query.Contribution;
+import org.muster.core.query.Query;
+import org.muster.sql.Planner;
+import org.muster.testkit.questions.BenchQuestion;
+import org.muster.testkit.questions.Shape;
+import org.muster.testkit.synthetic.Batch;
+import org.muster.testkit.synthetic.BatchText;
+import org.muster.testkit.synthetic.Feeder;
+import org.muster.testkit.synthetic.HuntQuestions;
+import org.muster.testkit.synthetic.LogDesign;
+import org.muster.testkit.synthetic.SiteLogs;
+
+/**
+ * Two sites hold the same masked logs. One has no memory, so DuckDB does all of its work. They must
+ * send the same bytes, or both fail.
+ *
+ * <p>For a long run: {@code -Dtest=InMemoryEngineTest -Dhunt.rounds=10 -Dhunt.scale=0.3}.
+ */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class InMemoryEngineTest {
+  private static final int ROUNDS = Integer.getInteger("hunt.rounds", 1);
+  private static final double SCALE = Double.parseDouble(System.getProperty("hunt.scale", "0.1"));
+  private static final String SITE = "site-0000";
+
+  private final LogDesign design =
+      new LogDesign(1, SCALE, 4_000_000_000_000L, 25, new LogDesign.TwoWay(0, 0));
+  private long nowMillis = design.originMillis();
+
+  @AutoClose LocalPact inMemory;
+  @AutoClose LocalPact inDuckDb;
+
+  @BeforeAll
+  void start(@TempDir Path directory) throws IOException {
+    Pseudonyms pseudonyms = new Pseudonyms(SITE.getBytes(UTF_8), design.site(0).networks());
+    List<SiteProfile> site = List.of(new SiteProfile(SITE, "isp", "eu", pseudonyms));
+    inMemory = new LocalPact(directory.resolve("memory"), site, 512 << 20);
+    inDuckDb = new LocalPact(directory.resolve("duckdb"), site, 0);
+    for (LocalPact pact : List.of(inMemory, inDuckDb)) {
+      Feeder.start(pact.store(0), design, SITE).close();
+    }
+  }
+
+  /** The spellings of a question share conjuncts and totals, and logs arrive between them. */
+  @Test
+  void everyQuestionOfTheHuntSendsTheSameBytes() throws IOException {
+    Random random = new Random(1);
+    for (int round = 0; round < ROUNDS; round++) {
+      for (Shape shape : new HuntQuestions(design, 3000).shapes()) {
+        for (BenchQuestion question : shape.draw(random)) {
+          ingestFor(random.nextInt(4000));
+          assertThat(agreed(question.sql()).hasRows()).as(question.sql()).isTrue();
+        }
+      }
+    }
+    assertThat(inMemory.workers().memory().copiedBytes()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(bytes / (proto - 6)) FROM flows WHERE %s",
+        "SELECT count(*) FROM flows WHERE %s AND bytes %% (proto - 6) = 1",
+        "SELECT max(dst_port * 1000000) FROM flows WHERE %s",
+        "SELECT max(bytes + 9223372036854775800) FROM flows WHERE %s",
+        "SELECT max(-9223372036854775800 - bytes) FROM flows WHERE %s",
+        "SELECT max(bytes * 4611686018427387904) FROM flows WHERE %s",
+        "SELECT max((bytes + 2147483640)::integer) FROM flows WHERE %s",
+        "SELECT max(action::integer) FROM firewall WHERE %s"
+      })
+  void aValueThatFailsInDuckDbFailsInMemory(String sql) {
+    assertThat(agreed(recent(sql)).hasFailure()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(bytes / (proto - 6)) FROM flows WHERE %s AND proto <> 6",
+        "SELECT count(*) FROM flows WHERE %s AND proto <> 6 AND bytes / (proto - 6) > 9",
+        "SELECT sum(CASE WHEN proto <> 6 THEN bytes / (proto - 6) END) FROM flows WHERE %s",
+        "SELECT max(dst_port * 1000000) FROM flows WHERE %s AND dst_port < 1024",
+        "SELECT sum(bytes / nullif(proto - 6, 0)) FROM flows WHERE %s",
+        "SELECT max(CASE WHEN action = '1' THEN action::integer END) FROM firewall WHERE %s"
+      })
+  void aRowThatIsExcludedFailsInNeither(String sql) {
+    assertThat(agreed(recent(sql)).hasRows()).isTrue();
+  }
+
+  /** The second pass finds the totals of the first, and extremes cannot be taken out of those. */
+  @ParameterizedTest
+  @ValueSource(strings = {"src_ip", "src_ip, dst_port", "direction, subnet(dst_ip, 24)"})
+  void keptTotalsFollowTheWindowAndNewRows(String keys) throws IOException {
+    Random random = new Random(2);
+    for (String measure : List.of("sum(bytes) FILTER (WHERE reply)", "min(ts), max(bytes)")) {
+      for (int pass = 0; pass < 8; pass++) {
+        ingestFor(random.nextInt(12_000));
+        String sql =
+            "SELECT %1$s, %2$s FROM flows WHERE ts >= now() - INTERVAL '%3$d seconds' GROUP BY %1$s";
+        assertThat(agreed(sql.formatted(keys, measure, 900 + random.nextInt(100))).hasRows())
+            .isTrue();
+      }
+    }
+  }
+
+  private static String recent(String sql) {
+    return sql.formatted("ts >= now() - INTERVAL '10 minutes'");
+  }
+
+  private Contribution agreed(String sql) {
+    Query query =
+        Query.newBuilder()
+            .setPlan(new Planner().plan(sql, Instant.ofEpochMilli(nowMillis)))
+            .build();
+    Contribution expected = inDuckDb.contribute(0, query);
+    Contribution actual = inMemory.contribute(0, query);
+    // A message about an overflow quotes the first value that an engine met.
+    boolean same = expected.hasFailure() ? actual.hasFailure() : actual.equals(expected);
+    assertThat(same).as("the engines agree on %s", sql).isTrue();
+    return expected;
+  }
+
+  private void ingestFor(long millis) throws IOException {
+    nowMillis += millis;
+    SiteLogs logs = design.site(0);
+    for (LocalPact pact : List.of(inMemory, inDuckDb)) {
+      while (true) {
+        Batch batch = logs.batch(pact.store(0).head().sequence() + 1);
+        if (logs.dueMillis(batch) > nowMillis) {
+          break;
+        }
+        byte[] csv = BatchText.csv(logs, batch).getBytes(UTF_8);
+        pact.store(0).appendCsv(batch.table(), new ByteArrayInputStream(csv), null);
+      }
+    }
+  }
+}
