@@ -175,7 +175,8 @@ class ExpressionTest extends OnOneEmptySite {
 
   @Test
   void aSmallPlanCannotMakeAnEnormousStatement() {
-    Expression nested = integer(1);
+    // The in-memory engine has no ABS, so the whole expression goes to DuckDB.
+    Expression nested = call(INTEGER, Operator.ABS, integer(1));
     for (int depth = 0; depth < 40; depth++) {
       nested = call(INTEGER, Operator.DIVIDE, integer(1), nested);
     }

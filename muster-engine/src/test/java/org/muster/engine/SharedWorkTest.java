@@ -184,6 +184,29 @@ class SharedWorkTest {
     }
   }
 
+  /** The groups take several runs, and the replay reads the store because its snapshot is old. */
+  @Test
+  void aReplayOfManyGroupsGivesTheSameBytes(@TempDir Path directory) throws IOException {
+    Relation groups =
+        aggregate(
+            filter(scan(Table.FLOWS, 1, 3, 4, 6, 8, 9), since((START - 20 * MINUTE) * 1000)),
+            List.of(1, 2, 3, 4, 5));
+    List<Type> types = types(INET, INET, INTEGER, BIGINT, BIGINT);
+    Query query =
+        Query.newBuilder().setPlan(plan(receive(0), types, exchange(0, groups, types))).build();
+    try (LocalPact pact = new LocalPact(directory, 1, 1 << 30)) {
+      for (int batch = 0; batch < 4; batch++) {
+        append(List.of(pact), flows(START, 10 * MINUTE, 65_000));
+      }
+      Contribution.Rows first = pact.contribute(0, query).getRows();
+      append(List.of(pact), flows(START, MINUTE, 10));
+      pact.contribute(0, query);
+      Contribution.Rows again =
+          LocalPact.value(done -> pact.engine(0).replay(query, first.getSnapshot(), done));
+      assertThat(again.getBundle().equals(first.getBundle())).isTrue();
+    }
+  }
+
   @Test
   void aWindowThatDoesNotFitLeavesTheRowsThatDo(@TempDir Path directory) throws IOException {
     try (LocalPact pact = new LocalPact(directory, 1, 1 << 20)) {

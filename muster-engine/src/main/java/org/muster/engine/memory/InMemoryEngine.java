@@ -87,7 +87,7 @@ public final class InMemoryEngine {
       return project(held, pipeline.outputs());
     }
     HeldRows rows = new HeldRows();
-    RowSource.copy(computed(pipeline), Field.of(pipeline.types()), rows);
+    RowSource.copy(computed(pipeline), 0, Field.of(pipeline.types()), rows);
     return new Pipeline.Held(pipeline.types(), rows);
   }
 

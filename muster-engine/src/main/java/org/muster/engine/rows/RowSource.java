@@ -11,13 +11,17 @@ public interface RowSource {
   /** A page may be overwritten once the next is asked for. */
   Iterator<Rows> read();
 
-  /** Gathers pages into runs, which are the sink's to keep. */
-  static void copy(Iterator<Rows> pages, List<Field> fields, RowSink sink) {
-    while (pages.hasNext()) {
+  /** Gathers pages into runs, which are the sink's to keep. The number of rows is only a hint. */
+  static void copy(Iterator<Rows> pages, long expectedRows, List<Field> fields, RowSink sink) {
+    long rowsInRun = RowSink.RUN_BYTES / Long.BYTES / fields.size();
+    for (long left = expectedRows; pages.hasNext(); ) {
       Rows run = Rows.empty(fields);
+      int capacity = Math.clamp(left, 0, (int) rowsInRun + 8192);
+      run.vectors().forEach(vector -> vector.reserve(capacity));
       do {
         run.append(pages.next());
-      } while (run.bytes() < RowSink.RUN_BYTES && pages.hasNext());
+      } while (run.size() < rowsInRun && run.bytes() < 2 * RowSink.RUN_BYTES && pages.hasNext());
+      left -= run.size();
       sink.accept(run);
     }
   }

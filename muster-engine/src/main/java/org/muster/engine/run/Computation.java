@@ -66,6 +66,7 @@ public final class Computation {
     Place place = new AtSite(site, workspace);
     SortedMap<Integer, Batch> batches = new TreeMap<>();
     Map<Integer, Packer> packers = new HashMap<>();
+    List<WholeRun> runs = new ArrayList<>();
     List<Target> targets = new ArrayList<>();
     for (int number : producedBy(0)) {
       Exchange exchange = plan.getExchanges(number);
@@ -75,16 +76,19 @@ public final class Computation {
       } else {
         Packer packer = new Packer(number, exchange, false);
         packers.put(number, packer);
+        WholeRun whole = new WholeRun(packer, workspace);
+        runs.add(whole);
         UnpackedSize size = new UnpackedSize();
         RowSink sink =
             run -> {
               size.accept(run);
-              packer.accept(run);
+              whole.accept(run);
             };
         targets.add(new Target(exchange.getSource(), exchange.getTypesList(), sink));
       }
     }
     Evaluation.run(place, plan.getStages(0).getSharedList(), targets);
+    runs.forEach(WholeRun::flush);
     packers.forEach(
         (number, packer) -> {
           Exchange exchange = plan.getExchanges(number);

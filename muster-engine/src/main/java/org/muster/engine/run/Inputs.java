@@ -49,7 +49,8 @@ final class Inputs {
     if (sources.get(number) instanceof HeldRows rows) {
       rows.read().forEachRemaining(target.sink()::accept);
     } else {
-      RowSource.copy(sources.get(number).read(), Field.of(types), target.sink());
+      RowSource source = sources.get(number);
+      RowSource.copy(source.read(), source.count(), Field.of(types), target.sink());
     }
     return true;
   }

@@ -1,0 +1,49 @@
+package org.muster.engine.run;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.rows.RowSink;
+import org.muster.engine.rows.Rows;
+
+/**
+ * Joins the runs that a site sends on one exchange into one, which is then sorted as a whole. Its
+ * bytes then do not depend on the order in which an engine gave the rows, so a replay from the
+ * store has the same digest. If the heap has no room, the rows go on in several runs.
+ */
+final class WholeRun implements RowSink {
+  private final RowSink next;
+  private final Workspace workspace;
+  private final List<Rows> runs = new ArrayList<>();
+  private int count;
+
+  WholeRun(RowSink next, Workspace workspace) {
+    this.next = next;
+    this.workspace = workspace;
+  }
+
+  @Override
+  public void accept(Rows run) {
+    // The room is for this run, for its copy in the whole, and for sorting that.
+    if (!runs.isEmpty() && !workspace.reserveHeap(run.bytes(), 3)) {
+      flush();
+    }
+    runs.add(run);
+    count += run.size();
+  }
+
+  /** Must be called after the last run. */
+  void flush() {
+    if (runs.size() == 1) {
+      next.accept(runs.getFirst());
+    } else if (runs.size() > 1) {
+      Rows whole = Rows.empty(runs.getFirst().fields());
+      whole.vectors().forEach(vector -> vector.reserve(count));
+      runs.forEach(whole::append);
+      runs.clear();
+      next.accept(whole);
+    }
+    runs.clear();
+    count = 0;
+  }
+}
