@@ -113,9 +113,9 @@ class InMemoryEngineTest {
       for (int pass = 0; pass < 8; pass++) {
         ingestFor(random.nextInt(12_000));
         String sql =
-            "SELECT %1$s, %2$s FROM flows WHERE ts >= now() - INTERVAL '%3$d seconds' GROUP BY %1$s";
-        assertThat(agreed(sql.formatted(keys, measure, 900 + random.nextInt(100))).hasRows())
-            .isTrue();
+            "SELECT %1$s, %2$s FROM flows WHERE ts >= now() - INTERVAL '%3$d seconds' GROUP BY %1$s"
+                .formatted(keys, measure, 900 + random.nextInt(100));
+        assertThat(agreed(sql).hasRows()).isTrue();
       }
     }
   }

@@ -99,7 +99,7 @@ interface AddressSieve {
   }
 
   private static int hash(long value) {
-    return (int) (value * SplitMix.GOLDEN_RATIO >>> Integer.SIZE);
+    return (int) ((value * SplitMix.GOLDEN_RATIO) >>> Integer.SIZE);
   }
 
   private AddressSieve or(AddressSieve other) {

@@ -63,10 +63,6 @@ public final class NarrowVector {
     }
   }
 
-  public boolean hasNulls() {
-    return nulls != null;
-  }
-
   private void get(int[] rows, int count, long[] values, int first) {
     long[] source = words;
     long base = least;

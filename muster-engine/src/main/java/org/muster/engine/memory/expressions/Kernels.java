@@ -145,7 +145,7 @@ final class Kernels {
     return IntStream.range(0, types.size())
         .allMatch(
             i ->
-                i % 2 == 0 && i + 1 < types.size()
+                (i % 2 == 0 && i + 1 < types.size())
                     ? kinds.get(i) == BOOLEAN
                     : isResultType(types.get(i)));
   }

@@ -99,7 +99,7 @@ final class Logic {
       candidates.find(arguments.getFirst(), numbers);
       long[] target = result.getFirst().values();
       for (int row = 0; row < size; row++) {
-        target[row] = ~numbers[row] >>> 31;
+        target[row] = numbers[row] < 0 ? 0 : 1;
       }
     };
   }
@@ -147,7 +147,9 @@ final class Logic {
       if (nulls != null || to.nulls() != null) {
         boolean[] marks = to.allNulls();
         for (int row = 0; row < size; row++) {
-          marks[row] ^= (marks[row] ^ (nulls != null && nulls[row])) & (taken[row] != 0);
+          boolean differs = marks[row] ^ (nulls != null && nulls[row]);
+          differs &= taken[row] != 0;
+          marks[row] ^= differs;
         }
       }
     }
