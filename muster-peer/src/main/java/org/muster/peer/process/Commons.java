@@ -13,16 +13,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.muster.core.plan.Plan;
 import org.muster.core.roster.Charter;
 import org.muster.core.roster.Roster;
 import org.muster.engine.Lanes;
 import org.muster.engine.Workers;
+import org.muster.engine.run.PhysicalPlanner;
 import org.muster.runtime.loop.EventLoops;
 import org.muster.runtime.transport.Tls;
 import org.muster.sql.Planner;
@@ -40,11 +43,11 @@ final class Commons implements Closeable {
   private final Closer closer = Closer.create();
   private final Map<ByteString, Roster> foundingRosters = new HashMap<>();
 
-  final Planner planner = new Planner();
+  final Planner planner = new Planner(Commons::describeEngines);
   final Tls tls;
   final EventLoops loops;
   final EventLoopGroup httpThreads;
-  final Pulse pulse;
+  final PauseDetector pauseDetector;
   final Workers workers;
 
   /** Plans the questions that are asked at this process. */
@@ -72,7 +75,7 @@ final class Commons implements Closeable {
     httpThreads =
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
-    pulse = new Pulse(httpThreads);
+    pauseDetector = new PauseDetector(httpThreads);
     planningThreads = new Lanes("planning", 2, MAX_WAITING_TASKS, 0);
     replayThreads = pool("replay", 1);
     answerThreads = pool("answer", 2);
@@ -102,6 +105,14 @@ final class Commons implements Closeable {
       foundingRosters.put(charter, roster);
     }
     return roster;
+  }
+
+  private static Optional<String> describeEngines(Plan plan, int stage) {
+    return Optional.of(
+        switch (PhysicalPlanner.enginesOf(plan, stage)) {
+          case IN_MEMORY -> stage == 0 ? "in memory, or by DuckDB for older rows" : "in memory";
+          case IN_MEMORY_THEN_DUCKDB -> "by DuckDB, at least in part";
+        });
   }
 
   private Executor pool(String name, int threads) {

@@ -1,0 +1,120 @@
+package org.muster.protocol.membership;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.muster.core.runtime.Cancellable;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.overlay.Procedure;
+
+/**
+ * One level of a roll call: asks several parties, learns what each knows, and adds up who attended.
+ * It ends when all have replied or fallen silent, and waits for stragglers only so long.
+ */
+final class ScatterGather {
+  /** Gives the next site to try for one party. */
+  interface Party {
+    Optional<String> nextSite();
+
+    Summons request();
+  }
+
+  /** How long stragglers are awaited while they are at most a fifth, or half, of the parties. */
+  record Patience(long forFifthMillis, long forHalfMillis) {}
+
+  /** Short enough for a coordinator to try another delegate before its own caller gives up. */
+  private static final long LONGEST_CALL_MILLIS = 30_000;
+
+  private final Overlay overlay;
+  private final Gossip gossip;
+  private final Procedure<Summons, Attendance> procedure;
+  private final Consumer<String> overdue;
+  private final Consumer<Attendance> done;
+  private final Attendance.Builder attendance = Attendance.newBuilder();
+  private final List<Cancellable> underWay = new ArrayList<>();
+  private int parties;
+  private int replied;
+  private int lost;
+  private long repliesPerStraggler = Integer.MAX_VALUE;
+  private boolean ended;
+
+  ScatterGather(
+      Overlay overlay,
+      Gossip gossip,
+      Procedure<Summons, Attendance> procedure,
+      Consumer<String> overdue,
+      Consumer<Attendance> done) {
+    this.overlay = overlay;
+    this.gossip = gossip;
+    this.procedure = procedure;
+    this.overdue = overdue;
+    this.done = done;
+  }
+
+  void start(List<Party> all, Patience patience) {
+    parties = all.size();
+    settleFor(4, patience.forFifthMillis());
+    settleFor(1, patience.forHalfMillis());
+    all.forEach(this::ask);
+    endIfDue();
+  }
+
+  private void settleFor(int replies, long afterMillis) {
+    Runnable settle =
+        () -> {
+          repliesPerStraggler = replies;
+          endIfDue();
+        };
+    underWay.add(overlay.loop().schedule(afterMillis, settle));
+  }
+
+  private void ask(Party party) {
+    if (ended) {
+      return;
+    }
+    party
+        .nextSite()
+        .ifPresentOrElse(
+            site ->
+                underWay.add(
+                    Attempt.call(
+                            overlay,
+                            site,
+                            procedure,
+                            party.request(),
+                            reply -> count(party, site, reply),
+                            () -> ask(party))
+                        .within(LONGEST_CALL_MILLIS, () -> overdue.accept(site))),
+            () -> {
+              lost++;
+              endIfDue();
+            });
+  }
+
+  /** A member counts only once what it knows is known here. */
+  private void count(Party party, String site, Attendance reply) {
+    gossip.absorb(
+        site,
+        reply.getDigest(),
+        absorbed -> {
+          if (!absorbed) {
+            ask(party);
+            return;
+          }
+          attendance.mergeFrom(reply);
+          replied++;
+          endIfDue();
+        });
+  }
+
+  /** Where all are slow, the machine or the network is, and to end early would only start again. */
+  private void endIfDue() {
+    int awaited = parties - replied - lost;
+    if (!ended && replied >= repliesPerStraggler * awaited) {
+      ended = true;
+      underWay.forEach(Cancellable::cancel);
+      done.accept(attendance.setDigest(gossip.digest()).build());
+    }
+  }
+}
