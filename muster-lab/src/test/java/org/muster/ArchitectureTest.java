@@ -38,6 +38,22 @@ class ArchitectureTest {
   }
 
   @Test
+  void rolesAndAnswersReachOtherPeersOnlyThroughTheHashTable() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("org.muster.protocol.dataflow..", "org.muster.protocol.answers..")
+        .should()
+        .callMethodWhere(
+            DescribedPredicate.describe(
+                "it makes or serves a call",
+                call ->
+                    call.getTarget()
+                        .getFullName()
+                        .matches(".*\\.overlay\\.Calls\\.(call|open|serve)\\(.*")))
+        .check(CODE);
+  }
+
+  @Test
   void theProtocolCanBeReplayedFromASeed() {
     String unrepeatable =
         "java\\.lang\\.(System\\.(currentTimeMillis|nanoTime)|Math\\.random|Thread\\.\\S+)\\(.*"

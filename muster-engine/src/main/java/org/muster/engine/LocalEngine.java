@@ -6,9 +6,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.muster.core.plan.checks.PlanVersion;
-import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
-import org.muster.core.query.Cargo;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Layout;
@@ -16,8 +14,6 @@ import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
-import org.muster.engine.rows.differences.Differences;
-import org.muster.engine.rows.differences.Restoration;
 import org.muster.engine.run.Computation;
 import org.muster.protocol.dataflow.engine.Computed;
 import org.muster.protocol.dataflow.engine.Engine;
@@ -83,13 +79,10 @@ public final class LocalEngine implements Engine {
 
   @Override
   public Cancellable merge(
-      Query query,
-      List<Bundle> earlier,
-      List<Submission> submissions,
-      Consumer<Computed<Merged>> done) {
-    List<Bundle> trusted = List.copyOf(earlier);
+      Query query, List<Submission> submissions, Consumer<Computed<Merged>> done) {
+
     List<Submission> unchecked = List.copyOf(submissions);
-    return submit(query, computation -> computation.merge(trusted, unchecked), done);
+    return submit(query, computation -> computation.merge(unchecked), done);
   }
 
   @Override
@@ -116,13 +109,8 @@ public final class LocalEngine implements Engine {
   }
 
   @Override
-  public Cancellable shrink(List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done) {
-    return queue(AHEAD_OF_ALL, _ -> Differences.shrink(cargoes), done);
-  }
-
-  @Override
-  public Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
-    return queue(AHEAD_OF_ALL, _ -> Restoration.restore(cargoes), done);
+  public Cancellable spill(Query query, Bundle rows, Consumer<Computed<Bundle>> done) {
+    return queue(AHEAD_OF_ALL, _ -> workers.spool().spill(rows), done);
   }
 
   @Override
@@ -137,7 +125,9 @@ public final class LocalEngine implements Engine {
 
   private <T> Cancellable submit(Query query, Step<T> step, Consumer<Computed<T>> done) {
     return queue(
-        query, workspace -> step.compute(new Computation(query.getPlan(), workspace)), done);
+        query,
+        workspace -> step.compute(new Computation(query.getPlan(), workspace, workers.spool())),
+        done);
   }
 
   private <T> Cancellable queue(

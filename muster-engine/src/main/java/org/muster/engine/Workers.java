@@ -15,6 +15,7 @@ import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.memory.Memory;
+import org.muster.engine.rows.packing.Spool;
 
 /**
  * The threads and the memory that compute for all the peers of a process. Within each of the {@link
@@ -35,6 +36,7 @@ public final class Workers implements AutoCloseable {
   private final Memory memory;
   private final Semaphore heapKilobytes;
   private final Path spillDirectory;
+  private final Spool spool;
   private final Lanes lanes;
 
   /** The most recently used is first, since it is the likeliest to have a statement prepared. */
@@ -55,6 +57,7 @@ public final class Workers implements AutoCloseable {
     this.spillDirectory = spillDirectory;
     Files.createDirectories(spillDirectory);
     MoreFiles.deleteDirectoryContents(spillDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+    spool = new Spool(spillDirectory);
     lanes = new Lanes("engine", threads, MAX_WAITING, NICENESS);
   }
 
@@ -81,6 +84,10 @@ public final class Workers implements AutoCloseable {
         });
   }
 
+  Spool spool() {
+    return spool;
+  }
+
   Memory memory() {
     return memory;
   }
@@ -92,6 +99,7 @@ public final class Workers implements AutoCloseable {
   /** Frees the memory that has not been used for a while. Call it about twice a minute. */
   public void tidy() {
     memory.tidy();
+    spool.tidy();
     synchronized (this) {
       idleWorkspaces.forEach(Workspace::tidy);
     }

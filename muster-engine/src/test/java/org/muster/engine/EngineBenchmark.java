@@ -30,6 +30,8 @@ import org.muster.engine.duckdb.AddedFunctions;
 import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.memory.Memory;
 import org.muster.engine.rows.QueryException;
+import org.muster.engine.rows.packing.Batches;
+import org.muster.engine.rows.packing.Spools;
 import org.muster.engine.run.Computation;
 import org.muster.engine.run.SiteData;
 import org.muster.sql.Planner;
@@ -198,7 +200,7 @@ public final class EngineBenchmark {
   }
 
   private void ask(Plan plan) throws Exception {
-    Computation computation = new Computation(plan, workspace);
+    Computation computation = new Computation(plan, workspace, Spools.TEMPORARY);
     List<Bundle> contributions = new ArrayList<>();
     int largest =
         IntStream.range(0, stores.size())
@@ -230,10 +232,12 @@ public final class EngineBenchmark {
           .forEach(batch -> add(Figure.SITE_ROWS, (double) batch.getRows() / stores.size()));
       contributions.add(bundle);
     }
+
     if (Boolean.getBoolean("sitesOnly")) {
       return;
     }
-    Bundle seal = timed(Figure.MERGE_MS, () -> computation.merge(contributions, List.of()).rows());
+    Bundle seal =
+        timed(Figure.MERGE_MS, () -> computation.merge(contributions, Batches.Inspector.NONE));
     add(Figure.SEAL_BYTES, seal.getSerializedSize());
     List<Bundle> slices = new ArrayList<>(List.of(seal));
     timed(Figure.SPLIT_MS, () -> computation.split(seal, MANY));

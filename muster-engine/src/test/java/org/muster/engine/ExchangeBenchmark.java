@@ -27,6 +27,8 @@ import org.muster.core.query.Layout;
 import org.muster.engine.duckdb.AddedFunctions;
 import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.memory.Memory;
+import org.muster.engine.rows.packing.Batches;
+import org.muster.engine.rows.packing.Spools;
 import org.muster.engine.run.Computation;
 import org.muster.engine.run.SiteData;
 import org.muster.protocol.dataflow.engine.Submission;
@@ -80,11 +82,11 @@ public final class ExchangeBenchmark {
     List<Step> steps = new ArrayList<>();
     for (int number = 0; number < QUESTIONS.size(); number++) {
       Plan plan = plan(QUESTIONS.get(number), 0);
-      Computation computation = new Computation(plan, workspace);
+      Computation computation = new Computation(plan, workspace, Spools.TEMPORARY);
       List<Bundle> cell = whole.get(number);
       List<Bundle> slices = new ArrayList<>();
       for (List<List<Bundle>> share : shares) {
-        slices.add(computation.merge(share.get(number), List.of()).rows());
+        slices.add(computation.merge(share.get(number), Batches.Inspector.NONE));
         workspace.tidy();
       }
       String shape = QUESTIONS.get(number).shape().label();
@@ -97,12 +99,12 @@ public final class ExchangeBenchmark {
           new Step(
               shape + ", merge",
               cell,
-              () -> computation.merge(List.of(), submissions).rows().getSerializedSize()));
+              () -> computation.merge(submissions).rows().getSerializedSize()));
       steps.add(
           new Step(
               shape + ", unchecked",
               cell,
-              () -> computation.merge(cell, List.of()).rows().getSerializedSize()));
+              () -> computation.merge(cell, Batches.Inspector.NONE).getSerializedSize()));
       steps.add(new Step(shape + ", reduce", slices, () -> reduce(plan, computation, slices)));
     }
     measure(steps, rounds);
@@ -197,7 +199,9 @@ public final class ExchangeBenchmark {
                   snapshot,
                   memory);
           for (SyntheticQuestion question : QUESTIONS) {
-            new Computation(plan(question, hour), own).contribute(site).writeDelimitedTo(out);
+            new Computation(plan(question, hour), own, Spools.TEMPORARY)
+                .contribute(site)
+                .writeDelimitedTo(out);
             own.tidy();
           }
         }

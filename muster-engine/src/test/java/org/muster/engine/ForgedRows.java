@@ -8,7 +8,9 @@ import org.muster.core.query.Bundle;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.packing.Batches;
+import org.muster.engine.rows.packing.OutputBudget;
 import org.muster.engine.rows.packing.Packer;
+import org.muster.engine.rows.packing.Spools;
 
 /** Alters a contribution as a dishonest site would. */
 public final class ForgedRows {
@@ -21,7 +23,7 @@ public final class ForgedRows {
     Rows rows = Rows.empty(fields);
     Batches.of(0, fields, List.of(honest)).read().forEachRemaining(rows::append);
     edit.accept(rows);
-    Packer packer = new Packer(0, exchange, false);
+    Packer packer = new Packer(0, exchange, false, new OutputBudget(Spools.TEMPORARY));
     packer.accept(rows);
     return honest.toBuilder().setBatches(0, packer.finish()).build();
   }

@@ -144,7 +144,7 @@ public final class LocalPact implements AutoCloseable {
   }
 
   Merged merge(Query query, List<Submission> cell) {
-    return value(done -> engines.getFirst().merge(query, List.of(), cell, done));
+    return value(done -> engines.getFirst().merge(query, cell, done));
   }
 
   public Contribution contribute(int site, Query query) {

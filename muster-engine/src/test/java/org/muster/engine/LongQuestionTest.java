@@ -36,6 +36,8 @@ import org.muster.engine.memory.Memory;
 import org.muster.engine.memory.RecentRows;
 import org.muster.engine.memory.TableCopy;
 import org.muster.engine.rows.RowSink;
+import org.muster.engine.rows.packing.Batches;
+import org.muster.engine.rows.packing.Spools;
 import org.muster.engine.run.Computation;
 import org.muster.sql.Planner;
 import org.muster.store.LogBatch;
@@ -131,10 +133,10 @@ class LongQuestionTest {
     Interruption interruption = new Interruption();
     interruption.request();
     try (Workspace workspace = new Workspace(folder.resolve("own"), new Semaphore(1 << 20))) {
-      Computation computation = new Computation(query.getPlan(), workspace);
+      Computation computation = new Computation(query.getPlan(), workspace, Spools.TEMPORARY);
       interruption.run(
           () -> {
-            assertThatThrownBy(() -> computation.merge(sealed, List.of()))
+            assertThatThrownBy(() -> computation.merge(sealed, Batches.Inspector.NONE))
                 .isInstanceOf(CancellationException.class);
             assertThatThrownBy(() -> query(RECENT)).isInstanceOf(CancellationException.class);
           });

@@ -22,6 +22,7 @@ import org.muster.protocol.dataflow.Dataflow;
 import org.muster.protocol.dataflow.asking.Asking;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
 import org.muster.protocol.dataflow.engine.Engine;
+import org.muster.protocol.dataflow.transfer.Limits;
 import org.muster.protocol.membership.ContactAddresses;
 import org.muster.protocol.membership.Membership;
 import org.muster.protocol.overlay.Overlay;
@@ -32,9 +33,16 @@ import org.muster.protocol.verification.AnswerInspector;
 
 /** Everything that one peer says to others. Once it has started, use it only on its loop. */
 public final class ProtocolStack {
-  /** All that the protocol keeps across restarts, and the site's own batches. */
+  /**
+   * All that the protocol keeps across restarts, the site's own batches, and how much it may hold.
+   */
   public record Storage(
-      Disk roster, Disk answers, Disk recovery, OwnBatches history, AnswerLimits answerLimits) {}
+      Disk roster,
+      Disk answers,
+      Disk recovery,
+      OwnBatches history,
+      AnswerLimits answerLimits,
+      Limits rowLimits) {}
 
   private final Transport transport;
   private final Overlay overlay;
@@ -64,8 +72,8 @@ public final class ProtocolStack {
     this.dataflow =
         new Dataflow(
             overlay,
-            notary,
             gated,
+            storage.rowLimits(),
             answers,
             new AnswerInspector(overlay, membership::learnFrom)::check,
             membership::learnFrom,

@@ -26,11 +26,17 @@ public final class SeededPact {
 
   /** The founders' details need no public keys: those come from the seed. */
   public SeededPact(String seed, int founders, IntFunction<SiteDetails> details) {
+    this(seed, founders, details, 0);
+  }
+
+  /** The same, with a size of cells for the charter. */
+  public SeededPact(String seed, int founders, IntFunction<SiteDetails> details, int cellSize) {
     this.seed = seed;
     Charter.Builder charter =
         Charter.newBuilder()
             .setVersion(CharterRules.VERSION)
             .setName("test")
+            .setCellSize(cellSize)
             .setSignaturesNeeded(SIGNATURES_NEEDED);
     for (int index = 0; index < STEWARDS; index++) {
       charter.addStewards(

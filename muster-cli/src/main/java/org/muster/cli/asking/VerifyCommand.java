@@ -18,6 +18,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.muster.cli.options.PeerOptions;
 import org.muster.client.display.TextTable;
+import org.muster.core.query.Attestation;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.Terms;
 import org.muster.core.roster.Charter;
@@ -95,7 +96,8 @@ public final class VerifyCommand implements Callable<Integer> {
         allMembers
             ? keys.keySet()
             : roster.path("founders").valueStream().map(JsonNode::asText).toList();
-    List<String> problems = new ArrayList<>(verifier.problems(members, terms()));
+    List<String> problems =
+        new ArrayList<>(verifier.problems(members, roster.path("cell_size").asInt(), terms()));
     if (sql != null && !sql.strip().equals(verifier.answer().subject().sql().strip())) {
       problems.add("It answers another question: " + verifier.answer().subject().sql());
     }
@@ -110,11 +112,12 @@ public final class VerifyCommand implements Callable<Integer> {
     Manifest manifest = verifier.answer().manifest();
     out.printf(
         "Answer %s is sound: its hash is its ID, %s signed its rows, and %d aggregators signed for"
-            + " its %,d covered sites.%n",
+            + " its %,d covered sites. The digests of %d reducers' steps lead from those seals to the rows.%n",
         verifier.answer().id(),
         manifest.getRoot().getSite(),
-        manifest.getSealsCount(),
-        manifest.getCoveredCount());
+        manifest.getSealsList().stream().map(Attestation::getSite).distinct().count(),
+        manifest.getCoveredCount(),
+        manifest.getStepsCount());
     Set<String> named = new HashSet<>(verifier.answer().sites());
     long unnamed =
         roster.path("keys").propertyStream().filter(site -> !named.contains(site.getKey())).count();
@@ -146,15 +149,17 @@ public final class VerifyCommand implements Callable<Integer> {
   }
 
   /**
-   * The members' keys and who of them are founders, as a peer gives them. Empty with only a
-   * charter.
+   * The members' keys and who of them are founders, as a peer gives them. A charter gives only the
+   * size of cells.
    */
   private JsonNode roster() throws IOException {
     if (keysFile != null) {
       return new ObjectMapper().readTree(Files.readString(keysFile));
     }
     if (charter != null) {
-      return new ObjectMapper().createObjectNode();
+      return new ObjectMapper()
+          .createObjectNode()
+          .put("cell_size", Charter.parseFrom(Files.readAllBytes(charter)).getCellSize());
     }
     JsonNode known = peer.client().get("/v1/keys");
     if (savedKeys != null) {

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.muster.core.identity.Notary;
 import org.muster.core.identity.Signatures;
+import org.muster.core.query.AttestationOrBuilder;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.CoveredSite;
@@ -39,14 +40,28 @@ public record Claim(String purpose, ByteString digest) {
     return new Claim("failure", finish(hasher));
   }
 
-  /** "I merged these sites' contributions, and hold their signatures." */
-  public static Claim ofSeal(Subject subject, List<CoveredSite> covered, ByteString evidence) {
+  /** "I merged these sites' contributions into these outputs, and hold their signatures." */
+  public static Claim ofSeal(
+      Subject subject, List<CoveredSite> covered, AttestationOrBuilder seal) {
     Hasher hasher = about(subject);
-    put(hasher, evidence);
+    put(hasher, seal.getEvidence());
     covered.stream()
         .sorted(Comparator.comparing(CoveredSite::getSite))
         .forEach(snapshot -> put(hasher, snapshot));
-    return new Claim("seal", finish(hasher));
+    if (seal.getOutputs().isEmpty()) {
+      // Answers never expire, and seals were at first signed without their outputs.
+      return new Claim("seal", finish(hasher));
+    }
+    put(hasher, seal.getOutputs());
+    return new Claim("seal with outputs", finish(hasher));
+  }
+
+  /** "I ran this partition of this stage, from these inputs to these outputs." */
+  public static Claim ofStep(Subject subject, AttestationOrBuilder step) {
+    Hasher hasher = about(subject).putInt(step.getStage()).putInt(step.getPartition());
+    put(hasher, step.getInputs());
+    put(hasher, step.getOutputs());
+    return new Claim("step", finish(hasher));
   }
 
   /** "These rows are the answer over this manifest." */

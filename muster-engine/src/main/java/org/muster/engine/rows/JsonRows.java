@@ -58,9 +58,9 @@ public final class JsonRows implements RowSink {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    if (bytes.size() > Engine.MAX_BUNDLE_BYTES) {
+    if (bytes.size() > Engine.MAX_ANSWER_BYTES) {
       throw new QueryException(
-          "the answer is larger than %d MB".formatted(Engine.MAX_BUNDLE_BYTES >> 20));
+          "the answer is larger than %d MB".formatted(Engine.MAX_ANSWER_BYTES >> 20));
     }
   }
 

@@ -10,6 +10,7 @@ import org.muster.core.query.Layout;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.packing.Batches;
 import org.muster.engine.rows.packing.HashPartitioner;
+import org.muster.engine.rows.packing.OutputBudget;
 
 /**
  * Deals a large merge before the number of partitions is known. It is usually a power of two, and
@@ -28,8 +29,9 @@ final class Buckets {
         && received.count() >= LEAST_ROWS;
   }
 
-  static HashPartitioner partitioner(Plan plan, int exchange) {
-    return new HashPartitioner(plan, exchange, Layout.newBuilder().setPartitions(COUNT).build());
+  static HashPartitioner partitioner(Plan plan, int exchange, OutputBudget budget) {
+    return new HashPartitioner(
+        plan, exchange, Layout.newBuilder().setPartitions(COUNT).build(), budget);
   }
 
   static List<Batch> finish(HashPartitioner partitioner) {

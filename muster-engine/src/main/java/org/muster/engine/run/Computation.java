@@ -2,8 +2,6 @@ package org.muster.engine.run;
 
 import static org.muster.engine.rows.QueryException.checkPlan;
 
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -33,7 +31,9 @@ import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.operators.Combiner;
 import org.muster.engine.rows.packing.Batches;
 import org.muster.engine.rows.packing.HashPartitioner;
+import org.muster.engine.rows.packing.OutputBudget;
 import org.muster.engine.rows.packing.Packer;
+import org.muster.engine.rows.packing.Spool;
 import org.muster.engine.rows.screening.Screening;
 import org.muster.engine.rows.screening.UnpackedSize;
 import org.muster.protocol.dataflow.engine.Merged;
@@ -55,11 +55,13 @@ public final class Computation {
 
   private final Plan plan;
   private final Workspace workspace;
+  private final OutputBudget budget;
 
-  public Computation(Plan plan, Workspace workspace) {
+  public Computation(Plan plan, Workspace workspace, Spool spool) {
     checkPlan(plan.getStagesCount() >= 2, "too few stages");
     this.plan = plan;
     this.workspace = workspace;
+    this.budget = new OutputBudget(spool);
   }
 
   public Bundle contribute(SiteData site) throws SQLException {
@@ -74,7 +76,7 @@ public final class Computation {
       if (kept.isPresent()) {
         batches.put(number, kept.get().toBuilder().setExchange(number).build());
       } else {
-        Packer packer = new Packer(number, exchange, false);
+        Packer packer = new Packer(number, exchange, false, budget);
         packers.put(number, packer);
         WholeRun whole = new WholeRun(packer, workspace);
         runs.add(whole);
@@ -99,11 +101,11 @@ public final class Computation {
     return Batches.bundle(List.copyOf(batches.values()));
   }
 
-  /** Merges the earlier merges, which are trusted, with the submissions that pass screening. */
-  public Merged merge(List<Bundle> earlier, List<Submission> submissions) throws SQLException {
+  /** Merges the submissions that pass screening. */
+  public Merged merge(List<Submission> submissions) throws SQLException {
     Screening screening = new Screening(plan, submissions);
     try {
-      Bundle merged = merge(earlier, screening.accepted(), screening);
+      Bundle merged = merge(screening.accepted(), screening);
       if (screening.complete()) {
         return new Merged(merged, screening.rejected());
       }
@@ -113,21 +115,22 @@ public final class Computation {
         throw fault;
       }
     }
-    return new Merged(
-        merge(earlier, screening.accepted(), Batches.Inspector.NONE), screening.rejected());
+    return new Merged(merge(screening.accepted(), Batches.Inspector.NONE), screening.rejected());
   }
 
-  private Bundle merge(List<Bundle> earlier, List<Bundle> later, Batches.Inspector inspector)
-      throws SQLException {
-    List<Bundle> bundles = ImmutableList.copyOf(Iterables.concat(earlier, later));
+  /**
+   * Merges rows that have been screened already, or that the inspector screens as they are read.
+   */
+  public Bundle merge(List<Bundle> bundles, Batches.Inspector inspector) throws SQLException {
+
     List<Batch> merged = new ArrayList<>();
     for (int number : producedBy(0)) {
       Exchange exchange = plan.getExchanges(number);
-      Packer packer = new Packer(number, exchange, mayBeSpread(number));
+      Packer packer = new Packer(number, exchange, mayBeSpread(number), budget);
       Batches received = received(number, bundles).inspectedBy(inspector);
       Optional<Combiner> combiner = combinerOf(number, received);
       if (combiner.isPresent() && !mayBeSpread(number) && Buckets.suit(exchange, received)) {
-        HashPartitioner partitioner = Buckets.partitioner(plan, number);
+        HashPartitioner partitioner = Buckets.partitioner(plan, number, budget);
         combiner.get().combine(received, partitioner);
         merged.addAll(Buckets.finish(partitioner));
         continue;
@@ -148,9 +151,7 @@ public final class Computation {
   }
 
   public List<Bundle> split(Bundle merged, Layout layout) {
-    if (layout.getPartitions() == 1) {
-      return List.of(merged);
-    }
+
     List<List<List<Batch>>> outputs = new ArrayList<>();
     for (int number : producedBy(0)) {
       Batches batches = received(number, List.of(merged));
@@ -220,10 +221,10 @@ public final class Computation {
     checkPlan(partitions > 0 && partitions <= MAX_PARTITIONS, "too many or too few partitions");
     Exchange exchange = plan.getExchanges(number);
     if (exchange.getDistribution() == Exchange.Distribution.HASH) {
-      HashPartitioner partitioner = new HashPartitioner(plan, number, layout);
+      HashPartitioner partitioner = new HashPartitioner(plan, number, layout, budget);
       return new Sender(partitioner, partitioner::finish);
     }
-    Packer packer = new Packer(number, exchange, false);
+    Packer packer = new Packer(number, exchange, false, budget);
     int copies = exchange.getDistribution() == Exchange.Distribution.BROADCAST ? partitions : 1;
     return new Sender(packer, () -> Collections.nCopies(copies, packer.finish()));
   }

@@ -14,6 +14,8 @@ import org.muster.core.query.Layout;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.packing.HashPartitioner;
+import org.muster.engine.rows.packing.OutputBudget;
+import org.muster.engine.rows.packing.Spools;
 
 /** Sites upgrade one by one, and only the version keeps an older peer from misreading rows. */
 class WireVersionTest {
@@ -27,7 +29,11 @@ class WireVersionTest {
     }
     Plan plan = Plan.newBuilder().addExchanges(exchange).build();
     HashPartitioner partitioner =
-        new HashPartitioner(plan, 0, Layout.newBuilder().setPartitions(4).build());
+        new HashPartitioner(
+            plan,
+            0,
+            Layout.newBuilder().setPartitions(4).build(),
+            new OutputBudget(Spools.TEMPORARY));
     partitioner.accept(sample(exchange.build()));
     Hasher hasher = Hashing.sha256().newHasher();
     partitioner.finish().forEach(batch -> hasher.putBytes(batch.getData().toByteArray()));

@@ -40,6 +40,13 @@ public final class ClusterCommand {
         description = "How many of them the charter names. The rest are admitted. Default: all.")
     private @Nullable Integer founders;
 
+    @Option(
+        names = "--cell-size",
+        paramLabel = "<sites>",
+        description =
+            "Make cells this large, as in a larger pact: 47 at 3,000 sites. Default: the square root.")
+    private int cellSize;
+
     @Option(names = "--empty", description = "No synthetic logs.")
     private boolean empty;
 
@@ -96,6 +103,7 @@ public final class ClusterCommand {
       PactDesign design =
           PactDesign.of(sites)
               .withFounders(requireNonNullElse(founders, sites))
+              .withCellSize(cellSize)
               .withSitesPerProcess(perProcess)
               .withAddressPerSite(addressPerSite)
               .withDefaultPolicy(defaultPolicy)

@@ -9,8 +9,10 @@ import java.util.stream.IntStream;
  * How the numbered sites of a test pact become members. The first {@code founders} are in the
  * charter, the rest of the first {@code sites} are admitted as the pact starts, and any others are
  * admitted while it runs.
+ *
+ * @param cellSize for the charter: about how many sites make a cell, or 0 for the usual number
  */
-public record Enrolment(int sites, int founders) {
+public record Enrolment(int sites, int founders, int cellSize) {
   /** How many later sites name each site as a contact. */
   private static final int FAN_OUT = 8;
 
@@ -28,7 +30,7 @@ public record Enrolment(int sites, int founders) {
    * As in a real pact: three founders, or fewer where that would be over a quarter of the sites.
    */
   public static Enrolment withFewFounders(int sites) {
-    return new Enrolment(sites, Math.clamp(sites / 4, 1, 3));
+    return new Enrolment(sites, Math.clamp(sites / 4, 1, 3), 0);
   }
 
   /**

@@ -52,7 +52,12 @@ public final class Founding {
     this.contacts = contacts;
     this.design = design;
     this.endpoints = endpoints;
-    this.pact = new SeededPact(design.seed(), design.enrolment().founders(), this::details);
+    this.pact =
+        new SeededPact(
+            design.seed(),
+            design.enrolment().founders(),
+            this::details,
+            design.enrolment().cellSize());
   }
 
   String token(int number) {

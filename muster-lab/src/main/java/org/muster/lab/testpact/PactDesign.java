@@ -64,9 +64,17 @@ public record PactDesign(
   }
 
   public PactDesign withFounders(int count) {
+    return with(new Enrolment(sites(), count, enrolment.cellSize()));
+  }
+
+  public PactDesign withCellSize(int sites) {
+    return with(new Enrolment(sites(), enrolment.founders(), sites));
+  }
+
+  private PactDesign with(Enrolment changed) {
     return new PactDesign(
         seed,
-        new Enrolment(sites(), count),
+        changed,
         sitesPerProcess,
         addressPerSite,
         logs,

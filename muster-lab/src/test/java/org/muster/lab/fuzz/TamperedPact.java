@@ -13,9 +13,7 @@ import org.muster.core.identity.Notary;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.checks.PlanVersion;
-import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
-import org.muster.core.query.Cargo;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Outcome;
@@ -33,6 +31,7 @@ import org.muster.protocol.dataflow.engine.Computed;
 import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.engine.Merged;
 import org.muster.protocol.dataflow.engine.Submission;
+import org.muster.protocol.dataflow.transfer.Limits;
 import org.muster.protocol.recovery.OwnBatches;
 import org.muster.testkit.SeededPact;
 import org.muster.testkit.world.Host;
@@ -87,7 +86,8 @@ public final class TamperedPact {
               host.disk().folder("answers"),
               host.disk().folder("recovery"),
               new NoBatches(),
-              AnswerLimits.DEFAULT));
+              AnswerLimits.DEFAULT,
+              Limits.forHeap(1L << 30)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -162,10 +162,8 @@ public final class TamperedPact {
 
     @Override
     public Cancellable merge(
-        Query query,
-        List<Bundle> earlier,
-        List<Submission> submissions,
-        Consumer<Computed<Merged>> done) {
+        Query query, List<Submission> submissions, Consumer<Computed<Merged>> done) {
+
       return give(new Merged(bundle(), ImmutableMap.of()), done);
     }
 
@@ -192,13 +190,8 @@ public final class TamperedPact {
     }
 
     @Override
-    public Cancellable shrink(List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done) {
-      return give(cargoes, done);
-    }
-
-    @Override
-    public Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
-      return give(cargoes.stream().map(Cargo::getBatch).toList(), done);
+    public Cancellable spill(Query query, Bundle rows, Consumer<Computed<Bundle>> done) {
+      return give(rows, done);
     }
 
     @Override

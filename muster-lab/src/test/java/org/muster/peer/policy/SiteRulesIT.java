@@ -135,9 +135,10 @@ class SiteRulesIT {
         .contains("is sound", "3 covered sites");
     Files.writeString(saved, through(usual, "fetch", answer.id(), "--format", "json").out());
 
-    String root = new ObjectMapper().readTree(answer.json()).at("/manifest/root/site").asText();
+    String sealer =
+        new ObjectMapper().readTree(answer.json()).at("/manifest/seals/0/site").asText();
     PactSite aggregator =
-        pact.sites().stream().filter(site -> site.site().equals(root)).findAny().orElseThrow();
+        pact.sites().stream().filter(site -> site.site().equals(sealer)).findAny().orElseThrow();
     await()
         .atMost(PATIENCE)
         .untilAsserted(

@@ -31,6 +31,7 @@ import org.muster.peer.api.Questions.Question;
 import org.muster.peer.api.Verdict;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.answers.AnswerLimits;
+import org.muster.protocol.dataflow.transfer.Limits;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.testkit.SeededPact;
@@ -181,6 +182,7 @@ class PeerQuestionsTest {
             host.disk().folder("answers"),
             host.disk().folder("recovery"),
             site,
-            AnswerLimits.DEFAULT));
+            AnswerLimits.DEFAULT,
+            Limits.forHeap(1L << 30)));
   }
 }

@@ -131,7 +131,7 @@ class UpgradeIT {
         site.stateDir(),
         site.pidFile(),
         site.logFile(),
-        site.command().stream().filter(word -> !word.equals("cluster")).toList());
+        site.command().stream().map(word -> word.equals("test-peer") ? "peer" : word).toList());
   }
 
   private static Map<Path, HashCode> contents(Path root) throws IOException {

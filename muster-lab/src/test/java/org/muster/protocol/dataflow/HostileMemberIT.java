@@ -34,10 +34,12 @@ import org.muster.core.roster.Member;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.PactSite;
 import org.muster.lab.testpact.TestPact;
-import org.muster.protocol.dataflow.wire.CollectRequest;
+import org.muster.protocol.dataflow.wire.AggregateReport;
+import org.muster.protocol.dataflow.wire.AggregateRequest;
+import org.muster.protocol.dataflow.wire.Groups;
 import org.muster.protocol.dataflow.wire.Procedures;
-import org.muster.protocol.dataflow.wire.Seal;
 import org.muster.protocol.dataflow.wire.SignedQuery;
+import org.muster.protocol.overlay.Cells;
 
 /** A real member attacks a real peer process, which must turn it away and live on. */
 @Timeout(120)
@@ -95,9 +97,7 @@ class HostileMemberIT {
     Contribution own = renamed(real, insider.site());
 
     insider.contributeWith(query -> insider.sign(query, own));
-    assertThat(collect().getCoveredList())
-        .extracting(CoveredSite::getSite)
-        .contains(insider.site());
+    assertThat(covered(collect())).contains(insider.site());
 
     List<Function<Query, Contribution>> lies =
         List.of(
@@ -108,12 +108,11 @@ class HostileMemberIT {
             query -> withoutRows(insider.sign(query, own)));
     for (var lie : lies) {
       insider.contributeWith(lie);
-      Seal seal = collect();
-      assertThat(seal.getCoveredList())
-          .extracting(CoveredSite::getSite)
+      AggregateReport report = collect();
+      assertThat(covered(report))
           .containsOnlyOnce(victim.site())
           .doesNotContain(insider.site(), "site-9999");
-      assertThat(seal.getMissingList())
+      assertThat(report.getMissingList())
           .anyMatch(
               site -> site.getSite().equals(insider.site()) && site.getReason() == Reason.FAILED);
     }
@@ -231,23 +230,31 @@ class HostileMemberIT {
   }
 
   /**
-   * Has the victim act as aggregator, and gives its first seal in which the insider has replied.
+   * Has the victim act as aggregator, and gives its first report in which the insider has replied.
    */
-  private static Seal collect() {
+  private static AggregateReport collect() {
     SignedQuery query = insider.sign(query(harmless()));
     var request =
-        CollectRequest.newBuilder()
-            .setAttempt(ThreadLocalRandom.current().nextLong())
+        AggregateRequest.newBuilder()
             .setQuery(query)
             .setAppointment(insider.appoint(query, victim.site()))
+            .setGroup(Groups.of(1, Cells.prefixOf(Member.idOf(victim.site()), 1)))
             .setSealWithinMillis(60_000);
-    while (true) {
-      Seal seal = insider.call(victim, Procedures.COLLECT, request.build()).getSeal();
-      if (seal.getMissingList().stream().allMatch(site -> site.getReason() == Reason.FAILED)) {
-        return seal;
-      }
-      request.setKnown(seal.getId());
-    }
+    return insider.awaitReport(
+        victim,
+        Procedures.AGGREGATE,
+        request.build(),
+        report ->
+            report.getComplete()
+                && report.getMissingList().stream()
+                    .allMatch(site -> site.getReason() == Reason.FAILED));
+  }
+
+  private static List<String> covered(AggregateReport report) {
+    return report.getSealsList().stream()
+        .flatMap(seal -> seal.getCoveredList().stream())
+        .map(CoveredSite::getSite)
+        .toList();
   }
 
   private static Contribution renamed(Contribution contribution, String site) {

@@ -11,7 +11,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.muster.core.attestation.Claim;
 import org.muster.core.identity.Notary;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.plan.checks.PlanVersion;
@@ -37,6 +39,7 @@ import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.dataflow.wire.SignedQuery;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
+import org.muster.protocol.overlay.Session;
 import org.muster.runtime.loop.EventLoops;
 import org.muster.runtime.loop.NettyLoop;
 import org.muster.runtime.transport.Credentials;
@@ -124,7 +127,11 @@ final class Insider implements AutoCloseable {
   }
 
   Contribution sign(Query query, Contribution contribution) {
-    return new Attestations(overlay, notary).signed(query, contribution);
+    Contribution.Rows rows = contribution.getRows();
+    return contribution.toBuilder()
+        .setRows(
+            new Attestations(overlay, notary).signed(query, rows, Claim.digestOf(rows.getBundle())))
+        .build();
   }
 
   Contribution demand(PactSite victim, SignedQuery query) {
@@ -141,6 +148,37 @@ final class Insider implements AutoCloseable {
     CompletableFuture<R> reply = new CompletableFuture<>();
     loop.execute(() -> overlay.calls().call(victim.site(), procedure, request, 0, reply::complete));
     return reply.orTimeout(1, TimeUnit.MINUTES).join();
+  }
+
+  /** Opens a session, and gives the first report that is wanted. */
+  <Q extends MessageLite, R extends MessageLite> R awaitReport(
+      PactSite victim, Procedure<Q, R> procedure, Q request, Predicate<R> isWanted) {
+    CompletableFuture<R> wanted = new CompletableFuture<>();
+    Session.Listener<R> listener =
+        new Session.Listener<>() {
+          @Override
+          public void reported(R report) {
+            if (isWanted.test(report)) {
+              wanted.complete(report);
+            }
+          }
+
+          @Override
+          public void replied(R reply) {
+            wanted.completeExceptionally(new AssertionError("The session ended: " + reply));
+          }
+
+          @Override
+          public void forgotten() {
+            wanted.completeExceptionally(new AssertionError("The session was forgotten"));
+          }
+        };
+    loop.execute(
+        () -> {
+          Session<Q> session = overlay.calls().open(victim.site(), procedure, request, 0, listener);
+          var _ = wanted.thenRun(session::cancel);
+        });
+    return wanted.orTimeout(1, TimeUnit.MINUTES).join();
   }
 
   /** Returns once the request has left, so that a later call of order 0 arrives behind it. */

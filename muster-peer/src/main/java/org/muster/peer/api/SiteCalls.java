@@ -55,7 +55,7 @@ public final class SiteCalls {
         .map(Member::site)
         .filter(site -> status.roster().generationOf(site) == 0)
         .forEach(founders::add);
-    return reply;
+    return reply.put("cell_size", status.roster().charter().getCellSize());
   }
 
   private static JsonNode members(SiteView.Status status) {

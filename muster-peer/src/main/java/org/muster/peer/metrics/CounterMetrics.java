@@ -31,6 +31,10 @@ final class CounterMetrics {
       ImmutableMap.<String, String>builder()
           .put("aggregator_failovers", "Aggregators that this peer replaced, as a root.")
           .put("answers_rejected", "Answers from a root that failed this peer's checks.")
+          .put("backups", "Speculative attempts that this peer started, as a root.")
+          .put(
+              "broken_invariants",
+              "Queries that this peer failed because it found a bug in itself.")
           .put("bytes_received", "Bytes received from other peers.")
           .put("bytes_sent", "Bytes sent to other peers.")
           .put("cells_collected", "Cells that this peer collected, as an aggregator.")
@@ -41,16 +45,21 @@ final class CounterMetrics {
           .put("frames_dropped", "Frames that could not be sent to other peers.")
           .put("frames_received", "Frames received from other peers.")
           .put("frames_sent", "Frames sent to other peers.")
+          .put(
+              "groups_split", "Groups that this peer divided among several aggregators, as a root.")
           .put("partitions_reduced", "Partitions that this peer ran, as a reducer.")
           .put("process_cpu_ms", "The processor time of this process.")
           .put("process_garbage_collection_ms", "The time spent collecting garbage.")
           .put("queries_asked", "Queries that this peer signed and sent to a root.")
           .put("queries_rooted", "Queries that this peer led, as their root.")
           .put("queries_turned_away", "Queries that this peer rejected because of overload.")
+          .put("reducer_failovers", "Reducers that this peer replaced, as a root.")
           .put("rehashed_rows_in", "Rows that this peer received, as a reducer.")
           .put("root_failovers", "Roots that this peer replaced, as the asking peer.")
           .put("round_partitions", "The partitions of all rounds that this peer started.")
           .put("rounds", "Attempts to compute an answer that this peer started, as a root.")
+          .put("seals", "Seals that this peer made, as an aggregator.")
+          .put("spilled_bytes", "Other sites' rows that this peer has written to temporary files.")
           .buildOrThrow();
 
   private CounterMetrics() {}

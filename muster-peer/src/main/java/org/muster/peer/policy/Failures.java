@@ -18,7 +18,7 @@ final class Failures {
           "more than one row returned by a subquery used as an expression",
           "the answer has more than 100,000 rows; add a LIMIT or a filter",
           "the answer is larger than 48 MB",
-          "the query would send more than 48 MB between two sites; filter or group more",
+          "one step of the query makes too many rows; filter or group more",
           "the query makes too much text; shorten it or add a filter",
           "the result is not a real number");
 

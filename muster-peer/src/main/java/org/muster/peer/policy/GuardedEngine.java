@@ -73,11 +73,9 @@ public final class GuardedEngine extends ContributionFilter {
 
   @Override
   public Cancellable merge(
-      Query query,
-      List<Bundle> earlier,
-      List<Submission> submissions,
-      Consumer<Computed<Merged>> done) {
-    return engine.merge(query, earlier, submissions, censoring(done));
+      Query query, List<Submission> submissions, Consumer<Computed<Merged>> done) {
+
+    return engine.merge(query, submissions, censoring(done));
   }
 
   @Override

@@ -50,6 +50,9 @@ final class Commons implements Closeable {
   final PauseDetector pauseDetector;
   final Workers workers;
 
+  /** How many sites share this process. */
+  final int sites;
+
   /** Plans the questions that are asked at this process. */
   final Lanes planningThreads;
 
@@ -68,6 +71,8 @@ final class Commons implements Closeable {
           Thread.ofPlatform().name("housekeeping").daemon().factory());
 
   Commons(int peers, Path spillFolder) throws IOException {
+    this.sites = peers;
+
     int cores = Runtime.getRuntime().availableProcessors();
     tls = Tls.create();
     workers = new Workers(cores, spillFolder);

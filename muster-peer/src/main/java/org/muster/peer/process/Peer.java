@@ -40,6 +40,7 @@ import org.muster.peer.statistics.StatisticsCache;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.answers.AnswerLimits;
 import org.muster.protocol.dataflow.engine.Engine;
+import org.muster.protocol.dataflow.transfer.Limits;
 import org.muster.protocol.dataflow.trust.Appointments;
 import org.muster.runtime.files.FannedDisk;
 import org.muster.runtime.files.FileDisk;
@@ -161,7 +162,8 @@ final class Peer implements Closeable {
             new FannedDisk(configuration.stateDir().resolve("answers")),
             disk("recovery"),
             new StoreHistory(store),
-            answerLimits());
+            answerLimits(),
+            Limits.forHeap(Runtime.getRuntime().maxMemory() / commons.sites));
     return new ProtocolStack(
         loop,
         transport,

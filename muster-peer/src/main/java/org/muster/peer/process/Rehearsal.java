@@ -100,8 +100,7 @@ final class Rehearsal {
                     new Submission(
                         SITE.site(), SITE.kind(), SITE.region(), one.join().getRows().getBundle()))
             .toList();
-    Bundle merged =
-        this.<Merged>compute(done -> engine.merge(query, List.of(), contributions, done)).rows();
+    Bundle merged = this.<Merged>compute(done -> engine.merge(query, contributions, done)).rows();
 
     List<List<Bundle>> outputs = new ArrayList<>();
     outputs.add(compute(done -> engine.split(query, merged, TWO_PARTITIONS, done)));

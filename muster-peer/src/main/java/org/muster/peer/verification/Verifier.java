@@ -9,7 +9,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import org.muster.core.attestation.Claim;
 import org.muster.core.query.Attestation;
 import org.muster.core.query.CoveredSite;
@@ -48,9 +47,10 @@ public final class Verifier {
    * One sentence each. None, if the answer is sound.
    *
    * @param members sites that are known to have been members when the question was asked
+   * @param cellSize as in the pact's charter
    * @param terms what the reader demands of it; an answer does not record what its asker did
    */
-  public List<String> problems(Collection<String> members, Terms terms) {
+  public List<String> problems(Collection<String> members, int cellSize, Terms terms) {
     List<String> problems = new ArrayList<>();
     if (AnswerCodec.provenId(text).isEmpty()) {
       problems.add("The text has been changed: its hash is not its ID.");
@@ -60,23 +60,20 @@ public final class Verifier {
             answer,
             site -> keys.getOrDefault(site, ByteString.EMPTY),
             Claim::isSigned,
-            Cells.plausibleBits(answer.sites().size()).lowerEndpoint(),
+            Cells.plausibleBits(answer.sites().size(), cellSize).lowerEndpoint(),
             members.stream()));
     problems.addAll(ManifestRules.unmetTerms(answer, terms));
     return problems;
   }
 
   /**
-   * How many sites' own signatures this aggregator can show for its seal; 0 if it made none.
+   * How many sites' own signatures this aggregator can show for its seals; 0 if it made none.
    *
    * @throws IOException if it made one, and its audit log does not bear that out
    */
   public int receiptsHeldBy(String aggregator, AuditFiles audit) throws IOException {
-    Optional<Attestation> seal =
-        manifest.getSealsList().stream().filter(any -> any.getSite().equals(aggregator)).findAny();
-    if (seal.isEmpty()) {
-      return 0;
-    }
+    List<Attestation> seals =
+        manifest.getSealsList().stream().filter(seal -> seal.getSite().equals(aggregator)).toList();
     String query = HexFormat.of().toHexDigits(answer.subject().key());
     List<AuditEntry> entries = new ArrayList<>();
     audit.read(
@@ -86,16 +83,24 @@ public final class Verifier {
             entries.add(entry);
           }
         });
+    int held = 0;
+    for (Attestation seal : seals) {
+      held += receiptsBehind(seal, entries);
+    }
+    return held;
+  }
+
+  private int receiptsBehind(Attestation seal, List<AuditEntry> entries) throws IOException {
     for (AuditEntry entry : entries) {
       List<Receipt> receipts = new ArrayList<>();
       for (byte[] encoded : Objects.requireNonNull(entry.receipts())) {
         receipts.add(Receipt.parseFrom(encoded));
       }
-      if (bearsOut(receipts, seal.get())) {
+      if (bearsOut(receipts, seal)) {
         return receipts.size();
       }
     }
-    throw new IOException(aggregator + "'s audit log lacks the signatures behind its seal.");
+    throw new IOException(seal.getSite() + "'s audit log lacks the signatures behind its seal.");
   }
 
   private boolean bearsOut(List<Receipt> receipts, Attestation seal) {

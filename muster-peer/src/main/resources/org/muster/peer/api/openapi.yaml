@@ -48,6 +48,7 @@ paths:
                 required: [keys]
                 properties:
                   keys: {type: object, additionalProperties: {type: string}}
+                  cell_size: {type: integer, description: As in the charter. 0 for the usual size.}
                   founders:
                     description: Those that the charter names with this key, and so every manifest must.
                     type: array
@@ -444,6 +445,7 @@ components:
                   masked: {type: boolean, description: Present if the site showed its own hosts as pseudonyms.}
             missing: {$ref: "#/components/schemas/Missing"}
             seals: {type: array, items: {type: object}, description: Aggregators' signatures.}
+            steps: {type: array, items: {type: object}, description: Reducers' signatures on the digests of what they read and wrote.}
             root: {type: object, description: The root's signature. See `muster verify`.}
     Progress:
       title: progress

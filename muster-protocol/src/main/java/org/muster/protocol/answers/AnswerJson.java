@@ -94,6 +94,11 @@ final class AnswerJson {
       write(seal, json);
     }
     json.writeEndArray();
+    json.writeArrayFieldStart("steps");
+    for (Attestation step : manifest.getStepsList()) {
+      write(step, json);
+    }
+    json.writeEndArray();
     json.writeFieldName("root");
     write(manifest.getRoot(), json);
     json.writeEndObject();
@@ -108,6 +113,14 @@ final class AnswerJson {
       json.writeBinaryField("evidence", attestation.getEvidence().toByteArray());
       json.writeFieldName("covers");
       json.writeArray(Ints.toArray(attestation.getCoversList()), 0, attestation.getCoversCount());
+    }
+    if (!attestation.getInputs().isEmpty()) {
+      json.writeNumberField("stage", attestation.getStage());
+      json.writeNumberField("partition", attestation.getPartition());
+      json.writeBinaryField("inputs", attestation.getInputs().toByteArray());
+    }
+    if (!attestation.getOutputs().isEmpty()) {
+      json.writeBinaryField("outputs", attestation.getOutputs().toByteArray());
     }
     json.writeEndObject();
   }

@@ -17,7 +17,7 @@ import org.muster.protocol.overlay.RenewalPolicy;
 final class AnswerProcedures {
   /** Has a coordinator send a new copy to its replicas. */
   static final Procedure<KeepRequest, Kept> PLACE =
-      new Procedure<>("place", KeepRequest.parser(), Kept.parser(), RenewalPolicy.CLOSE).inAHurry();
+      new Procedure<>("place", KeepRequest.parser(), Kept.parser(), RenewalPolicy.CLOSE);
 
   /** The reply holds the replica's receipt, or nothing if it declines. */
   static final Procedure<KeepRequest, Kept> KEEP =

@@ -22,7 +22,7 @@ import org.muster.core.runtime.Scope;
 import org.muster.protocol.answers.wire.Copy;
 import org.muster.protocol.answers.wire.CopyRequest;
 import org.muster.protocol.dataflow.engine.Archive;
-import org.muster.protocol.overlay.Calls;
+import org.muster.protocol.dht.Dht;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Responder;
@@ -64,12 +64,12 @@ public final class Answers implements Archive {
     this.handoffCleanup = new HandoffCleanup(placement, replicaStore, signatures);
     Replica replica =
         new Replica(placement, replicaStore, signatures, new DailyQuota(loop, limitAtReplica));
-    Calls calls = overlay.calls();
-    calls.serve(AnswerProcedures.PLACE, replica::place);
-    calls.serve(AnswerProcedures.KEEP, replica::keep);
-    calls.serve(AnswerProcedures.CONFIRM, replica::confirm);
-    calls.serve(AnswerProcedures.GET, this::get);
-    calls.serve(AnswerProcedures.SEARCH_CELL, this::searchCell);
+    Dht dht = placement.dht();
+    dht.subscribe(AnswerProcedures.PLACE, replica::place);
+    dht.subscribe(AnswerProcedures.KEEP, replica::keep);
+    dht.subscribe(AnswerProcedures.CONFIRM, replica::confirm);
+    dht.subscribe(AnswerProcedures.GET, this::get);
+    dht.subscribe(AnswerProcedures.SEARCH_CELL, this::searchCell);
   }
 
   public void start() {

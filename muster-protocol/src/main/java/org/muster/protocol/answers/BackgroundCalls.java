@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.muster.core.runtime.Scope;
+import org.muster.protocol.dht.Dht;
 import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
@@ -37,7 +38,7 @@ record BackgroundCalls(Overlay overlay) {
             done.accept(Optional.empty());
           }
         };
-    call.add(overlay.calls().call(site, procedure, request, Calls.BACKGROUND, listener));
+    call.add(Dht.of(overlay).call(site, procedure, request, Calls.BACKGROUND, listener));
     long limit = procedure.equals(AnswerProcedures.GET) ? LONGEST_FETCH_MILLIS : LONGEST_MILLIS;
     call.add(overlay.loop().schedule(limit, listener::silent));
   }

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
+import org.muster.protocol.dht.Dht;
 import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
@@ -67,8 +68,7 @@ final class Lookup<Q extends MessageLite, R extends MessageLite> implements Canc
     for (int left = count; left > 0 && !unasked.isEmpty(); left--) {
       awaited++;
       scope.add(
-          overlay
-              .calls()
+          Dht.of(overlay)
               .call(unasked.remove(), procedure, request, Calls.BACKGROUND - 1, new Source()));
     }
     if (awaited == 0) {

@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
+import org.muster.protocol.dht.Dht;
 import org.muster.protocol.overlay.Overlay;
 
 /**
@@ -39,9 +39,15 @@ final class Placement {
       new MapMaker().weakKeys().makeMap();
 
   private final Overlay overlay;
+  private final Dht dht;
 
   Placement(Overlay overlay) {
     this.overlay = overlay;
+    this.dht = Dht.of(overlay);
+  }
+
+  Dht dht() {
+    return dht;
   }
 
   static int rangeOf(String locator) {
@@ -88,7 +94,7 @@ final class Placement {
 
   /** The first members in the range's order of rank. Nothing else decides where a copy belongs. */
   List<String> nearest(int range, int count) {
-    return overlay.nearest(pointOf(range), count).stream().map(Member::site).toList();
+    return dht.owners(pointOf(range), count);
   }
 
   boolean isRightful(String site, int range) {

@@ -98,8 +98,8 @@ final class Placing implements Cancellable {
         if (isShort() && !overlay.detector().suspects(site) && asked.add(site)) {
           hopedFor.add(site);
           scope.add(
-              overlay
-                  .calls()
+              placement
+                  .dht()
                   .call(
                       site,
                       AnswerProcedures.KEEP,

@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.muster.protocol.answers.wire.Offer;
 import org.muster.protocol.answers.wire.OfferReply;
-import org.muster.protocol.overlay.Calls;
+import org.muster.protocol.dht.Dht;
 import org.muster.protocol.overlay.Overlay;
 
 /**
@@ -41,8 +41,8 @@ final class Repair {
     this.placement = placement;
     this.replicaStore = replicaStore;
     this.scrubber = new Scrubber(replicaStore);
-    Calls calls = overlay.calls();
-    calls.serve(
+    Dht dht = placement.dht();
+    dht.subscribe(
         AnswerProcedures.OFFER,
         (offer, responder) -> {
           responder.reply(
@@ -51,11 +51,11 @@ final class Repair {
                   .build());
           fetcher.pull(responder.caller(), offer, _ -> {});
         });
-    calls.serve(
+    dht.subscribe(
         AnswerProcedures.ASK_FOR_OFFER,
         (_, responder) ->
             responder.reply(offers().getOrDefault(responder.caller(), Offer.newBuilder()).build()));
-    calls.serve(
+    dht.subscribe(
         AnswerProcedures.LIST,
         (request, responder) -> replicaStore.list(request, LOCATORS_PER_PAGE, responder::reply));
   }

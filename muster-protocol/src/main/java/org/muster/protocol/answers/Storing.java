@@ -13,10 +13,10 @@ import org.muster.core.runtime.Scope;
 import org.muster.protocol.answers.wire.Copy;
 import org.muster.protocol.answers.wire.Kept;
 import org.muster.protocol.answers.wire.StorageReceipt;
+import org.muster.protocol.dht.Key;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.ReplyListener;
-import org.muster.protocol.overlay.Succession;
 
 /**
  * The asking peer's part in storing its answer. The answer is safe once this peer has verified
@@ -43,7 +43,8 @@ final class Storing implements Cancellable {
   private final long order;
   private final Consumer<Boolean> done;
   private final int range;
-  private final Succession coordinators;
+  private final Key coordinators;
+  private final Set<String> tried = new HashSet<>();
   private final Set<String> confirmed = new HashSet<>();
   private final Scope scope = new Scope();
   private int remoteLeft;
@@ -69,13 +70,17 @@ final class Storing implements Cancellable {
     Cells cells = Cells.of(overlay.roster());
     List<String> replicas = placement.nearest(range, Placement.COPIES);
     int cell = replicas.isEmpty() ? 0 : cells.cellOf(replicas.getFirst());
-    this.coordinators = new Succession(overlay, cells.bits(), ownSlot(cells), cell);
+    this.coordinators = Key.inCell(cells.bits(), cell, ownSlot(cells));
     this.remoteLeft = canCoordinate(replicas) ? 0 : MOST_REMOTE_COORDINATORS;
   }
 
   void start() {
-    Optional<String> remote = remoteLeft-- > 0 ? coordinators.next(_ -> false) : Optional.empty();
+    Optional<String> remote =
+        remoteLeft-- > 0
+            ? placement.dht().choose(coordinators, site -> !tried.contains(site))
+            : Optional.empty();
     String coordinator = remote.orElse(overlay.self());
+    tried.add(coordinator);
     var request = signatures.request(copy, digest, coordinator, order);
     if (coordinator.equals(overlay.self())) {
       Placing placing =
@@ -95,7 +100,7 @@ final class Storing implements Cancellable {
       long patience = HEDGE_MILLIS + copy.getSerializedSize() / BYTES_PER_MILLISECOND;
       scope.add(overlay.loop().schedule(patience, listener::silent));
       scope.add(
-          overlay.calls().call(coordinator, AnswerProcedures.PLACE, request, order, listener));
+          placement.dht().call(coordinator, AnswerProcedures.PLACE, request, order, listener));
     }
   }
 

@@ -1,6 +1,5 @@
 package org.muster.protocol.dataflow;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -8,88 +7,95 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.muster.core.identity.Notary;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Query;
 import org.muster.core.query.Receipt;
 import org.muster.protocol.dataflow.admission.Admission;
 import org.muster.protocol.dataflow.admission.Backlogs;
-import org.muster.protocol.dataflow.aggregator.Aggregations;
-import org.muster.protocol.dataflow.aggregator.Carrier;
+import org.muster.protocol.dataflow.admission.Sparing;
+import org.muster.protocol.dataflow.aggregator.Aggregator;
 import org.muster.protocol.dataflow.asking.Asking;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
 import org.muster.protocol.dataflow.contributor.Contributor;
 import org.muster.protocol.dataflow.engine.AnswerCheck;
 import org.muster.protocol.dataflow.engine.Archive;
 import org.muster.protocol.dataflow.engine.Engine;
+import org.muster.protocol.dataflow.reducer.Reducer;
 import org.muster.protocol.dataflow.role.Context;
 import org.muster.protocol.dataflow.role.Counters;
 import org.muster.protocol.dataflow.role.Counters.Counter;
+import org.muster.protocol.dataflow.role.HeldRoles;
 import org.muster.protocol.dataflow.role.Stragglers;
 import org.muster.protocol.dataflow.root.Roots;
+import org.muster.protocol.dataflow.transfer.Limits;
+import org.muster.protocol.dataflow.transfer.Transfers;
 import org.muster.protocol.dataflow.trust.Appointments;
 import org.muster.protocol.dataflow.trust.Attestations;
 import org.muster.protocol.dataflow.trust.FailureReports;
 import org.muster.protocol.dataflow.trust.QuerySignatures;
 import org.muster.protocol.dataflow.wire.Procedures;
-import org.muster.protocol.overlay.Calls;
+import org.muster.protocol.dht.Dht;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.RosterSync;
 
 /** One peer's part in all queries. It takes up whichever role it is called to. */
 public final class Dataflow {
   private final Context context;
+  private final Backlogs backlogs;
   private final AnswerCheck answerCheck;
   private final Archive archive;
   private final Roots roots;
-  private final Aggregations aggregations;
+  private final HeldRoles aggregators;
+  private final HeldRoles reducers;
   private final Contributor contributor;
 
   public Dataflow(
       Overlay overlay,
-      Notary notary,
       Engine engine,
+      Limits limits,
       Archive archive,
       AnswerCheck answerCheck,
       RosterSync rosterSync,
       BooleanSupplier knowsItsCell) {
     Backlogs backlogs = new Backlogs(overlay, engine);
+    Stragglers stragglers = new Stragglers(overlay);
+    Dht dht =
+        new Dht(
+            overlay, new Dht.Reputation(stragglers::isMute, new Sparing(backlogs)::isBehindOthers));
+    this.backlogs = backlogs;
     this.context =
         new Context(
             overlay,
+            dht,
             engine,
-            new QuerySignatures(overlay, notary, engine.planVersion()),
-            new Attestations(overlay, notary),
+            new Transfers(dht, engine, limits),
+            new QuerySignatures(overlay, overlay.notary(), engine.planVersion()),
+            new Attestations(overlay, overlay.notary()),
             new Appointments(overlay),
             new FailureReports(overlay),
             rosterSync,
-            backlogs,
             new Admission(overlay, backlogs),
-            new Stragglers(overlay),
-            new Counters(),
-            new HashSet<>());
+            stragglers,
+            new Counters());
     this.answerCheck = answerCheck;
     this.archive = archive;
     this.roots = new Roots(context, archive, knowsItsCell);
-    this.aggregations = new Aggregations(context, knowsItsCell);
+    this.aggregators = new HeldRoles(context, knowsItsCell);
+    this.reducers = new HeldRoles(context, knowsItsCell);
     this.contributor = new Contributor(context);
-    Calls calls = overlay.calls();
-    calls.serve(Procedures.RUN, roots::run);
-    calls.serve(Procedures.COLLECT, aggregations::collect);
-    calls.serve(Procedures.CONTRIBUTE, contributor::contribute);
-    calls.serve(Procedures.CARRY, new Carrier(context)::carry);
-    calls.serve(Procedures.PROMISE, roots::promised);
-    calls.serve(Procedures.REDUCE, aggregations::reduce);
-    calls.serve(Procedures.ROUND, aggregations::roundBegan);
-    calls.serve(Procedures.SLICE, aggregations::slice);
-    calls.serve(Procedures.PROGRESS, roots::progress);
-    calls.serve(Procedures.BUSY, backlogs::heard);
-    calls.serve(Procedures.ENDED, context.admission()::heardOfEnd);
+    dht.subscribe(Procedures.RUN, roots::run);
+    dht.subscribe(
+        Procedures.AGGREGATE, (item, root) -> Aggregator.take(context, aggregators, item, root));
+    dht.subscribe(Procedures.CONTRIBUTE, contributor::contribute);
+    dht.subscribe(Procedures.REDUCE, (item, root) -> Reducer.take(context, reducers, item, root));
+    dht.subscribe(Procedures.PROGRESS, roots::progress);
+    dht.subscribe(Procedures.BUSY, backlogs::heard);
+    dht.subscribe(Procedures.ENDED, context.admission()::heardOfEnd);
   }
 
   /** For a queue outside the dataflow that queries wait in. */
   public void countBacklog(LongSupplier millis) {
-    context.backlogs().countAlso(millis);
+    backlogs.countAlso(millis);
   }
 
   /** The log is given the sites' signatures behind each seal that this peer makes. */
@@ -119,7 +125,10 @@ public final class Dataflow {
   public SortedMap<String, Long> counters() {
     SortedMap<String, Long> counters = context.counters().byName();
     counters.put("roots_held", (long) roots.size());
-    counters.put("aggregations_held", (long) aggregations.size());
+    counters.put("aggregations_held", (long) aggregators.size());
+    counters.put("partitions_held", (long) reducers.size());
+    counters.put("chunks_held", (long) context.transfers().held());
+    counters.put("spilled_bytes", context.transfers().spilledBytes());
     counters.put("contributions_held", (long) contributor.size());
     return counters;
   }

@@ -1,19 +1,19 @@
 /**
- * A query's way through the pact: seal, choose, ship. Each role has a package, and {@link
+ * A query's way through the pact. Each role has a package, and {@link
  * org.muster.protocol.dataflow.Dataflow} puts them together at one peer.
  *
  * <ol>
- *   <li>{@link org.muster.protocol.dataflow.asking.Asking} signs the query and puts it at its root.
- *   <li>{@code Roots} takes it on there. Its {@code Root} has an aggregator collect each cell
- *       ({@code CellSeat}).
- *   <li>The aggregator's {@code Tracker} asks each site, where {@code Contributor} runs stage 0.
- *       Its {@code CellCollection} merges the contributions and seals them.
- *   <li>{@code Choice} makes the manifest of one seal from each cell, and the root starts a round.
- *   <li>Each aggregator's {@code Reducer} takes a slice of every seal, and runs the later stages.
- *   <li>The root replies, and the asking peer stores the answer in the {@link
- *       org.muster.protocol.dataflow.engine.Archive}.
+ *   <li>{@code Asking} signs the query and puts it at its root's key.
+ *   <li>{@code Root} puts an {@code Aggregator} at a key in each cell.
+ *   <li>The aggregator asks each site of its cell, where {@code Contributor} runs stage 0. It
+ *       merges the contributions into seals as they come.
+ *   <li>From the first seals the root fixes the number of partitions, and puts a {@code Reducer} at
+ *       the key of each. Aggregators push every seal's partitions to the reducers.
+ *   <li>The root chooses the seals that make the manifest, and names them in a round. The reducers
+ *       run the later stages over just those, and the first of them computes the answer's rows.
+ *   <li>The asking peer checks the answer, stores it, and only then gives out its ID.
  * </ol>
  *
- * <p>Rows are opaque here; the {@link org.muster.protocol.dataflow.engine.Engine} computes on them.
+ * <p>Rows are opaque here. The {@link org.muster.protocol.dataflow.engine.Engine} computes on them.
  */
 package org.muster.protocol.dataflow;

@@ -8,11 +8,9 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.transport.Frame;
-import org.muster.core.transport.Ticket;
 import org.muster.core.transport.Transport;
 
 /**
@@ -40,8 +38,7 @@ public final class Calls {
 
   private final Loop loop;
   private final Links links;
-  private final Bridges bridges;
-  private final Runnable onSuspicion;
+
   private final IncomingCalls incoming;
   private final Map<String, OutgoingCalls> outgoing = new HashMap<>();
 
@@ -50,19 +47,16 @@ public final class Calls {
       Loop loop,
       Transport transport,
       OriginProofs proofs,
-      Supplier<List<String>> neighbours,
-      Bridges bridges,
-      Runnable onSuspicion) {
-    this.onSuspicion = onSuspicion;
+      Supplier<List<String>> neighbours) {
     this.loop = loop;
-    this.bridges = bridges;
+
     this.links = new Links(self, loop, transport, proofs, new Inbound(), neighbours);
-    this.incoming = new IncomingCalls(loop, links, proofs);
+    this.incoming = new IncomingCalls(loop, links);
   }
 
   /** Handles calls and notices of a procedure. Requests that come before this are put again. */
   public <Q extends MessageLite, R extends MessageLite> void serve(
-      Procedure<Q, R> procedure, BiConsumer<Q, Responder<R>> handler) {
+      Procedure<Q, R> procedure, BiConsumer<Q, ? super SessionResponder<Q, R>> handler) {
     incoming.serve(procedure, handler);
   }
 
@@ -73,59 +67,26 @@ public final class Calls {
    */
   public <Q extends MessageLite, R extends MessageLite> Cancellable call(
       String site, Procedure<Q, R> procedure, Q request, long order, ReplyListener<R> listener) {
-    return call(site, null, null, procedure, request, order, listener);
+    return outgoingTo(site).call(procedure, request, request(procedure, order), listener);
   }
 
-  /**
-   * @param mutual a peer that both ends are in touch with, and that can be a bridge between them
-   * @param excluded a peer that must not be the bridge
-   */
-  public <Q extends MessageLite, R extends MessageLite> Cancellable call(
-      String site,
-      @Nullable String mutual,
-      @Nullable String excluded,
-      Procedure<Q, R> procedure,
-      Q request,
-      long order,
-      ReplyListener<R> listener) {
-    Supplier<Optional<Route>> bridge =
-        procedure.hurried() ? () -> bridges.to(site, mutual, excluded) : Optional::empty;
-    return outgoing
-        .computeIfAbsent(
-            site, _ -> new OutgoingCalls(site, loop, links, () -> outgoing.remove(site)))
-        .open(procedure, request(drawNumber(), procedure, request, order), bridge, listener);
+  /** Opens a session with a site, which may be this one. The order is as for {@link #call}. */
+  public <Q extends MessageLite, R extends MessageLite> Session<Q> open(
+      String site, Procedure<Q, R> procedure, Q request, long order, Session.Listener<R> listener) {
+    return outgoingTo(site).open(procedure, request, request(procedure, order), listener);
   }
 
   /** Sends a request once, unless the site is suspected. It may be lost, and gets no reply. */
   public <Q extends MessageLite> void notice(String site, Procedure<Q, ?> procedure, Q request) {
     if (!links.detector().suspects(site)) {
-      Frame frame =
-          Frame.newBuilder().setRequest(request(NOTICE, procedure, request, URGENT)).build();
-      Route usual = links.detector().routeTo(site);
-      Route route = procedure.hurried() ? bridges.to(site).orElse(usual) : usual;
-      links.sendBy(route, frame, URGENT, Router.IGNORE);
+      var notice = request(procedure, URGENT).setCall(NOTICE).setBody(request.toByteString());
+      links.send(site, Frame.newBuilder().setRequest(notice).build(), URGENT);
     }
   }
 
-  /**
-   * Relays a reply that this peer has put together for the callee. The caller takes it only if it
-   * is exactly the reply that the ticket was made for. It may be lost.
-   */
-  public void replyFor(String callee, Ticket ticket, MessageLite reply) {
-    links.relay(
-        callee,
-        Frame.Relayed.newBuilder()
-            .setSite(ticket.getCaller())
-            .setFrame(replyFrame(ticket.getCall(), reply).toByteString())
-            .setOrder(ticket.getOrder())
-            .setProof(ticket.getProof())
-            .build());
-  }
-
-  static Frame replyFrame(long call, MessageLite reply) {
-    return Frame.newBuilder()
-        .setReply(Frame.Reply.newBuilder().setCall(call).setBody(reply.toByteString()))
-        .build();
+  /** The peer through which frames for the site now pass, and which could read them. */
+  public Optional<String> relayTo(String site) {
+    return Optional.ofNullable(links.detector().routeTo(site).relay());
   }
 
   /** Renews calls less often for a while, since their replies are known to be slow in coming. */
@@ -150,15 +111,17 @@ public final class Calls {
     return loop.random().nextLong() | 1;
   }
 
-  private static Frame.Request request(
-      long number, Procedure<?, ?> procedure, MessageLite body, long order) {
+  private Frame.Request.Builder request(Procedure<?, ?> procedure, long order) {
     return Frame.Request.newBuilder()
-        .setCall(number)
+        .setCall(drawNumber())
         .setProcedure(procedure.name())
-        .setBody(body.toByteString())
         .setLifetimeMillis(LIFETIME_MILLIS)
-        .setOrder(order)
-        .build();
+        .setOrder(order);
+  }
+
+  private OutgoingCalls outgoingTo(String site) {
+    return outgoing.computeIfAbsent(
+        site, _ -> new OutgoingCalls(site, loop, links, () -> outgoing.remove(site)));
   }
 
   private final class Inbound implements Links.Listener {
@@ -170,8 +133,7 @@ public final class Calls {
         case CANCEL -> incoming.cancelled(site, frame.getCancel());
         case PROBE -> incoming.probed(route, frame.getProbe());
         case REPLY -> withCallsTo(site, calls -> calls.replied(frame.getReply()));
-        case PROBE_REPLY ->
-            withCallsTo(site, calls -> calls.unknown(frame.getProbeReply().getUnknownCallsList()));
+        case PROBE_REPLY -> withCallsTo(site, calls -> calls.repair(frame.getProbeReply()));
         case DOUBT, HEALED, TO_RELAY, FROM_RELAY, KIND_NOT_SET -> {}
       }
     }
@@ -179,7 +141,6 @@ public final class Calls {
     @Override
     public void suspected(String site) {
       withCallsTo(site, OutgoingCalls::suspected);
-      onSuspicion.run();
     }
 
     @Override

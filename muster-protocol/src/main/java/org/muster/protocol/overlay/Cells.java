@@ -3,6 +3,8 @@ package org.muster.protocol.overlay;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Range;
+import com.google.common.math.DoubleMath;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.muster.core.roster.Bucket;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
@@ -38,7 +41,7 @@ public record Cells(Roster roster, int bits) {
       CacheBuilder.newBuilder().maximumSize(4 << MOST_BITS).build();
 
   public static Cells of(Roster roster) {
-    return new Cells(roster, bitsFor(roster.members().size()));
+    return new Cells(roster, bitsFor(roster.members().size(), roster.charter().getCellSize()));
   }
 
   /**
@@ -46,9 +49,10 @@ public record Cells(Roster roster, int bits) {
    * while news of a join travels, so this allows for a quarter more or fewer members, and four
    * more.
    */
-  public static Range<Integer> plausibleBits(int members) {
+  public static Range<Integer> plausibleBits(int members, int cellSize) {
     int slack = members / 4 + 4;
-    return Range.closed(bitsFor(Math.max(1, members - slack)), bitsFor(members + slack));
+    return Range.closed(
+        bitsFor(Math.max(1, members - slack), cellSize), bitsFor(members + slack, cellSize));
   }
 
   /** A site's cell follows from its name, so this needs no roster. */
@@ -56,8 +60,11 @@ public record Cells(Roster roster, int bits) {
     return Long.numberOfLeadingZeros(Member.idOf(one) ^ Member.idOf(other)) >= bits;
   }
 
-  private static int bitsFor(int members) {
-    return Math.clamp(Math.round(StrictMath.log(members) / StrictMath.log(4)), 1, MOST_BITS);
+  private static int bitsFor(int members, int cellSize) {
+    int usual = Math.clamp(Math.round(StrictMath.log(members) / StrictMath.log(4)), 1, MOST_BITS);
+    return cellSize <= 0
+        ? usual
+        : Math.clamp(DoubleMath.log2((double) members / cellSize, RoundingMode.HALF_UP), 0, usual);
   }
 
   public int count() {
@@ -65,7 +72,8 @@ public record Cells(Roster roster, int bits) {
   }
 
   public int slots() {
-    return Math.min(count(), MOST_SLOTS);
+    int perCell = Integer.highestOneBit(roster.members().size() / count());
+    return Math.clamp(Math.max(count(), perCell), 2, MOST_SLOTS);
   }
 
   public int slotOf(long key) {
@@ -73,7 +81,12 @@ public record Cells(Roster roster, int bits) {
   }
 
   public int cellOf(long id) {
-    return (int) (id >>> (Long.SIZE - bits));
+    return prefixOf(id, bits);
+  }
+
+  /** So many leading bits of the ID. */
+  public static int prefixOf(long id, int bits) {
+    return bits == 0 ? 0 : (int) (id >>> (Long.SIZE - bits));
   }
 
   /** A site that has left the roster is given the first cell. */
@@ -100,13 +113,23 @@ public record Cells(Roster roster, int bits) {
   public List<Member> ranked(int slot, int cell) {
     List<Member> members = new ArrayList<>(members(cell));
     members.sort(Comparator.comparingLong((Member member) -> rank(slot, member)).reversed());
-    firstOwner(slot, cell)
-        .ifPresent(
-            first -> {
-              members.remove(first);
-              members.addFirst(first);
-            });
+    List<Member> holders = holders(slot, cell);
+    members.removeAll(holders);
+    members.addAll(0, holders);
     return members;
+  }
+
+  /** Slots come in pairs, whose owners are linked to one another and succeed one another. */
+  public static int partnerOf(int slot) {
+    return slot ^ 1;
+  }
+
+  /** The first two of {@link #ranked}: the owners of the slot and of its partner. */
+  public List<Member> holders(int slot, int cell) {
+    return Stream.of(slot, partnerOf(slot))
+        .flatMap(each -> firstOwner(each, cell).stream())
+        .distinct()
+        .toList();
   }
 
   private Optional<Member> firstOwner(int slot, int cell) {

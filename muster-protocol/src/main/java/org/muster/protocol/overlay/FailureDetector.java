@@ -143,20 +143,6 @@ public final class FailureDetector {
     return neighbours.anyLinked();
   }
 
-  boolean hasMostNeighbours() {
-    return neighbours.isMostlyLinked();
-  }
-
-  /** Whether the site was heard once, and is suspected now for a better reason than load. */
-  boolean hasLost(String site) {
-    return test(
-        site,
-        contact ->
-            contact.state.isSuspected()
-                && contact.wasEverHeard()
-                && (hasRefused(contact) || timeouts.repliesArePrompt(loop.now())));
-  }
-
   /** About how long the site takes to reply to something that needs no work. */
   long usualMillis(String site) {
     Contact contact = contacts.get(site);
@@ -228,7 +214,7 @@ public final class FailureDetector {
    * @return whether {@code over} will be run, which happens when the site is heard, refuses the
    *     dial, or times out
    */
-  boolean takeSecondLook(String site, Runnable over) {
+  public boolean takeSecondLook(String site, Runnable over) {
     Contact contact = contacts.get(site);
     if (contact == null
         || !contact.state.isSuspected()
@@ -245,7 +231,7 @@ public final class FailureDetector {
   }
 
   /** Tries a suspected site now, rather than at its next retry, which may be seconds away. */
-  void retryNow(String site) {
+  public void retryNow(String site) {
     Contact contact = contacts.get(site);
     if (contact != null
         && contact.state.isSuspected()
@@ -253,12 +239,6 @@ public final class FailureDetector {
       contact.hurriedAt = loop.now();
       tryRoute(Route.direct(site));
     }
-  }
-
-  /** Links to a site that may still count on the absent one, and tells it to look. */
-  void standInFor(String absent, String site) {
-    check(site, Long.MAX_VALUE);
-    sender.accept(routeTo(site), Frame.newBuilder().setDoubt(absent).build());
   }
 
   /** Forgets the sites that have no link and that nobody has asked about lately. */

@@ -9,11 +9,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.transport.Frame;
 import org.muster.core.transport.Messages;
-import org.muster.core.transport.Ticket;
 import org.muster.core.transport.Transport;
 import org.slf4j.LoggerFactory;
 
@@ -30,22 +31,21 @@ final class IncomingCalls {
   private record Key(String caller, long number) {}
 
   private record Service<Q extends MessageLite, R extends MessageLite>(
-      Procedure<Q, R> procedure, BiConsumer<Q, Responder<R>> handler) {}
+      Procedure<Q, R> procedure, BiConsumer<Q, ? super SessionResponder<Q, R>> handler) {}
 
   private final Links links;
-  private final OriginProofs proofs;
+
   private final Map<String, Service<?, ?>> services = new HashMap<>();
-  private final SoftTable<Key, Call<?>> calls;
+  private final SoftTable<Key, Call<?, ?>> calls;
   private final Multiset<String> callers = HashMultiset.create();
 
-  IncomingCalls(Loop loop, Links links, OriginProofs proofs) {
-    this.proofs = proofs;
+  IncomingCalls(Loop loop, Links links) {
     this.links = links;
     this.calls = new SoftTable<>(loop, Call::abandon);
   }
 
   <Q extends MessageLite, R extends MessageLite> void serve(
-      Procedure<Q, R> procedure, BiConsumer<Q, Responder<R>> handler) {
+      Procedure<Q, R> procedure, BiConsumer<Q, ? super SessionResponder<Q, R>> handler) {
     if (services.putIfAbsent(procedure.name(), new Service<>(procedure, handler)) != null) {
       throw new IllegalStateException("Two handlers for " + procedure.name());
     }
@@ -58,8 +58,11 @@ final class IncomingCalls {
   void requested(Route route, Frame.Request request) {
     Service<?, ?> service = services.get(request.getProcedure());
     Key key = new Key(route.site(), request.getCall());
-    if (service != null
-        && calls.get(key) == null
+    Call<?, ?> held = calls.get(key);
+    if (held != null) {
+      held.requestedAgain(route, request);
+    } else if (service != null
+        && (request.getVersion() == 0 || request.getOpens())
         && FairShare.hasRoom(MOST_CALLS, calls.size(), () -> callers.count(key.caller()))) {
       run(service, key, route, request);
     }
@@ -72,11 +75,18 @@ final class IncomingCalls {
   void probed(Route route, Frame.Probe probe) {
     var reply = Frame.ProbeReply.newBuilder().setProbeSentAt(probe.getSentAt());
     for (long number : probe.getCallsList()) {
-      Call<?> call = calls.renew(new Key(route.site(), number), RenewalPolicy::leaseMillis);
+      Call<?, ?> call = calls.renew(new Key(route.site(), number), RenewalPolicy::leaseMillis);
       if (call == null) {
         reply.addUnknownCalls(number);
       } else {
         call.renewedBy(route);
+        if (call.version > 0) {
+          reply
+              .addSessionsBuilder()
+              .setCall(number)
+              .setVersion(call.version)
+              .setReport(call.reportsLeft);
+        }
       }
     }
     Frame frame = Frame.newBuilder().setProbeReply(reply).build();
@@ -85,15 +95,11 @@ final class IncomingCalls {
 
   private <Q extends MessageLite, R extends MessageLite> void run(
       Service<Q, R> service, Key key, Route route, Frame.Request request) {
-    Q body;
-    try {
-      body = Messages.parse(service.procedure().request(), request.getBody());
-    } catch (InvalidProtocolBufferException malformed) {
-      LoggerFactory.getLogger(Calls.class)
-          .warn("{} sent a malformed {}", route.site(), request.getProcedure());
+    Q body = parse(service.procedure(), route, request);
+    if (body == null) {
       return;
     }
-    Call<R> call = new Call<>(key, route, request);
+    Call<Q, R> call = new Call<>(service.procedure(), key, route, request);
     if (key.number() == Calls.NOTICE) {
       call.ended = true;
     } else {
@@ -103,7 +109,20 @@ final class IncomingCalls {
     service.handler().accept(body, call);
   }
 
-  private final class Call<R extends MessageLite> implements Responder<R> {
+  private static <Q extends MessageLite> @Nullable Q parse(
+      Procedure<Q, ?> procedure, Route route, Frame.Request request) {
+    try {
+      return Messages.parse(procedure.request(), request.getBody());
+    } catch (InvalidProtocolBufferException malformed) {
+      LoggerFactory.getLogger(Calls.class)
+          .warn("{} sent a malformed {}", route.site(), request.getProcedure());
+      return null;
+    }
+  }
+
+  private final class Call<Q extends MessageLite, R extends MessageLite>
+      implements SessionResponder<Q, R> {
+    final Procedure<Q, R> procedure;
     private final Key key;
     private final long order;
     private final long ageMillis;
@@ -111,8 +130,15 @@ final class IncomingCalls {
     private Runnable onAbandoned = Router.IGNORE;
     private Cancellable queuedReply = Cancellable.NOTHING;
     private boolean ended;
+    Consumer<Q> onUpdate = _ -> {};
+    int version;
+    ByteString newestReport = ByteString.EMPTY;
+    int reports;
+    int reportsLeft;
 
-    Call(Key key, Route route, Frame.Request request) {
+    Call(Procedure<Q, R> procedure, Key key, Route route, Frame.Request request) {
+      this.procedure = procedure;
+      this.version = request.getVersion();
       this.key = key;
       this.route = route;
       this.order = request.getOrder();
@@ -140,25 +166,50 @@ final class IncomingCalls {
         return;
       }
       ended = true;
-      Frame frame = Calls.replyFrame(key.number(), reply);
       // The call is held until its reply has left, or a probe would have a large one sent twice.
-      queuedReply =
-          links.sendBy(
-              route,
-              frame,
-              frame.getReply().getBody().size() > Calls.CONTROL_BYTES ? order : Transport.URGENT,
-              this::forget);
+      send(reply.toByteString(), 0, this::forget);
     }
 
     @Override
-    public Ticket ticket(String carrier, R reply) {
-      ByteString frame = Calls.replyFrame(key.number(), reply).toByteString();
-      return Ticket.newBuilder()
-          .setCaller(key.caller())
-          .setCall(key.number())
-          .setOrder(order)
-          .setProof(proofs.sign(key.caller(), carrier, frame))
-          .build();
+    public void report(R report) {
+      if (!ended) {
+        newestReport = report.toByteString();
+        reports++;
+        sendReport();
+      }
+    }
+
+    @Override
+    public void onUpdate(Consumer<Q> handler) {
+      onUpdate = handler;
+    }
+
+    void requestedAgain(Route newRoute, Frame.Request request) {
+      if (ended) {
+        return;
+      }
+      renewedBy(newRoute);
+      if (request.getWantsReport() && reportsLeft == reports && reports > 0) {
+        sendReport();
+      }
+      Q body = request.getVersion() > version ? parse(procedure, newRoute, request) : null;
+      if (body != null) {
+        version = request.getVersion();
+        onUpdate.accept(body);
+      }
+    }
+
+    private void sendReport() {
+      int number = reports;
+      send(newestReport, number, () -> reportsLeft = Math.max(reportsLeft, number));
+    }
+
+    /** A report that is still queued is out of date, and is dropped. */
+    private void send(ByteString body, int report, Runnable left) {
+      queuedReply.cancel();
+      var reply = Frame.Reply.newBuilder().setCall(key.number()).setBody(body).setReport(report);
+      long place = body.size() > Calls.CONTROL_BYTES ? order : Transport.URGENT;
+      queuedReply = links.sendBy(route, Frame.newBuilder().setReply(reply).build(), place, left);
     }
 
     @Override
@@ -177,11 +228,14 @@ final class IncomingCalls {
      * another route, the call is forgotten, found unknown, and put again.
      */
     private void renewedBy(Route newRoute) {
-      if (ended && !newRoute.equals(route)) {
+      boolean moved = !newRoute.equals(route);
+      route = newRoute;
+      if (moved && ended) {
         queuedReply.cancel();
         forget();
+      } else if (moved && reportsLeft < reports) {
+        sendReport();
       }
-      route = newRoute;
     }
 
     private void forget() {

@@ -7,8 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.transport.Frame;
@@ -16,15 +15,14 @@ import org.muster.core.transport.Messages;
 import org.muster.core.transport.Transport;
 import org.slf4j.LoggerFactory;
 
-/** The calls that this peer has open with one other. One probe renews them all. */
+/** The calls and sessions that this peer has open with one other. One probe renews them all. */
 final class OutgoingCalls {
   private final String site;
   private final Loop loop;
   private final Links links;
   private final FailureDetector detector;
-
   private final Runnable onIdle;
-  private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
+  private final Map<Long, Call<?, ?>> calls = new LinkedHashMap<>();
   private Cancellable renewal = Cancellable.NOTHING;
   private long renewalDue = Long.MAX_VALUE;
 
@@ -33,45 +31,45 @@ final class OutgoingCalls {
     this.loop = loop;
     this.links = links;
     this.detector = links.detector();
-
     this.onIdle = onIdle;
   }
 
-  <R extends MessageLite> Cancellable open(
-      Procedure<?, R> procedure,
-      Frame.Request request,
-      Supplier<Optional<Route>> bridge,
-      ReplyListener<R> listener) {
-    Call<R> call = new Call<>(procedure, request, bridge, listener);
-    calls.put(request.getCall(), call);
-    if (detector.suspects(site)) {
-      loop.execute(() -> call.setSilent(detector.suspects(site)));
-    } else {
-      call.send();
-    }
-    renewWithin(
-        detector.tempo().relax(procedure.renewal().gapMillis(0, detector.usualMillis(site))));
-    return call;
+  <Q extends MessageLite, R extends MessageLite> Cancellable call(
+      Procedure<Q, R> procedure, Q body, Frame.Request.Builder request, ReplyListener<R> listener) {
+    return start(new Call<>(procedure, body, request, listener, null));
+  }
+
+  <Q extends MessageLite, R extends MessageLite> Session<Q> open(
+      Procedure<Q, R> procedure,
+      Q body,
+      Frame.Request.Builder request,
+      Session.Listener<R> listener) {
+    return start(
+        new Call<>(procedure, body, request.setVersion(1).setOpens(true), listener, listener));
   }
 
   void replied(Frame.Reply reply) {
-    Call<?> call = calls.get(reply.getCall());
+    Call<?, ?> call = calls.get(reply.getCall());
     if (call != null) {
-      call.complete(reply.getBody());
+      call.receive(reply);
     }
   }
 
-  /** The request or its reply was lost, or the callee has restarted. */
-  void unknown(List<Long> numbers) {
+  /** Makes up for what the reply to a probe shows to be lost. */
+  void repair(Frame.ProbeReply reply) {
     boolean lost = false;
-    for (long number : numbers) {
-      Call<?> call = calls.get(number);
+    for (long number : reply.getUnknownCallsList()) {
+      Call<?, ?> call = calls.get(number);
       if (call != null && call.probed) {
-        call.send();
+        call.putAgain();
         lost = true;
       }
     }
-    if (lost) {
+    for (Frame.SessionState state : reply.getSessionsList()) {
+      Call<?, ?> call = calls.get(state.getCall());
+      lost |= call != null && call.probed && call.catchUpWith(state);
+    }
+    if (lost && !calls.isEmpty()) {
       detector.tempo().noteLoss();
       renewWithin(renewalDue - loop.now());
     }
@@ -82,7 +80,7 @@ final class OutgoingCalls {
   }
 
   void reconnected() {
-    for (Call<?> call : List.copyOf(calls.values())) {
+    for (Call<?, ?> call : List.copyOf(calls.values())) {
       call.setSilent(false);
       if (call.isOpen() && (call.stage == Stage.HELD_BACK || call.isQueuedOnOldRoute())) {
         call.send();
@@ -90,6 +88,18 @@ final class OutgoingCalls {
         renewWithin(0);
       }
     }
+  }
+
+  private <Q extends MessageLite> Session<Q> start(Call<Q, ?> call) {
+    calls.put(call.request.getCall(), call);
+    if (detector.suspects(site)) {
+      loop.execute(() -> call.setSilent(detector.suspects(site)));
+    } else {
+      call.send();
+    }
+    renewWithin(
+        detector.tempo().relax(call.procedure.renewal().gapMillis(0, detector.usualMillis(site))));
+    return call;
   }
 
   private void renewWithin(long usualGapMillis) {
@@ -107,17 +117,17 @@ final class OutgoingCalls {
     List<Long> sent = new ArrayList<>();
     long gap = Long.MAX_VALUE;
     long usualMillis = detector.usualMillis(site);
-    for (Call<?> call : calls.values()) {
+    for (Call<?, ?> call : calls.values()) {
       gap = Math.min(gap, call.gapMillis(usualMillis));
       // A probe would overtake a request that is still queued, and find it unknown.
-      if (probing && call.stage == Stage.SENT) {
-        call.probed = true;
+      call.probed |= probing && call.stage == Stage.SENT;
+      if (probing && (call.stage == Stage.SENT || call.hasOpenedSession())) {
         sent.add(call.request.getCall());
       }
     }
     if (probing) {
       detector.probe(site, sent);
-      List<Call<?>> watched =
+      List<Call<?, ?>> watched =
           calls.values().stream()
               .filter(call -> call.procedure.renewal() == RenewalPolicy.CLOSE)
               .toList();
@@ -130,6 +140,7 @@ final class OutgoingCalls {
     renewWithin(detector.tempo().relax(gap));
   }
 
+  /** Where the newest version of a call's request is. */
   private enum Stage {
     /** Not sent, because the callee is suspected. */
     HELD_BACK,
@@ -137,85 +148,113 @@ final class OutgoingCalls {
     SENT
   }
 
-  private final class Call<R extends MessageLite> implements Cancellable {
-    private final Procedure<?, R> procedure;
-    private final Frame.Request request;
-    private final Supplier<Optional<Route>> bridge;
-    private final ReplyListener<R> listener;
-    private final long openedAt = loop.now();
-    private Stage stage = Stage.HELD_BACK;
-    private Route route = Route.direct(site);
-    private Cancellable queued = Cancellable.NOTHING;
-    private int sendings;
-    private long sentAt;
-    private boolean probed;
-    private boolean silent;
+  private final class Call<Q extends MessageLite, R extends MessageLite> implements Session<Q> {
+    final Procedure<Q, R> procedure;
+    final Frame.Request.Builder request;
+    final ReplyListener<R> listener;
+
+    /** The same listener for a session, and null for a plain call. */
+    final Session.@Nullable Listener<R> session;
+
+    final long openedAt = loop.now();
+    Stage stage = Stage.HELD_BACK;
+    Route route = Route.direct(site);
+    Cancellable queued = Cancellable.NOTHING;
+    int sendings;
+    int newestReport;
+    long sentAt;
+    boolean probed;
+    boolean silent;
 
     Call(
-        Procedure<?, R> procedure,
-        Frame.Request request,
-        Supplier<Optional<Route>> bridge,
-        ReplyListener<R> listener) {
+        Procedure<Q, R> procedure,
+        Q body,
+        Frame.Request.Builder request,
+        ReplyListener<R> listener,
+        Session.@Nullable Listener<R> session) {
       this.procedure = procedure;
-      this.bridge = bridge;
-      this.request = request;
+      this.request = request.setBody(body.toByteString());
       this.listener = listener;
+      this.session = session;
+    }
+
+    @Override
+    public void update(Q body) {
+      ByteString bytes = body.toByteString();
+      if (isOpen() && !bytes.equals(request.getBody())) {
+        request.setBody(bytes).setVersion(request.getVersion() + 1);
+        if (detector.suspects(site)) {
+          queued.cancel();
+          sendings++;
+          stage = Stage.HELD_BACK;
+          probed = false;
+        } else {
+          send();
+        }
+      }
     }
 
     @Override
     public void cancel() {
-      if (close() && stage != Stage.HELD_BACK && !detector.suspects(site)) {
+      if (close() && sendings > 0 && !detector.suspects(site)) {
+        queued.cancel();
         Frame cancel = Frame.newBuilder().setCancel(request.getCall()).build();
         links.send(site, cancel, orderOfRequest());
       }
     }
 
-    private long gapMillis(long usualMillis) {
+    long gapMillis(long usualMillis) {
       long held = stage == Stage.SENT ? loop.now() - sentAt : 0;
       return Math.max(
           procedure.renewal().gapMillis(loop.now() - openedAt, usualMillis),
           RenewalPolicy.gapWhenOldMillis(held));
     }
 
-    private void sent(int sending) {
-      if (sending == sendings) {
-        stage = Stage.SENT;
-        sentAt = loop.now();
-      }
-    }
-
     /** It could wait for a minute on a link that has been cut, and is not renewed meanwhile. */
-    private boolean isQueuedOnOldRoute() {
+    boolean isQueuedOnOldRoute() {
       return stage == Stage.QUEUED && !route.equals(detector.routeTo(site));
     }
 
-    private boolean isOpen() {
+    boolean isOpen() {
       return calls.containsKey(request.getCall());
     }
 
-    private void send() {
+    boolean hasOpenedSession() {
+      return session != null && !request.getOpens();
+    }
+
+    void putAgain() {
+      if (session == null) {
+        send();
+      } else {
+        cancel();
+        session.forgotten();
+      }
+    }
+
+    /** Sends the request again if it or a report has been lost, and says whether it did. */
+    boolean catchUpWith(Frame.SessionState callee) {
+      request.setWantsReport(callee.getReport() > newestReport);
+      boolean isBehind = request.getWantsReport() || callee.getVersion() < request.getVersion();
+      if (isBehind) {
+        send();
+      }
+      request.clearWantsReport();
+      return isBehind;
+    }
+
+    void send() {
       queued.cancel();
       stage = Stage.QUEUED;
       probed = false;
       route = detector.routeTo(site);
       int sending = ++sendings;
-      long age = loop.now() - openedAt;
       Frame frame =
-          Frame.newBuilder()
-              .setRequest(age == 0 ? request : request.toBuilder().setAgeMillis(age).build())
-              .build();
+          Frame.newBuilder().setRequest(request.setAgeMillis(loop.now() - openedAt)).build();
       queued = links.sendBy(route, frame, orderOfRequest(), () -> sent(sending));
-      if (route.relay() == null) {
-        // The dial goes on. It is what tells soonest of a dead site, and a bridge can fail too.
-        bridge.get().ifPresent(way -> links.sendBy(way, frame, orderOfRequest(), Router.IGNORE));
-      }
     }
 
-    private long orderOfRequest() {
-      return request.getBody().size() > Calls.CONTROL_BYTES ? request.getOrder() : Transport.URGENT;
-    }
-
-    private void setSilent(boolean nowSilent) {
+    void setSilent(boolean nowSilent) {
       if (isOpen() && silent != nowSilent) {
         silent = nowSilent;
         if (silent) {
@@ -226,19 +265,35 @@ final class OutgoingCalls {
       }
     }
 
-    private void complete(ByteString body) {
+    void receive(Frame.Reply reply) {
+      R body;
       try {
-        R reply = Messages.parse(procedure.reply(), body);
-        close();
-        if (stage == Stage.QUEUED) {
-          // The reply is to a copy that took a bridge.
-          queued.cancel();
-        }
-        listener.replied(reply);
+        body = Messages.parse(procedure.reply(), reply.getBody());
       } catch (InvalidProtocolBufferException malformed) {
         LoggerFactory.getLogger(Calls.class)
             .warn("{} sent a malformed reply to {}", site, procedure.name());
+        return;
       }
+      if (reply.getReport() == 0) {
+        close();
+        queued.cancel();
+        listener.replied(body);
+      } else if (session != null && reply.getReport() > newestReport) {
+        newestReport = reply.getReport();
+        session.reported(body);
+      }
+    }
+
+    private void sent(int sending) {
+      if (sending == sendings) {
+        stage = Stage.SENT;
+        sentAt = loop.now();
+        request.clearOpens();
+      }
+    }
+
+    private long orderOfRequest() {
+      return request.getBody().size() > Calls.CONTROL_BYTES ? request.getOrder() : Transport.URGENT;
     }
 
     private boolean close() {

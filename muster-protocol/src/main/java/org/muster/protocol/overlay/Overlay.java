@@ -48,9 +48,7 @@ public final class Overlay {
             loop,
             transport,
             new OriginProofs(self, notary, roster, loop.random().nextLong()),
-            this::neighbours,
-            new Bridges(this),
-            new Inheritance(this)::reviewSoon);
+            this::neighbours);
   }
 
   /** Begins to take and make calls, but dials nobody of its own accord. */
@@ -110,7 +108,7 @@ public final class Overlay {
   }
 
   /**
-   * This peer's cell-mates, then the other owners of its slots.
+   * This peer's cell-mates, then the owners of its slots and of their partners in every cell.
    *
    * <p>Who is alive plays no part. If it did, the first peer to start would own every slot, and
    * dial the whole pact.
@@ -155,7 +153,7 @@ public final class Overlay {
     for (int slot = 0; slot < cells.slots(); slot++) {
       if (cells.owner(slot, home, _ -> true).orElseThrow().site().equals(self)) {
         for (int cell = 0; cell < cells.count(); cell++) {
-          cells.owner(slot, cell, _ -> true).ifPresent(owner -> sites.add(owner.site()));
+          cells.holders(slot, cell).forEach(holder -> sites.add(holder.site()));
         }
       }
     }

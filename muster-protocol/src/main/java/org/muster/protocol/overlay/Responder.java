@@ -1,7 +1,6 @@
 package org.muster.protocol.overlay;
 
 import java.util.Optional;
-import org.muster.core.transport.Ticket;
 
 /** The callee's end of one call. */
 public interface Responder<R> {
@@ -15,12 +14,6 @@ public interface Responder<R> {
 
   /** Only the first reply counts, and none once the call is abandoned. */
   void reply(R reply);
-
-  /**
-   * Lets that peer hand in this reply, and no other: see {@link Calls#replyFor}. The call stays
-   * held here.
-   */
-  Ticket ticket(String carrier, R reply);
 
   /** Forgets the call, so that its caller's next renewal puts it again. For "not yet". */
   void putOff();

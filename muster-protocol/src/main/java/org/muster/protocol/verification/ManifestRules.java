@@ -1,6 +1,8 @@
 package org.muster.protocol.verification;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -11,6 +13,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.muster.core.attestation.Claim;
+import org.muster.core.attestation.Digests;
 import org.muster.core.query.Attestation;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Query;
@@ -56,6 +59,7 @@ public final class ManifestRules {
     ManifestRules rules = new ManifestRules(answer, keys, signatures);
     rules.checkRoot();
     rules.checkSeals(cellBits);
+    rules.checkChain();
     rules.checkNames(members);
     return rules.problems;
   }
@@ -91,7 +95,7 @@ public final class ManifestRules {
     Multiset<String> sealed = HashMultiset.create();
     for (Attestation seal : answer.manifest().getSealsList()) {
       List<CoveredSite> covered = answer.coveredBy(seal);
-      checkSignature(seal, Claim.ofSeal(answer.subject(), covered, seal.getEvidence()), "its seal");
+      checkSignature(seal, Claim.ofSeal(answer.subject(), covered, seal), "its seal");
       covered.forEach(site -> sealed.add(site.getSite()));
       covered.stream()
           .map(CoveredSite::getSite)
@@ -107,6 +111,33 @@ public final class ManifestRules {
         problems.add(site.getSite() + " is not listed once, under exactly one seal.");
       }
       previous = site.getSite();
+    }
+  }
+
+  /** All that the seals and steps wrote must be what the steps read, and end in the rows. */
+  private void checkChain() {
+    List<Attestation> seals = answer.manifest().getSealsList();
+    List<Attestation> steps = answer.manifest().getStepsList();
+    if (steps.isEmpty()) {
+      // Only the first answers were made without a chain, and their seals say so.
+      if (seals.stream().anyMatch(seal -> !seal.getOutputs().isEmpty())) {
+        problems.add("No reducer has signed for the seals' rows.");
+      }
+      return;
+    }
+    for (Attestation step : steps) {
+      checkSignature(step, Claim.ofStep(answer.subject(), step), "stage " + step.getStage());
+    }
+    Iterable<Attestation> producers = Iterables.concat(seals, steps.subList(0, steps.size() - 1));
+    if (!Digests.sum(Iterables.transform(producers, Attestation::getOutputs))
+        .equals(Digests.sum(Lists.transform(steps, Attestation::getInputs)))) {
+      problems.add("The reducers signed for other rows than were sent to them.");
+    }
+    // The root writes the lines of EXPLAIN ANALYZE itself, around the number that it was given.
+    boolean isExplanation =
+        answer.columns().size() == 1 && answer.columns().getFirst().getName().equals("QUERY PLAN");
+    if (!isExplanation && !steps.getLast().getOutputs().equals(Digests.ofResult(answer.rows()))) {
+      problems.add("The rows are not those that " + steps.getLast().getSite() + " computed.");
     }
   }
 

@@ -98,6 +98,7 @@ public record SignedAnswer(
     Manifest.Builder manifest = Manifest.newBuilder().setRoot(attestation(json.required("root")));
     json.required("covered").forEach(site -> manifest.addCovered(covered(site)));
     json.required("seals").forEach(seal -> manifest.addSeals(attestation(seal)));
+    json.path("steps").forEach(step -> manifest.addSteps(attestation(step)));
     for (JsonNode site : json.required("missing")) {
       manifest
           .addMissingBuilder()
@@ -132,7 +133,11 @@ public record SignedAnswer(
             .setSite(json.required("site").asText())
             .setPublicKey(bytes(json.required("key")))
             .setSignature(bytes(json.required("signature")))
-            .setEvidence(bytes(json.path("evidence")));
+            .setEvidence(bytes(json.path("evidence")))
+            .setInputs(bytes(json.path("inputs")))
+            .setOutputs(bytes(json.path("outputs")))
+            .setStage(json.path("stage").asInt())
+            .setPartition(json.path("partition").asInt());
     json.path("covers").forEach(place -> attestation.addCovers(place.asInt()));
     return attestation.build();
   }

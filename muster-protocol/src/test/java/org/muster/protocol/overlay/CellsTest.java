@@ -41,6 +41,18 @@ class CellsTest {
   }
 
   @Test
+  void aCharterCanMakeCellsLargerButNotSmaller() {
+    assertThat(cellsOf(48, 0)).isEqualTo(8);
+    assertThat(cellsOf(48, 47)).isOne();
+    assertThat(cellsOf(188, 47)).isEqualTo(4);
+    assertThat(cellsOf(48, 2)).isEqualTo(8);
+  }
+
+  private static int cellsOf(int sites, int cellSize) {
+    return Cells.of(new SeededPact("", sites, SeededPact::plainDetails, cellSize).roster()).count();
+  }
+
+  @Test
   void theOwnersOfASlotAreNeighboursAndNobodyHasTooMany() {
     Cells cells = Cells.of(ROSTER);
     List<String> owners =
@@ -53,8 +65,8 @@ class CellsTest {
             .filter(member -> !member.site().equals(owners.getFirst()))
             .mapToInt(member -> overlay(member.site()).neighbours().size())
             .summaryStatistics();
-    assertThat(links.getAverage()).isLessThan(100);
-    assertThat(links.getMax()).isLessThan(170);
+    assertThat(links.getAverage()).isLessThan(140);
+    assertThat(links.getMax()).isLessThan(300);
   }
 
   @Test

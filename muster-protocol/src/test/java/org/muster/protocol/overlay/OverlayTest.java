@@ -2,7 +2,6 @@ package org.muster.protocol.overlay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.Empty;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -20,6 +19,8 @@ import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.transport.Frame;
+import org.muster.protocol.dht.Dht;
+import org.muster.protocol.dht.Key;
 import org.muster.testkit.ModelNotary;
 import org.muster.testkit.SeededPact;
 import org.muster.testkit.world.Host;
@@ -30,8 +31,6 @@ class OverlayTest {
   private static final int FOUNDERS = 80;
   private static final int SLOT = 0;
   private static final int ROUND_TRIP_MILLIS = 100;
-  private static final Procedure<Empty, Empty> PLAIN =
-      new Procedure<>("ping", Empty.parser(), Empty.parser(), RenewalPolicy.NORMAL);
 
   private final World world = new World(1);
   private final SeededPact pact = SeededPact.of(FOUNDERS);
@@ -42,7 +41,6 @@ class OverlayTest {
   private final Map<String, Overlay> overlays = new LinkedHashMap<>();
   private final List<Long> timersOfRoot = new ArrayList<>();
   private Roster roster = pact.roster();
-  private int handled;
 
   @BeforeEach
   void startPact() {
@@ -109,41 +107,6 @@ class OverlayTest {
     assertThat(timersOfRoot).hasSize((int) after.stream().filter(s -> !before.contains(s)).count());
   }
 
-  @Test
-  void aHurriedCallToAStrangerIsAnsweredBeforeItsDialIsOver() {
-    assertThat(millisToCall(stranger(), PLAIN)).isGreaterThanOrEqualTo(3 * ROUND_TRIP_MILLIS);
-    assertThat(millisToCall(stranger(), PLAIN.inAHurry())).isLessThan(5 * ROUND_TRIP_MILLIS / 2);
-  }
-
-  @Test
-  void aBridgeThatHasStalledCostsNoMoreThanTheDial() {
-    String stranger = stranger();
-    Route way = new Bridges(overlay(root)).to(stranger).orElseThrow();
-    host(Objects.requireNonNull(way.relay())).pause();
-    assertThat(millisToCall(stranger, PLAIN.inAHurry())).isLessThan(7 * ROUND_TRIP_MILLIS / 2);
-    assertThat(handled).isOne();
-  }
-
-  @Test
-  void aPeerThatKnowsBothEndsIsTheFirstBridge() {
-    String stranger = stranger();
-    assertThat(new Bridges(overlay(root)).to(stranger, owner, null))
-        .contains(new Route(stranger, owner));
-    assertThat(new Bridges(overlay(root)).to(stranger, stranger, null)).isPresent();
-  }
-
-  private long millisToCall(String site, Procedure<Empty, Empty> procedure) {
-    long start = world.now();
-    var _ =
-        world.<Empty>await(
-            5_000,
-            done ->
-                overlay(root)
-                    .calls()
-                    .call(site, procedure, Empty.getDefaultInstance(), 0, done::accept));
-    return world.now() - start;
-  }
-
   /** An owner in another cell that the root has no link to. */
   private String stranger() {
     return IntStream.range(0, cells.slots())
@@ -154,9 +117,7 @@ class OverlayTest {
   }
 
   private String aggregator() {
-    return new Succession(overlay(root), cells.bits(), SLOT, 1, null)
-        .next(_ -> false)
-        .orElseThrow();
+    return Dht.of(overlay(root)).choose(Key.inCell(cells.bits(), 1, SLOT), _ -> true).orElseThrow();
   }
 
   private List<String> admitCellMatesOfRoot() {
@@ -183,14 +144,7 @@ class OverlayTest {
   private Overlay overlayOn(String site, Loop loop) {
     Overlay overlay =
         new Overlay(site, loop, host(site).transport(), () -> roster, ModelNotary.of(roster, site));
-    overlay
-        .calls()
-        .serve(
-            PLAIN,
-            (request, responder) -> {
-              handled++;
-              responder.reply(request);
-            });
+
     overlays.put(site, overlay);
     return overlay;
   }

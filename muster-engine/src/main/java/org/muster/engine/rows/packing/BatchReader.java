@@ -1,6 +1,7 @@
 package org.muster.engine.rows.packing;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,11 @@ import org.muster.engine.rows.Vector;
 
 /** Reads what {@link BatchWriter} wrote, a page at a time, and trusts none of it. */
 final class BatchReader extends AbstractIterator<Rows> {
+  /** An array is the fastest to read, but a merge has all its batches open at once. */
+  private static final int LARGEST_COPY_BYTES = 512 << 10;
+
+  private static final int BUFFER_BYTES = 64 << 10;
+
   private final Rows page;
   private final NumberPacking packing;
   private final CodedInputStream in;
@@ -21,7 +27,11 @@ final class BatchReader extends AbstractIterator<Rows> {
   BatchReader(Rows page, NumberPacking packing, Batch batch) {
     this.page = page;
     this.packing = packing;
-    this.in = CodedInputStream.newInstance(batch.getData().toByteArray());
+    ByteString data = batch.getData();
+    this.in =
+        data.size() <= LARGEST_COPY_BYTES
+            ? CodedInputStream.newInstance(data.toByteArray())
+            : CodedInputStream.newInstance(data.newInput(), BUFFER_BYTES);
     this.rowsLeft = batch.getRows();
   }
 

@@ -10,11 +10,9 @@ import org.muster.core.plan.Exchange;
 import org.muster.core.query.Batch;
 import org.muster.core.runtime.Interruption;
 import org.muster.engine.rows.Field;
-import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.ordering.FirstColumn;
-import org.muster.protocol.dataflow.engine.Engine;
 
 /**
  * Writes a batch as a sequence of pages.
@@ -31,6 +29,7 @@ public final class BatchWriter {
 
   private final Rows page;
   private final NumberPacking packing;
+  private final OutputBudget budget;
   private final ByteString.Output bytes = ByteString.newOutput();
   private final CodedOutputStream out = CodedOutputStream.newInstance(bytes, 512);
   private final FirstColumn firstColumn;
@@ -38,10 +37,14 @@ public final class BatchWriter {
   private boolean sorted;
   private long rowCount;
 
+  /** What was written before all that is in {@link #bytes}. */
+  private ByteString spilled = ByteString.EMPTY;
+
   /**
    * The writers of one thread may share the page and the packing, which are only room to work in.
    */
-  public BatchWriter(Exchange exchange, Rows page, NumberPacking packing) {
+  public BatchWriter(Exchange exchange, Rows page, NumberPacking packing, OutputBudget budget) {
+    this.budget = budget;
     this.page = page;
     this.packing = packing;
     firstColumn = FirstColumn.of(exchange.getTypesList());
@@ -52,7 +55,7 @@ public final class BatchWriter {
    * Writes the first {@code count} rows that are picked, or the first of all if there are no picks.
    * They must be in the exchange's order among themselves.
    */
-  public void write(Rows rows, int @Nullable [] picks, int count) {
+  void write(Rows rows, int @Nullable [] picks, int count) {
     write(rows, picks, 0, count);
   }
 
@@ -75,11 +78,16 @@ public final class BatchWriter {
             firstColumn.isComparable(page)
                 && (last == null || firstColumn.compare(page, 0, last) >= 0);
         last = firstColumn.valueAt(page, page.size() - 1);
+        int before = out.getTotalBytesWritten();
         out.writeUInt32NoTag(page.size());
         for (Vector vector : page.vectors()) {
           write(vector);
         }
-        checkSize(out.getTotalBytesWritten());
+        budget.add(out.getTotalBytesWritten() - before);
+        if (budget.wantsSpilled(bytes.size())) {
+          spilled = spilled.concat(budget.spill(bytes.toByteString()));
+          bytes.reset();
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -87,11 +95,7 @@ public final class BatchWriter {
     rowCount += to - from;
   }
 
-  int size() {
-    return out.getTotalBytesWritten();
-  }
-
-  public Batch.Builder finish(int exchange) {
+  Batch.Builder finish(int exchange) {
     try {
       out.flush();
     } catch (IOException e) {
@@ -101,15 +105,7 @@ public final class BatchWriter {
         .setExchange(exchange)
         .setRows(rowCount)
         .setSorted(sorted)
-        .setData(bytes.toByteString());
-  }
-
-  public static void checkSize(long bytes) {
-    if (bytes > Engine.MAX_BUNDLE_BYTES) {
-      throw new QueryException(
-          "the query would send more than %d MB between two sites; filter or group more"
-              .formatted(Engine.MAX_BUNDLE_BYTES >> 20));
-    }
+        .setData(spilled.concat(bytes.toByteString()));
   }
 
   /** Null if all are zero, so that the bytes depend on the page's rows alone. */

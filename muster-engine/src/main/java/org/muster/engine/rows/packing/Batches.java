@@ -44,11 +44,8 @@ public final class Batches implements RowSource {
             .toList());
   }
 
-  /** Fails the query if the bundle would be too large to send. */
   public static Bundle bundle(List<Batch> batches) {
-    Bundle bundle = Bundle.newBuilder().addAllBatches(batches).build();
-    BatchWriter.checkSize(bundle.getSerializedSize());
-    return bundle;
+    return Bundle.newBuilder().addAllBatches(batches).build();
   }
 
   public Batches inspectedBy(Inspector other) {

@@ -29,7 +29,7 @@ public final class HashPartitioner implements RowSink {
   private int[] picks = {};
   private int nextInTurn;
 
-  public HashPartitioner(Plan plan, int number, Layout layout) {
+  public HashPartitioner(Plan plan, int number, Layout layout, OutputBudget budget) {
     this.number = number;
     Exchange exchange = plan.getExchanges(number);
     keys = new KeyHashes(exchange);
@@ -55,7 +55,7 @@ public final class HashPartitioner implements RowSink {
     Rows page = Rows.empty(Field.of(exchange.getTypesList()));
     NumberPacking packing = new NumberPacking();
     for (int partition = 0; partition < layout.getPartitions(); partition++) {
-      writers.add(new BatchWriter(exchange, page, packing));
+      writers.add(new BatchWriter(exchange, page, packing, budget));
     }
   }
 
@@ -68,8 +68,6 @@ public final class HashPartitioner implements RowSink {
     for (int partition = 0; partition < writers.size(); partition++) {
       writers.get(partition).write(run, picks, starts[partition], starts[partition + 1]);
     }
-    // Slices pack less well than their whole, and all of them are on the heap at once.
-    BatchWriter.checkSize(writers.stream().mapToLong(BatchWriter::size).sum() / 3);
   }
 
   /** One batch for each partition. */

@@ -26,13 +26,13 @@ public final class Packer implements RowSink {
   private final BatchWriter writer;
   private final Map<Long, Long> rowsByHash = new HashMap<>();
 
-  public Packer(int number, Exchange exchange, boolean countsKeys) {
+  public Packer(int number, Exchange exchange, boolean countsKeys, OutputBudget budget) {
     this.number = number;
     this.keys = new KeyHashes(exchange);
     this.countsKeys = countsKeys;
     writer =
         new BatchWriter(
-            exchange, Rows.empty(Field.of(exchange.getTypesList())), new NumberPacking());
+            exchange, Rows.empty(Field.of(exchange.getTypesList())), new NumberPacking(), budget);
   }
 
   @Override

@@ -77,7 +77,7 @@ class PackingTest {
     rows.vectors().forEach(vector -> vector.grow(count));
     Arrays.fill(rows.vector(0).values(), 4);
     Arrays.setAll(rows.vector(2).values(), _ -> random.nextLong(1L << 32));
-    Packer packer = new Packer(0, ADDRESSES, false);
+    Packer packer = new Packer(0, ADDRESSES, false, new OutputBudget(Spools.TEMPORARY));
     packer.accept(rows);
     return packer.finish();
   }

@@ -2,7 +2,6 @@ package org.muster.lab.simulation.hostile;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import java.io.UncheckedIOException;
@@ -12,10 +11,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Outcome;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.transport.Frame;
 import org.muster.core.transport.Transport;
+import org.muster.protocol.dataflow.wire.AggregateReport;
 import org.muster.protocol.dataflow.wire.Procedures;
+import org.muster.protocol.dataflow.wire.ReduceReport;
 import org.muster.protocol.overlay.Overlay;
 
 /**
@@ -27,13 +29,13 @@ public final class HostileMember implements Transport {
 
   /** The calls whose replies are signed for one query, and so must not pass for another. */
   private static final Set<String> REPLAYED =
-      Set.of(Procedures.RUN.name(), Procedures.COLLECT.name(), Procedures.CONTRIBUTE.name());
+      Set.of(Procedures.RUN.name(), Procedures.AGGREGATE.name(), Procedures.CONTRIBUTE.name());
 
   private record Running(Overlay overlay, Lies lies, Thefts thefts, Rumours rumours) {}
 
   private final Transport transport;
   private final Map<Long, String> proceduresByCall = new HashMap<>();
-  private final Map<String, ByteString> lastReplies = new HashMap<>();
+  private final Map<String, Frame.Reply> lastReplies = new HashMap<>();
   private volatile Set<Misconduct> misconduct;
   private @Nullable Running running;
   private volatile int attempts;
@@ -93,9 +95,9 @@ public final class HostileMember implements Transport {
 
   @Override
   public Cancellable send(String site, Frame frame, long order, Runnable left) {
-    String procedure = proceduresByCall.remove(frame.getReply().getCall());
+    String procedure = proceduresByCall.get(frame.getReply().getCall());
     if (procedure != null) {
-      lastReplies.put(procedure, frame.getReply().getBody());
+      lastReplies.put(procedure, frame.getReply());
     }
     return transport.send(site, frame, order, left);
   }
@@ -112,7 +114,7 @@ public final class HostileMember implements Transport {
 
   /** Says whether it has replied to the request in the peer's stead. */
   private boolean intercepts(String caller, Frame.Request request) {
-    Optional<ByteString> lie;
+    Optional<Frame.Reply> lie;
     try {
       count(running().thefts().saw(request, misconduct));
       lie = lieTo(request);
@@ -121,7 +123,7 @@ public final class HostileMember implements Transport {
     }
     if (lie.isPresent()) {
       count(1);
-      var reply = Frame.Reply.newBuilder().setCall(request.getCall()).setBody(lie.get());
+      var reply = lie.get().toBuilder().setCall(request.getCall());
       transport.send(caller, Frame.newBuilder().setReply(reply).build(), URGENT, () -> {});
     } else if (REPLAYED.contains(request.getProcedure())) {
       proceduresByCall.put(request.getCall(), request.getProcedure());
@@ -130,7 +132,7 @@ public final class HostileMember implements Transport {
   }
 
   /** A quarter of the time it is honest, so that it keeps getting roles and replies to replay. */
-  private Optional<ByteString> lieTo(Frame.Request request) throws InvalidProtocolBufferException {
+  private Optional<Frame.Reply> lieTo(Frame.Request request) throws InvalidProtocolBufferException {
     List<Misconduct> kinds = misconduct.stream().sorted().toList();
     var random = running().overlay().loop().random();
     if (kinds.isEmpty() || request.getCall() == 0 || random.nextInt(4) == 0) {
@@ -139,15 +141,28 @@ public final class HostileMember implements Transport {
     int first = random.nextInt(kinds.size());
     for (int step = 0; step < kinds.size(); step++) {
       Misconduct kind = kinds.get((first + step) % kinds.size());
-      Optional<ByteString> lie =
+      Optional<Frame.Reply> lie =
           kind == Misconduct.REPLAYS
               ? Optional.ofNullable(lastReplies.get(request.getProcedure()))
-              : running().lies().replyTo(request, kind).map(MessageLite::toByteString);
+              : running().lies().replyTo(request, kind).map(HostileMember::asReply);
       if (lie.isPresent()) {
         return lie;
       }
     }
     return Optional.empty();
+  }
+
+  /** Answers and seals count only as reports, and all else only as a last reply. */
+  private static Frame.Reply asReply(MessageLite lie) {
+    boolean isReport =
+        (lie instanceof Outcome outcome && outcome.hasAnswer())
+            || (lie instanceof AggregateReport seals && !seals.hasEnding())
+            || (lie instanceof ReduceReport steps && !steps.hasEnding());
+    // A high number, so that it is not taken for a report that the honest peer has already made.
+    return Frame.Reply.newBuilder()
+        .setBody(lie.toByteString())
+        .setReport(isReport ? 1_000 : 0)
+        .build();
   }
 
   private void attackRegularly() {

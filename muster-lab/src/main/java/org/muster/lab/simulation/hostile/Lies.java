@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.muster.core.attestation.Claim;
+import org.muster.core.attestation.Digests;
 import org.muster.core.attestation.Subject;
 import org.muster.core.query.Attestation;
 import org.muster.core.query.Contribution;
@@ -21,10 +22,13 @@ import org.muster.core.transport.Frame;
 import org.muster.protocol.answers.AnswerCodec;
 import org.muster.protocol.dataflow.trust.Attestations;
 import org.muster.protocol.dataflow.trust.FailureReports;
-import org.muster.protocol.dataflow.wire.CollectReply;
-import org.muster.protocol.dataflow.wire.CollectRequest;
+import org.muster.protocol.dataflow.wire.AggregateReport;
+import org.muster.protocol.dataflow.wire.AggregateRequest;
 import org.muster.protocol.dataflow.wire.ContributeReply;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
+import org.muster.protocol.dataflow.wire.Ending;
+import org.muster.protocol.dataflow.wire.ReduceReport;
+import org.muster.protocol.dataflow.wire.ReduceRequest;
 import org.muster.protocol.dataflow.wire.RunRequest;
 import org.muster.protocol.dataflow.wire.Seal;
 import org.muster.protocol.dataflow.wire.SignedQuery;
@@ -35,6 +39,7 @@ import org.muster.protocol.recovery.NoteReply;
 /** False replies, each of them properly signed with the liar's own key. */
 record Lies(Overlay overlay) {
   private static final String FAILURE = "division by zero";
+  private static final Ending FAILED = Ending.newBuilder().setFailure(FAILURE).build();
   private static final String STRANGER = "nobody";
   private static final ByteString INVENTED_ROWS = ByteString.copyFromUtf8("[[0,0]]");
 
@@ -44,7 +49,8 @@ record Lies(Overlay overlay) {
     ByteString body = request.getBody();
     return switch (request.getProcedure()) {
       case "run" -> asRoot(open(RunRequest.parseFrom(body).getQuery()), kind);
-      case "collect" -> asAggregator(open(CollectRequest.parseFrom(body).getQuery()), kind);
+      case "aggregate" -> asAggregator(open(AggregateRequest.parseFrom(body).getQuery()), kind);
+      case "reduce" -> asReducer(ReduceRequest.parseFrom(body), kind);
       case "contribute" -> asSite(open(ContributeRequest.parseFrom(body).getQuery()), kind);
       case "note" -> asWitness(kind);
       default -> Optional.empty();
@@ -85,16 +91,44 @@ record Lies(Overlay overlay) {
         List<CoveredSite> covered =
             draw(2) == 0 ? everyone() : List.of(snapshotOf(STRANGER), snapshotOf(overlay.self()));
         Seal.Builder seal =
-            Seal.newBuilder()
-                .addAllCovered(covered)
-                .setWhole(true)
-                .setAttestation(seal(query, covered));
-        seal.getIdBuilder().setAggregation(overlay.loop().random().nextLong());
-        yield Optional.of(CollectReply.newBuilder().setSeal(seal).build());
+            Seal.newBuilder().setId(overlay.loop().random().nextLong()).addAllCovered(covered);
+        seal.setStep(
+            new Attestations(overlay, overlay.notary())
+                .sealStep(
+                    query,
+                    covered,
+                    ByteString.copyFrom(new byte[Claim.EVIDENCE_BYTES]),
+                    List.of()));
+        yield Optional.of(AggregateReport.newBuilder().addSeals(seal).setComplete(true).build());
       }
-      case FALSE_FAILURES -> Optional.of(CollectReply.newBuilder().setFailure(FAILURE).build());
+      case FALSE_FAILURES -> Optional.of(AggregateReport.newBuilder().setEnding(FAILED).build());
       default -> Optional.empty();
     };
+  }
+
+  private Optional<MessageLite> asReducer(ReduceRequest request, Misconduct kind)
+      throws InvalidProtocolBufferException {
+    if (kind == Misconduct.FALSE_FAILURES) {
+      return Optional.of(ReduceReport.newBuilder().setEnding(FAILED).build());
+    }
+    if (kind != Misconduct.FORGED_STEPS || !request.hasRound()) {
+      return Optional.empty();
+    }
+    Query query = open(request.getQuery());
+    int round = request.getRound().getNumber();
+    ReduceReport.Builder report = ReduceReport.newBuilder().putRows(round, INVENTED_ROWS);
+    for (int stage = 1; stage < query.getPlan().getStagesCount(); stage++) {
+      report.addSteps(
+          new Attestations(overlay, overlay.notary())
+              .reducerStep(
+                  query,
+                  stage,
+                  request.getPartition(),
+                  List.of(),
+                  List.of(Digests.ofResult(INVENTED_ROWS)))
+              .setRound(round));
+    }
+    return Optional.of(report.build());
   }
 
   private Optional<MessageLite> asSite(Query query, Misconduct kind) {
@@ -128,7 +162,7 @@ record Lies(Overlay overlay) {
         .getBundleBuilder()
         .addBatchesBuilder()
         .setRows(-1_000);
-    return new Attestations(overlay, overlay.notary()).signed(query, contribution.build());
+    return signed(query, contribution.getRows());
   }
 
   private Contribution forgedContribution(Query query) {
@@ -139,7 +173,7 @@ record Lies(Overlay overlay) {
       return contribution.build();
     }
     contribution.getRowsBuilder().setSnapshot(snapshotOf(others.get(draw(others.size()))));
-    return new Attestations(overlay, overlay.notary()).signed(query, contribution.build());
+    return signed(query, contribution.getRows());
   }
 
   /** It covers every site under the liar's seal, or has one member, or is below any coverage. */
@@ -159,7 +193,17 @@ record Lies(Overlay overlay) {
 
   private Attestation.Builder seal(Query query, List<CoveredSite> covered) {
     ByteString evidence = ByteString.copyFrom(new byte[Claim.EVIDENCE_BYTES]);
-    return attest(Claim.ofSeal(Subject.of(query), covered, evidence)).setEvidence(evidence);
+    return attest(
+            Claim.ofSeal(
+                Subject.of(query), covered, Attestation.newBuilder().setEvidence(evidence)))
+        .setEvidence(evidence);
+  }
+
+  private Contribution signed(Query query, Contribution.Rows rows) {
+    Attestations attestations = new Attestations(overlay, overlay.notary());
+    return Contribution.newBuilder()
+        .setRows(attestations.signed(query, rows, Claim.digestOf(rows.getBundle())))
+        .build();
   }
 
   private Attestation.Builder attest(Claim claim) {

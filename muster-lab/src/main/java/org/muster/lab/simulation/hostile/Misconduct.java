@@ -18,8 +18,14 @@ public enum Misconduct {
   REPLAYS,
   /** Passes other members' queries on to every site, and asks for their rows. */
   STOLEN_CONTRIBUTIONS,
-  /** As a reducer, asks each aggregator for all of its cell's rows. */
+  /** As a reducer, poses as the root, and tells each aggregator to push it all of a cell's rows. */
   STOLEN_SLICES,
+
+  /** As a reducer, pushes blocks to the other reducers under the names of the seals. */
+  FORGED_BLOCKS,
+
+  /** As a reducer, signs steps that did not read what was sent to it, and invents the rows. */
+  FORGED_STEPS,
   /** Appoints itself as the root and the aggregator of its own query. */
   SELF_APPOINTMENT,
   /** Says in every role that the query has failed. */

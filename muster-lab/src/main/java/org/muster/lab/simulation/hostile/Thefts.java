@@ -9,20 +9,24 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.checks.PlanVersion;
-import org.muster.core.query.Layout;
 import org.muster.core.query.Query;
+import org.muster.core.roster.Member;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.transport.Frame;
 import org.muster.protocol.dataflow.trust.Appointments;
 import org.muster.protocol.dataflow.trust.QuerySignatures;
+import org.muster.protocol.dataflow.wire.AggregateRequest;
 import org.muster.protocol.dataflow.wire.Appointment;
+import org.muster.protocol.dataflow.wire.Assignment;
+import org.muster.protocol.dataflow.wire.Chunk;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
+import org.muster.protocol.dataflow.wire.Destination;
+import org.muster.protocol.dataflow.wire.Groups;
 import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.dataflow.wire.ReduceRequest;
 import org.muster.protocol.dataflow.wire.Round;
 import org.muster.protocol.dataflow.wire.RunRequest;
 import org.muster.protocol.dataflow.wire.SignedQuery;
-import org.muster.protocol.dataflow.wire.SliceRequest;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
@@ -31,6 +35,8 @@ import org.muster.protocol.overlay.Procedure;
 final class Thefts {
   private static final long PATIENCE_MILLIS = 10_000;
   private static final long BACKDATING_MILLIS = 3_600_000;
+
+  private static final long OWN_STORE = 7;
 
   private final Overlay overlay;
   private final List<String> gains = new CopyOnWriteArrayList<>();
@@ -51,9 +57,14 @@ final class Thefts {
 
   /** Returns how many attempts the request gave rise to. */
   int saw(Frame.Request request, Set<Misconduct> misconduct) throws InvalidProtocolBufferException {
-    if (request.getProcedure().equals(Procedures.REDUCE.name())
-        && misconduct.contains(Misconduct.STOLEN_SLICES)) {
-      return askForWholeCells(ReduceRequest.parseFrom(request.getBody()).getRound());
+    if (request.getProcedure().equals(Procedures.REDUCE.name())) {
+      ReduceRequest role = ReduceRequest.parseFrom(request.getBody());
+      return (misconduct.contains(Misconduct.STOLEN_SLICES) ? askForWholeCells(role) : 0)
+          + (misconduct.contains(Misconduct.FORGED_BLOCKS) ? pushForgedBlocks(role) : 0);
+    }
+    if (request.getProcedure().equals(Procedures.CHUNK.name())
+        && Chunk.parseFrom(request.getBody()).getStore() == OWN_STORE) {
+      gains.add("an aggregator pushed it all of a cell's rows");
     }
     if (!request.getProcedure().equals(Procedures.CONTRIBUTE.name())) {
       return 0;
@@ -118,31 +129,48 @@ final class Thefts {
     return others.size();
   }
 
-  /** With one partition, a slice is the whole cell. */
-  private int askForWholeCells(Round round) {
-    if (round.getLayout().getPartitions() == 1) {
-      return 0;
-    }
-    List<Round.Source> sources =
-        round.getSourcesList().stream()
-            .filter(source -> !source.getAggregator().equals(overlay.self()))
+  /** With one partition, a block is the whole cell. */
+  private int askForWholeCells(ReduceRequest role) throws InvalidProtocolBufferException {
+    int bits = Lies.open(role.getQuery()).getCellBits();
+    List<String> aggregators =
+        role.getRound().getSourcesList().stream()
+            .map(Round.Source::getAggregator)
+            .filter(site -> !site.equals(overlay.self()))
+            .distinct()
             .toList();
-    for (Round.Source source : sources) {
-      var whole =
-          SliceRequest.newBuilder()
-              .setSeal(source.getSeal())
-              .setLayout(Layout.newBuilder().setPartitions(1));
-      call(
-          source.getAggregator(),
-          Procedures.SLICE,
-          whole.build(),
-          reply -> {
-            if (reply.hasSlice()) {
-              gains.add(source.getAggregator() + " gave it all of a cell's rows");
-            }
-          });
+    Assignment.Builder toItself = Assignment.newBuilder().setNumber(1);
+    toItself.getLayoutBuilder().setPartitions(1);
+    toItself.addReducersBuilder().setSite(overlay.self()).setStore(OWN_STORE);
+    for (String site : aggregators) {
+      var order =
+          AggregateRequest.newBuilder()
+              .setQuery(role.getQuery())
+              .setAppointment(
+                  new Appointments(overlay)
+                      .ofAggregator(role.getQuery(), role.getAppointment(), site))
+              .setGroup(Groups.of(bits, Cells.prefixOf(Member.idOf(site), bits)))
+              .setAssignment(toItself);
+      call(site, Procedures.AGGREGATE, order.build(), _ -> {});
     }
-    return sources.size();
+    return aggregators.size();
+  }
+
+  private int pushForgedBlocks(ReduceRequest role) {
+    Round round = role.getRound();
+    for (Destination reducer : round.getReducersList()) {
+      for (Round.Source source : round.getSourcesList()) {
+        var empty =
+            Chunk.newBuilder()
+                .setCreator(role.getAppointment().getRoot())
+                .setStore(reducer.getStore())
+                .setBlock(source.getSeal())
+                .setCount(1);
+        if (!source.getAggregator().equals(overlay.self())) {
+          call(reducer.getSite(), Procedures.CHUNK, empty.build(), _ -> {});
+        }
+      }
+    }
+    return round.getReducersCount();
   }
 
   private SignedQuery signAsOwn(Query query, long backdatedMillis) {

@@ -13,7 +13,6 @@ import java.util.function.Supplier;
 import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
-import org.muster.core.query.Cargo;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Layout;
@@ -32,8 +31,8 @@ public final class ModelEngine implements Engine {
   private static final double MILLIS_PER_ROW = 110e-6;
   private static final double MILLIS_PER_DEALT_ROW = 70e-6;
 
-  /** Enough for an aggregator, which goes by real sizes, to tell a large merge from a small one. */
-  private static final int MERGED_BYTES_IN_MEMORY = 40 << 10;
+  private static final long SPILL_MILLIS = 3;
+  private static final String FAILING = "This peer's disk is failing.";
 
   private record Total(Provenance provenance, Volume volume, long destination) {}
 
@@ -61,11 +60,9 @@ public final class ModelEngine implements Engine {
 
   @Override
   public Cancellable merge(
-      Query query,
-      List<Bundle> earlier,
-      List<Submission> submissions,
-      Consumer<Computed<Merged>> done) {
-    List<Bundle> bundles = new ArrayList<>(earlier);
+      Query query, List<Submission> submissions, Consumer<Computed<Merged>> done) {
+
+    List<Bundle> bundles = new ArrayList<>();
     ImmutableMap.Builder<String, String> rejected = ImmutableMap.builder();
     for (Submission submission : submissions) {
       // The model has no values to check, so a negative number of rows stands for every breach.
@@ -132,13 +129,12 @@ public final class ModelEngine implements Engine {
   }
 
   @Override
-  public Cancellable shrink(List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done) {
-    return convoy(cargoes, () -> ModelConvoy.shrink(cargoes), done);
-  }
-
-  @Override
-  public Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
-    return convoy(cargoes, () -> ModelConvoy.restore(cargoes), done);
+  public Cancellable spill(Query query, Bundle rows, Consumer<Computed<Bundle>> done) {
+    return loop.schedule(
+        SPILL_MILLIS,
+        () ->
+            done.accept(
+                site.isFailing() ? new Computed.PeerFault<>(FAILING) : new Computed.Value<>(rows)));
   }
 
   @Override
@@ -149,13 +145,6 @@ public final class ModelEngine implements Engine {
   @Override
   public long backlogMillis() {
     return work.backlogMillis();
-  }
-
-  private <T> Cancellable convoy(
-      List<Cargo> cargoes, Supplier<T> result, Consumer<Computed<T>> done) {
-    long rows = cargoes.stream().mapToLong(cargo -> cargo.getBatch().getRows()).sum();
-    Query aheadOfAll = Query.newBuilder().setIssuedAtMillis(Long.MIN_VALUE).build();
-    return compute(aheadOfAll, rows * ModelConvoy.MILLIS_PER_ROW, result, done);
   }
 
   private <T> Cancellable compute(
@@ -170,7 +159,7 @@ public final class ModelEngine implements Engine {
         () ->
             done.accept(
                 site.isFailing()
-                    ? new Computed.PeerFault<>("This peer's disk is failing.")
+                    ? new Computed.PeerFault<>(FAILING)
                     : new Computed.Value<>(result.get())));
   }
 
@@ -192,7 +181,7 @@ public final class ModelEngine implements Engine {
         Volume volume = flow.perSite().times(size).mergedTo(flow.commonKeys());
         bundle.addBatches(
             ModelPartitioner.parcel(query, flow, provenance, volume, Parcel.UNDEALT)
-                .toBatch(exchange, 0));
+                .toBatch(exchange, site.paddedBytes()));
       }
     }
     return Contribution.newBuilder()
@@ -200,7 +189,7 @@ public final class ModelEngine implements Engine {
         .build();
   }
 
-  private static Bundle merged(Query query, List<Bundle> bundles) {
+  private Bundle merged(Query query, List<Bundle> bundles) {
     Shape shape = Shape.of(query.getSql());
     Bundle.Builder merged = Bundle.newBuilder();
     for (int exchange = 0; exchange < shape.flows().size(); exchange++) {
@@ -210,7 +199,7 @@ public final class ModelEngine implements Engine {
         Volume volume = total.volume().mergedTo(flow.commonKeys());
         merged.addBatches(
             ModelPartitioner.parcel(query, flow, total.provenance(), volume, total.destination())
-                .toBatch(exchange, MERGED_BYTES_IN_MEMORY)
+                .toBatch(exchange, site.paddedBytes())
                 .addAllHeavyKeys(ModelPartitioner.heavyKeys(volume)));
       }
     }

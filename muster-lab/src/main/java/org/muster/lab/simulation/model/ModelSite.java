@@ -31,6 +31,7 @@ public final class ModelSite implements OwnBatches {
   private PlanVersion planVersion = PlanVersion.CURRENT;
   private boolean failing;
   private long delayMillis;
+  private int paddedBytes;
   private double busyMillis;
   private long rowsRehashed;
 
@@ -55,6 +56,15 @@ public final class ModelSite implements OwnBatches {
 
   public void delayEachJob(long millis) {
     delayMillis = millis;
+  }
+
+  /** Has its batches take up to so many real bytes, so that small limits chunk and spill them. */
+  public void padBatchesTo(int bytes) {
+    paddedBytes = bytes;
+  }
+
+  int paddedBytes() {
+    return paddedBytes;
   }
 
   public long sequenceAt(long worldMillis) {

@@ -7,7 +7,7 @@ import java.util.Map;
 import org.muster.core.transport.Frame;
 import org.muster.testkit.world.Network;
 
-/** Watches the network, and names each frame by what it is for, such as "collect reply". */
+/** Watches the network, and names each frame by what it is for, such as "contribute reply". */
 public final class FramePurposes implements Network.Observer {
   /** Hears of each frame just before its receiver does. */
   public interface Listener {
@@ -15,7 +15,7 @@ public final class FramePurposes implements Network.Observer {
   }
 
   private static final ImmutableSet<String> PROCEDURES_OF_A_QUERY =
-      ImmutableSet.of("run", "collect", "contribute", "reduce", "round", "slice", "place", "keep");
+      ImmutableSet.of("run", "aggregate", "contribute", "reduce", "chunk", "place", "keep");
 
   private final Listener listener;
   private final Map<Long, String> proceduresByCall = new HashMap<>();
@@ -25,7 +25,7 @@ public final class FramePurposes implements Network.Observer {
   }
 
   public static boolean belongsToAQuery(String purpose) {
-    return PROCEDURES_OF_A_QUERY.contains(purpose.replace(" reply", ""));
+    return PROCEDURES_OF_A_QUERY.contains(purpose.replaceAll(" (reply|report|update)$", ""));
   }
 
   @Override
@@ -37,9 +37,13 @@ public final class FramePurposes implements Network.Observer {
     return switch (frame.getKindCase()) {
       case REQUEST -> {
         proceduresByCall.put(frame.getRequest().getCall(), frame.getRequest().getProcedure());
-        yield frame.getRequest().getProcedure();
+        boolean isUpdate = frame.getRequest().getVersion() > 0 && !frame.getRequest().getOpens();
+        yield frame.getRequest().getProcedure() + (isUpdate ? " update" : "");
       }
-      case REPLY -> close(frame.getReply().getCall()) + " reply";
+      case REPLY ->
+          frame.getReply().getReport() == 0
+              ? close(frame.getReply().getCall()) + " reply"
+              : proceduresByCall.getOrDefault(frame.getReply().getCall(), "late") + " report";
       case CANCEL -> close(frame.getCancel()) + " cancel";
       case PROBE, PROBE_REPLY -> "probe";
       case TO_RELAY, FROM_RELAY -> "relayed";

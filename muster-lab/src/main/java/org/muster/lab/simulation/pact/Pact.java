@@ -19,6 +19,7 @@ import org.muster.lab.simulation.model.Ballast;
 import org.muster.lab.simulation.model.ModelSite;
 import org.muster.lab.testpact.Enrolment;
 import org.muster.protocol.answers.Copies;
+import org.muster.protocol.dataflow.transfer.Limits;
 import org.muster.protocol.overlay.Cells;
 import org.muster.testkit.SeededPact;
 import org.muster.testkit.synthetic.SiteLogs;
@@ -38,6 +39,8 @@ public final class Pact {
   private final Roster firstRoster;
   private final List<Site> sites = new ArrayList<>();
   private final Map<String, Site> sitesByName = new HashMap<>();
+  private Limits rowLimits = Limits.forHeap(2L << 30);
+  private int paddedBytes;
   private Consumer<String> log = _ -> {};
 
   /** The first sites start within a few seconds of the world's beginning. */
@@ -62,6 +65,23 @@ public final class Pact {
     Site site = add();
     site.start();
     return site;
+  }
+
+  /**
+   * Makes the dataflow's limits so small that the model's few bytes are cut into chunks, spilled
+   * and sealed in parts, and that cells are split. Call it before the world runs.
+   */
+  public void shrinkLimits() {
+    rowLimits = new Limits(256, 2_500, 4_000, 2_000);
+    paddedBytes = 600;
+  }
+
+  Limits rowLimits() {
+    return rowLimits;
+  }
+
+  int paddedBytes() {
+    return paddedBytes;
   }
 
   public World world() {
@@ -99,11 +119,6 @@ public final class Pact {
   public boolean areCellMates(String one, String other) {
     Cells cells = Cells.of(firstRoster);
     return cells.cellOf(one) == cells.cellOf(other);
-  }
-
-  /** Whether the site's link is fast enough for it to be chosen as an aggregator. */
-  public boolean isFast(String site) {
-    return firstRoster.find(site).filter(Cells::isFast).isPresent();
   }
 
   public Site anySite(RandomGenerator random) {

@@ -160,12 +160,18 @@ public final class Site {
     Directory directory = new Directory(name(), known);
     directory.learn(admission);
     host.transport().restrict(site -> directory.get().find(site).isPresent(), this::greetedBy);
+    model.padBatchesTo(pact.paddedBytes());
     ModelEngine engine = new ModelEngine(model, host.loop());
     ModelNotary notary = ModelNotary.of(directory.get(), name());
     try {
       var storage =
           new ProtocolStack.Storage(
-              rosterDisk(), answersDisk(), host.disk().folder("recovery"), model, answerLimits);
+              rosterDisk(),
+              answersDisk(),
+              host.disk().folder("recovery"),
+              model,
+              answerLimits,
+              pact.rowLimits());
       HostileMember hostile =
           misconduct.isEmpty() ? null : new HostileMember(host.transport(), misconduct);
       Transport transport = hostile == null ? host.transport() : hostile;

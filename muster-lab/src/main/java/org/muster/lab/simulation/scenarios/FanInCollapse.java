@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Precedence;
-import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.transport.Frame;
 import org.muster.lab.simulation.model.Shape;
@@ -21,10 +20,10 @@ import org.muster.lab.simulation.pact.Site;
 import org.muster.lab.simulation.promises.BrokenPromise;
 
 /**
- * Strikes the root, or an aggregator that is also a reducer, at every step of the protocol: it is
- * killed, loses power, or is paused until it is replaced and then comes back. It is also cut off
- * from the other cells while the peer that appointed it still hears it. Each question must still be
- * answered, over all the other sites.
+ * Strikes the root, an aggregator or a reducer at every step of the protocol: it is killed, loses
+ * power, or is paused until it is replaced and then comes back. It is also cut off from the other
+ * cells while the peer that appointed it still hears it. Each question must still be answered, over
+ * all the other sites.
  *
  * <p>The steps are not listed here. A rehearsal notes each kind of frame that the role gets or
  * sends, and the fault then falls on the first, the middle and the last of each kind.
@@ -42,7 +41,8 @@ final class FanInCollapse {
   /** A role, and the call that gives it. */
   private enum Role {
     ROOT("run"),
-    AGGREGATOR_AND_REDUCER("collect");
+    AGGREGATOR("aggregate"),
+    REDUCER("reduce");
 
     final String appointment;
 
@@ -74,7 +74,10 @@ final class FanInCollapse {
     Trial trial = run.found(run.sites(3_000), 1);
     for (Role role : Role.values()) {
       for (Shape shape : List.of(Shape.FLAGSHIP, Shape.HISTOGRAM)) {
-        new FanInCollapse(trial, role, shape).strikeAtEveryStep();
+        // A histogram has one partition, whose reducer is the root itself.
+        if (role != Role.REDUCER || shape != Shape.HISTOGRAM) {
+          new FanInCollapse(trial, role, shape).strikeAtEveryStep();
+        }
       }
     }
     return trial.healAndFinish();
@@ -110,7 +113,8 @@ final class FanInCollapse {
 
   private List<Step> rehearse() {
     Multiset<String> kinds = LinkedHashMultiset.create();
-    while (kinds.isEmpty()) {
+    for (int tries = 0; kinds.isEmpty(); tries++) {
+      BrokenPromise.unless(tries < MOST_TRIES, NAME, "no peer was seen in the role of %s", role);
       kinds = ask(new Step("", 0), Blow.CRASH).seen;
     }
     List<Step> steps = new ArrayList<>();
@@ -150,12 +154,10 @@ final class FanInCollapse {
 
     Ambush(Site asker, Step step, Blow blow) {
       this.asker = asker;
+      // The root places the query, and has a little less time than the asker gave.
       this.precedence =
-          Precedence.of(
-              Query.newBuilder()
-                  .setIssuedAtMillis(asker.host().loop().wallClock())
-                  .setTerms(Trial.TERMS)
-                  .build());
+          Precedence.at(
+              asker.host().loop().wallClock(), Trial.TERMS.getDeadlineMillis() - RECOVERY_MILLIS);
       this.step = step;
       this.blow = blow;
     }

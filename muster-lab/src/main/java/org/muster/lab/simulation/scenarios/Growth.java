@@ -21,7 +21,7 @@ final class Growth {
 
   /** The frames that carry the manifest, which has to grow with the pact. */
   private static final ImmutableSet<String> MANIFEST =
-      ImmutableSet.of("collect reply", "place", "keep", "run reply");
+      ImmutableSet.of("aggregate report", "place", "keep", "run report");
 
   private Growth() {}
 

@@ -5,6 +5,7 @@ import java.util.random.RandomGenerator;
 import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
 import org.muster.lab.simulation.model.Shape;
+import org.muster.lab.simulation.pact.Pact;
 import org.muster.lab.simulation.pact.SimulatedChurn;
 import org.muster.lab.simulation.pact.Site;
 import org.muster.lab.simulation.promises.AnswersWhenItCan;
@@ -27,7 +28,12 @@ final class MixedFaults {
   static ScenarioReport run(Run run) {
     RandomGenerator random = run.random();
     int drawnSize = drawSize(random);
-    Trial trial = run.found(run.sites(drawnSize), SCALES[random.nextInt(SCALES.length)], 1 / 3.0);
+    Trial trial =
+        run.found(
+            run.sites(drawnSize),
+            SCALES[random.nextInt(SCALES.length)],
+            1 / 3.0,
+            run.setup().seed() % 3 == 0 ? Pact::shrinkLimits : _ -> {});
     drawFateOfFounders(trial, random);
     trial.clients.reportTo(new AnswersWhenItCan(trial.pact));
     List<Cancellable> activities =

@@ -4,6 +4,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.muster.lab.simulation.pact.Narrator;
+import org.muster.lab.simulation.pact.Pact;
 import org.muster.lab.simulation.pact.PactSize;
 
 /**
@@ -31,9 +32,14 @@ record Run(Setup setup, Consumer<String> log, boolean narrated) {
   }
 
   Trial found(int sites, double scale, double coresUnlessSet) {
+    return found(sites, scale, coresUnlessSet, _ -> {});
+  }
+
+  Trial found(int sites, double scale, double coresUnlessSet, Consumer<Pact> preparation) {
     Trial trial =
         new Trial(
             setup.seed(), new PactSize(sites, scale, setup.cores().orElse(coresUnlessSet)), log);
+    preparation.accept(trial.pact);
     if (narrated) {
       Narrator.attach(trial.pact, trial.clients, log);
     }

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
@@ -15,8 +16,10 @@ import org.muster.lab.simulation.pact.AskedQuestion;
 import org.muster.lab.simulation.pact.Auditor;
 import org.muster.lab.simulation.pact.FramePurposes;
 import org.muster.lab.simulation.pact.Reply;
-import org.muster.protocol.dataflow.wire.CollectRequest;
+import org.muster.protocol.dataflow.wire.AggregateReport;
+import org.muster.protocol.dataflow.wire.AggregateRequest;
 import org.muster.protocol.dataflow.wire.ReduceRequest;
+import org.muster.protocol.dataflow.wire.SignedQuery;
 
 /**
  * Tells where the time of the slowest questions went, and of a typical one. It reads the frames
@@ -30,7 +33,8 @@ final class WaitBreakdown implements Auditor {
   /** By the world's clock. */
   private static final class Story {
     final Map<String, Long> appointments = new TreeMap<>();
-    final Map<String, Long> firstSeals = new TreeMap<>();
+    final Map<String, Long> completions = new TreeMap<>();
+    final Map<String, Long> reducers = new TreeMap<>();
     final Map<Integer, Long> rounds = new TreeMap<>();
     long lettingGoAt;
   }
@@ -40,7 +44,7 @@ final class WaitBreakdown implements Auditor {
   private final Trial trial;
   private final Cancellable watching;
   private final Map<String, Story> storiesBySql = new HashMap<>();
-  private final Map<Long, Story> storiesByAttempt = new HashMap<>();
+
   private final Map<Long, Story> storiesByCall = new HashMap<>();
   private final List<Told> told = new ArrayList<>();
 
@@ -79,24 +83,23 @@ final class WaitBreakdown implements Auditor {
     long now = trial.world.now();
     try {
       switch (purpose) {
-        case "collect" -> {
-          var request = CollectRequest.parseFrom(frame.getRequest().getBody());
-          String sql = Query.parseFrom(request.getQuery().getQuery()).getSql();
-          Story story = storiesBySql.computeIfAbsent(sql, _ -> new Story());
-          storiesByAttempt.put(request.getAttempt(), story);
+        case "aggregate" -> {
+          Story story =
+              storyOf(AggregateRequest.parseFrom(frame.getRequest().getBody()).getQuery());
           storiesByCall.put(frame.getRequest().getCall(), story);
           story.appointments.putIfAbsent(to, now);
         }
-        case "collect reply" ->
-            storyOf(storiesByCall, frame.getReply().getCall()).firstSeals.putIfAbsent(from, now);
-        case "collect cancel" -> {
-          Story story = storyOf(storiesByCall, frame.getCancel());
-          story.lettingGoAt = story.lettingGoAt == 0 ? now : story.lettingGoAt;
+        case "aggregate report" -> {
+          if (AggregateReport.parseFrom(frame.getReply().getBody()).getComplete()) {
+            storyOf(frame.getReply().getCall()).completions.putIfAbsent(from, now);
+          }
         }
-        case "reduce" -> {
+        case "aggregate cancel" -> storyOf(frame.getCancel()).lettingGoAt = now;
+        case "reduce", "reduce update" -> {
           var request = ReduceRequest.parseFrom(frame.getRequest().getBody());
-          int round = request.getRound().getNumber();
-          storyOf(storiesByAttempt, request.getAttempt()).rounds.putIfAbsent(round, now);
+          Story story = storyOf(request.getQuery());
+          story.reducers.putIfAbsent(to, now);
+          story.rounds.putIfAbsent(request.getRound().getNumber(), now);
         }
         default -> {}
       }
@@ -106,31 +109,37 @@ final class WaitBreakdown implements Auditor {
   }
 
   /** A question from before the watch began has none that is kept. */
-  private static Story storyOf(Map<Long, Story> stories, long key) {
-    return stories.getOrDefault(key, new Story());
+  private Story storyOf(long call) {
+    return storiesByCall.getOrDefault(call, new Story());
+  }
+
+  private Story storyOf(SignedQuery query) throws InvalidProtocolBufferException {
+    return storiesBySql.computeIfAbsent(
+        Query.parseFrom(query.getQuery()).getSql(), _ -> new Story());
   }
 
   private void tell(Told one) {
     long start = one.question().sentAt();
     Story story = one.story();
-    List<Long> seals = since(one, story.firstSeals);
+    List<Long> seals = since(one, story.completions);
     trial.note(
-        "    %d %s: last appointed %s; lost %s; half sealed %d, last %s; rounds %s; rows %d",
+        "    %d %s: last appointed %s; lost %s, reducers %s; half complete %d, last %s; layout and rounds %s; rows %d",
         one.waitMillis(),
         one.question().sql(),
         last(since(one, story.appointments)),
-        losses(one),
+        losses(one, story.appointments.keySet()),
+        losses(one, story.reducers.keySet()),
         Tally.quantile(seals, 0.5),
         last(seals),
         since(one, story.rounds),
         story.lettingGoAt - start);
   }
 
-  /** When aggregators went down, by the log of injected faults. */
-  private List<Long> losses(Told one) {
+  /** When those peers went down, by the log of injected faults. */
+  private List<Long> losses(Told one, Set<String> peers) {
     long start = one.question().sentAt();
     List<Long> losses = new ArrayList<>();
-    for (String site : one.story().appointments.keySet()) {
+    for (String site : peers) {
       long after = 0;
       while (after < one.waitMillis()
           && trial.pact.site(site).running().wasGood(start, start + after)) {

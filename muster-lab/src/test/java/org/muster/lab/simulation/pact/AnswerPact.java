@@ -22,7 +22,7 @@ final class AnswerPact {
   final Progress progress;
 
   AnswerPact(int founders) {
-    pact = new Pact(world, new PactSize(new Enrolment(founders, founders), 0.001, 1));
+    pact = new Pact(world, new PactSize(new Enrolment(founders, founders, 0), 0.001, 1));
     faults = new Faults(pact);
     progress = new Progress(pact, clients);
     progress.awaitReady();

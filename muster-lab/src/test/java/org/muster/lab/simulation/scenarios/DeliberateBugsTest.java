@@ -34,6 +34,15 @@ class DeliberateBugsTest {
       return new Bug(name, scenario, caughtBy, all.toList());
     }
 
+    /** The signed chain of steps would stop most wrong answers before a checker could see them. */
+    Bug unchained() {
+      return and(
+              "dataflow/root/ShuffleAttempt.java",
+              "!hasReadWhatWasWritten(step.get(), byStage, dismissal)",
+              "false")
+          .and("verification/ManifestRules.java", "rules.checkChain();", "");
+    }
+
     Bug under(Scenario other) {
       return new Bug(name, other, caughtBy, edits);
     }
@@ -49,62 +58,71 @@ class DeliberateBugsTest {
         Bug.of(
                 "a seal is offered twice, and there is no disjointness check",
                 "counted once",
-                "dataflow/root/CellTrackers.java",
-                "step < seats.size()",
-                "step <= seats.size()")
-            .and(
-                "dataflow/manifest/Choice.java", "covered.containsKey(site.getSite())))", "false))")
+                "dataflow/root/Root.java",
+                "groups.add(new GroupTracker(mandate, Groups.of(query.getCellBits(), cell)));",
+                "groups.add(new GroupTracker(mandate, Groups.of(query.getCellBits(), cell)));"
+                    .repeat(2))
+            .and("dataflow/root/Root.java", "== choice.manifest().getCoveredCount()", "> 0")
+            .and("dataflow/root/Choice.java", "covered.containsKey(site.getSite())))", "false))")
             .and("verification/ManifestRules.java", "rules.checkSeals(cellBits);", ""),
         Bug.of(
             "an aggregator merges contributions twice",
             "counted once",
-            "dataflow/aggregator/CellCollection.java",
-            "submissions.clear();",
-            ""),
+            "dataflow/aggregator/Aggregator.java",
+            "submissions.add(new Submission(site.site(), site.kind(), site.region(), rows));",
+            "submissions.add(new Submission(site.site(), site.kind(), site.region(), rows));"
+                .repeat(2)),
         Bug.of(
             "a stale seal's rows are served for a later one",
-            "counted once",
-            "dataflow/aggregator/Aggregation.java",
-            "mergedByVersion.get(slicing.version())",
-            "mergedByVersion.getFirst()"),
+            "counted once|exact over the manifest",
+            "dataflow/aggregator/Aggregator.java",
+            "merged.rows()",
+            "seals.isEmpty() ? merged.rows() : store.get(context.self(), seals.getFirst().seal().getId())"),
         Bug.of(
             "each reducer's slice comes from another execution",
             "exact over the manifest",
-            "dataflow/aggregator/Aggregation.java",
-            "slices.put(slicing, split);",
-            ""),
+            "dataflow/aggregator/SealedRows.java",
+            "blocks -> partitioned(layout, blocks)",
+"""
+first -> job.<List<Bundle>>compute(
+    done -> job.context().engine().split(job.query(), merged, layout, done),
+    second -> {
+      List<Bundle> mixed = new java.util.ArrayList<>(second);
+      mixed.set(0, first.getFirst());
+      partitioned(layout, mixed);
+    })
+"""),
         Bug.of(
-            "rounds share their stages' outputs",
-            "counted once|exact over the manifest|site-\\d+ threw",
-            "dataflow/aggregator/Reducer.java",
-            "new Output(round, stage, partition)",
-            "new Output(0, stage, partition)"),
+                "rounds share their stages' outputs",
+                "counted once|exact over the manifest|site-\\d+ threw",
+                "dataflow/wire/Topology.java",
+                "SplitMix.at(round, stage)",
+                "SplitMix.at(0, stage)")
+            .unchained(),
         Bug.of(
-            "a backup's two partitions are taken for one",
-            "counted once|exact over the manifest|site-\\d+ threw",
-            "dataflow/aggregator/Reducer.java",
-            "new Output(round, stage, partition)",
-            "new Output(round, stage, 0)"),
+                "a backup's two partitions are taken for one",
+                "counted once|exact over the manifest|site-\\d+ threw",
+                "dataflow/wire/Topology.java",
+                "SplitMix.at(round, stage), partition)",
+                "SplitMix.at(round, stage), 0)")
+            .unchained(),
         Bug.of(
-                "a promised seal is left out of the manifest",
+                "a late seal is in the manifest, but not in the round",
                 "counted once",
-                "dataflow/root/Rounds.java",
-                "if (!lineup.isSealed())",
-                "if (false)")
-            .and(
-                "dataflow/root/Rounds.java",
-                "choice.seals().size() < lineup.parts.size()",
-                "false"),
+                "dataflow/root/Choice.java",
+                ".getSealsList().forEach(seal -> sources",
+                ".getSealsList().stream().limit(1).forEach(seal -> sources")
+            .unchained(),
         Bug.of(
             "a cell that is cut off is left out of the members",
             "complete manifest|refused below coverage",
-            "dataflow/manifest/Choice.java",
+            "dataflow/root/Choice.java",
             "if (!covered.containsKey(member.site()))",
             "if (false)"),
         Bug.of(
                 "required sites are ignored",
                 "refused below coverage",
-                "dataflow/manifest/Choice.java",
+                "dataflow/root/Choice.java",
                 "new ArrayList<>(terms.getRequireSitesList())",
                 "new ArrayList<>()")
             .and(INSPECTOR, "!unmet.isEmpty()", "false"),
@@ -131,13 +149,13 @@ class DeliberateBugsTest {
             "a lost request is never put again",
             "answers when it can|progress",
             "overlay/OutgoingCalls.java",
-            "call != null && call.probed",
-            "false"),
+            "if (call != null && call.probed)",
+            "if (false)"),
         Bug.of(
             "an aggregation is never forgotten",
             "progress",
-            "dataflow/aggregator/Aggregation.java",
-            "onEnd.run();",
+            "dataflow/role/HeldRoles.java",
+            "root.onAbandoned(job::cancel);",
             ""),
         Bug.of(
                 "lost copies are not repaired",
@@ -197,9 +215,9 @@ class DeliberateBugsTest {
             Bug.of(
                 "a root takes a seal for sites of any cell",
                 "hostile member|complete manifest|site-\\d+ threw",
-                "dataflow/trust/Attestations.java",
-                "return keepsToItsCell(aggregator, query, seal)",
-                "return true"),
+                "dataflow/root/GroupTracker.java",
+                "Groups.contains(group, Member.idOf(site))",
+                "true"),
             Bug.of(
                 "a contribution's signature is not checked",
                 "complete manifest",
@@ -209,9 +227,9 @@ class DeliberateBugsTest {
             Bug.of(
                 "a site whose rows were rejected stays in the seal",
                 "complete manifest",
-                "dataflow/aggregator/CellCollection.java",
-                "merged.rejected().isEmpty()",
-                "true"),
+                "dataflow/aggregator/Aggregator.java",
+                "objection != null",
+                "false"),
             Bug.of(
                 "a site gives its rows to anyone who shows a signed query",
                 "hostile member",
@@ -219,17 +237,28 @@ class DeliberateBugsTest {
                 "|| isFirstOwner(site, query)",
                 "|| !site.equals(query.getAskingSite())"),
             Bug.of(
-                "an asker may appoint itself",
+                    "an asker may appoint itself",
+                    "hostile member",
+                    "dataflow/trust/Appointments.java",
+                    "members() < SMALLEST_ENFORCING_PACT",
+                    "true")
+                .and(
+                    "dataflow/trust/Appointments.java",
+                    "members() >= SMALLEST_ENFORCING_PACT",
+                    "false"),
+            Bug.of(
+                "an aggregator pushes its rows wherever any caller says",
                 "hostile member",
                 "dataflow/trust/Appointments.java",
-                "members() < SMALLEST_ENFORCING_PACT",
+                "isSigned(asker, ROOT, content(signed, site), appointment.getByAsker())",
                 "true"),
             Bug.of(
-                "an aggregator gives any slice to any caller",
-                "hostile member",
-                "dataflow/aggregator/Aggregation.java",
-                "access.whenAllowed(request, responder, () -> serve(request, responder));",
-                "serve(request, responder);"),
+                    "nobody compares what a reducer read with what was written",
+                    "exact over the manifest|counted once",
+                    "dataflow/root/ShuffleAttempt.java",
+                    "!hasReadWhatWasWritten(step.get(), byStage, dismissal)",
+                    "false")
+                .and("verification/ManifestRules.java", "rules.checkChain();", ""),
             Bug.of(
                 "one site's word fails a query",
                 "exact over the manifest",
@@ -240,8 +269,8 @@ class DeliberateBugsTest {
                 "one root's word ends a query",
                 "exact over the manifest|hostile member",
                 "dataflow/asking/Asking.java",
-                "if (believed)",
-                "if (true)"),
+                "if (believed ||",
+                "if (true ||"),
             Bug.of(
                 "the asker chooses its place in the queues",
                 "hostile member",

@@ -2,96 +2,131 @@ package org.muster.lab.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.muster.core.transport.Frame;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Faults.Outage;
 import org.muster.lab.simulation.pact.FramePurposes;
 import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.Site;
+import org.muster.protocol.dataflow.wire.AggregateReport;
 
 /** What keeps a slow cell or a lost aggregator from costing a heavy query a whole round. */
 class LostAggregatorTest {
   private static final int SITES = 100;
-  private static final int CELLS = 8;
 
   private final Trial trial = new Run(Setup.of(1), _ -> {}, false).found(SITES, 1);
   private final Site asker = trial.anyServing();
 
   @Test
-  void slicesTravelWhileOneCellStillWaitsForAStalledSite() {
-    List<String> frames = new ArrayList<>();
+  void rowsTravelWhileOneCellStillWaitsForAStalledSite() {
+    List<String> stalled = new ArrayList<>();
+    List<String> events = new ArrayList<>();
     watch(
-        (_, to, purpose, _) -> {
-          if (purpose.equals("contribute") && !frames.contains("stall") && isAway(to)) {
+        (from, to, purpose, frame) -> {
+          if (purpose.equals("contribute") && stalled.isEmpty() && isAway(to) && !to.equals(from)) {
             trial.faults.strike(trial.pact.site(to), Outage.PAUSE);
-            frames.add("stall");
+            stalled.add(to);
+          } else if (!stalled.isEmpty() && trial.pact.areCellMates(from, stalled.getFirst())) {
+            events.add(reportIn(purpose, frame).getComplete() ? "complete" : purpose);
           }
-          frames.add(purpose);
         });
 
     assertThat(covered(trial.ask(asker, Shape.FLAGSHIP))).isEqualTo(SITES - 1);
-    assertThat(frames.subList(0, frames.lastIndexOf("collect reply"))).contains("slice reply");
+    assertThat(events.subList(0, events.indexOf("complete"))).contains("chunk");
   }
 
-  /** The whole cell goes down with it, so only a backup can keep its sites in the answer. */
+  /** All its sites go down with it, but their rows are with the reducers, so they are covered. */
   @ParameterizedTest
-  @EnumSource(names = {"FLAGSHIP", "FEEDBACK"})
-  void aBackupFinishesForAReducerWhoseSlicesAreOut(Shape shape) {
-    loseACellWhoseSlicesAreOut(shape);
-  }
-
-  /** A quick reducer may get its own output away with its slices, and then needs no backup. */
-  @ParameterizedTest
-  @EnumSource(names = {"TOP_TALKERS", "FLAGSHIP_ANY_BLOCKLIST"})
-  void aBackupFinishesForAReducerThatWasStillAtWork(Shape shape) {
-    trial.pact.sites().forEach(site -> site.model().delayEachJob(300));
-    loseACellWhoseSlicesAreOut(shape);
-  }
-
-  private void loseACellWhoseSlicesAreOut(Shape shape) {
-    Multiset<String> slicesSent = HashMultiset.create();
-    List<Site> lost = new ArrayList<>();
-    watch(
-        (from, _, purpose, _) -> {
-          // One for each other reducer, and its own for the backup.
-          if (purpose.equals("slice reply")
-              && slicesSent.add(from, 1) + 1 == CELLS
-              && lost.isEmpty()
-              && isAway(from)) {
-            trial.pact.sites().stream()
-                .filter(site -> trial.pact.areCellMates(site.name(), from))
-                .forEach(lost::add);
-            lost.forEach(site -> trial.faults.strike(site, Outage.POWER_LOSS));
-          }
-        });
+  @EnumSource(names = {"HISTOGRAM", "HOT_JOIN"})
+  void aCellThatIsLostOnceItsRowsAreOutCostsNothing(Shape shape) {
+    List<Site> lost = loseACellWhoseRowsAreOut(false);
 
     assertThat(covered(trial.ask(asker, shape))).isEqualTo(SITES);
     assertThat(lost).isNotEmpty();
-    assertThat(trial.pact.counters()).containsEntry("rounds", 2L);
+    assertThat(trial.pact.counters()).containsEntry("rounds", 1L);
   }
 
-  /** It still answers probes, and its cell-mates have its contribution to fetch. */
+  /**
+   * The reducer takes one partition of every seal with it, and its own cell cannot send that again.
+   */
   @ParameterizedTest
-  @CsvSource({"collect reply, true", "slice reply, true", "collect reply, false"})
-  void anAggregatorWhoseEngineHangsAfterItHasSealedIsReplaced(String lastWords, boolean away) {
+  @EnumSource(names = {"FLAGSHIP", "FEEDBACK", "TOP_TALKERS", "FLAGSHIP_ANY_BLOCKLIST"})
+  void aCellThatIsLostWithItsReducerCostsOnlyItsOwnSites(Shape shape) {
+    trial.pact.sites().forEach(site -> site.model().delayEachJob(300));
+
+    List<Site> lost = loseACellWhoseRowsAreOut(true);
+
+    assertThat(covered(trial.ask(asker, shape))).isEqualTo(SITES - lost.size());
+    assertThat(lost).isNotEmpty();
+  }
+
+  /** It still answers probes. */
+  @ParameterizedTest
+  @CsvSource({
+    "aggregate report, true",
+    "aggregate update, false",
+    "chunk, true",
+    "chunk, false",
+    "reduce update, false"
+  })
+  void aPeerWhoseEngineHangsInTheMiddleOfItsRoleIsReplaced(String lastWords, boolean isSender) {
     List<String> hung = new ArrayList<>();
     watch(
         (from, to, purpose, _) -> {
-          if (purpose.equals(lastWords) && hung.isEmpty() && isAway(from)) {
-            hung.add(away ? from : to);
+          if (purpose.equals(lastWords) && hung.isEmpty() && isAway(isSender ? from : to)) {
+            hung.add(isSender ? from : to);
             trial.pact.site(hung.getFirst()).model().hang();
           }
         });
 
     assertThat(covered(trial.ask(asker, Shape.FLAGSHIP))).isEqualTo(SITES);
     assertThat(hung).isNotEmpty();
+  }
+
+  /**
+   * Cuts the power of the first cell that has delivered all its rows, and that has a reducer or
+   * not.
+   */
+  private List<Site> loseACellWhoseRowsAreOut(boolean withReducer) {
+    List<String> reducers = new ArrayList<>();
+    List<Site> lost = new ArrayList<>();
+    watch(
+        (from, to, purpose, frame) -> {
+          if (purpose.equals("reduce")) {
+            reducers.add(to);
+          }
+          AggregateReport report = reportIn(purpose, frame);
+          if (report.getComplete()
+              && report.getDelivered() > 0
+              && lost.isEmpty()
+              && isAway(from)
+              && withReducer
+                  == reducers.stream().anyMatch(site -> trial.pact.areCellMates(site, from))) {
+            trial.pact.sites().stream()
+                .filter(site -> trial.pact.areCellMates(site.name(), from))
+                .forEach(lost::add);
+            lost.forEach(site -> trial.faults.strike(site, Outage.POWER_LOSS));
+          }
+        });
+    return lost;
+  }
+
+  private static AggregateReport reportIn(String purpose, Frame frame) {
+    try {
+      return AggregateReport.parseFrom(
+          purpose.equals("aggregate report") ? frame.getReply().getBody() : ByteString.EMPTY);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void watch(FramePurposes.Listener listener) {

@@ -82,7 +82,7 @@ class RestartsTest {
     trial.ask(trial.pact.sites().getFirst(), Shape.FLAGSHIP);
 
     assertThat(frames).filteredOn("its contribute"::equals).hasSizeGreaterThan(1);
-    assertThat(frames.subList(frames.indexOf("slice reply"), frames.size()))
+    assertThat(frames.subList(frames.lastIndexOf("reduce report"), frames.size()))
         .doesNotContain("its contribute");
   }
 

@@ -24,7 +24,7 @@ class SlowCellTest {
   private final Trial trial = new Trial(1, new PactSize(SITES, 0.01, 1), _ -> {});
 
   @Test
-  void theRoundBeginsWithoutItAndGivesItNoPartition() {
+  void theOtherCellsPushTheirRowsWhileItWaits() {
     trial.awaitReady();
     for (int question = 0; question < QUESTIONS; question++) {
       // Until the last stalled site counts as warm again.
@@ -36,20 +36,20 @@ class SlowCellTest {
   private void askBesideAStall() {
     Site asker = trial.anyServing();
     Site stalled = trial.anyServing();
-    // A stalled aggregator is replaced, and then its cell waits for nobody. LostAggregatorTest has
-    // that.
-    while (trial.pact.areCellMates(asker.name(), stalled.name())
-        || trial.pact.isFast(stalled.name())) {
+    while (trial.pact.areCellMates(asker.name(), stalled.name())) {
       stalled = trial.anyServing();
     }
     Set<String> reducers = new LinkedHashSet<>();
-    List<String> sealedDuringRound = new ArrayList<>();
+    List<String> pushers = new ArrayList<>();
+    List<String> reportedMeanwhile = new ArrayList<>();
     FramePurposes.Listener listener =
         (from, to, purpose, _) -> {
           if (purpose.equals("reduce")) {
             reducers.add(to);
-          } else if (purpose.equals("collect reply") && !reducers.isEmpty()) {
-            sealedDuringRound.add(from);
+          } else if (purpose.equals("chunk")) {
+            pushers.add(from);
+          } else if (purpose.equals("aggregate report") && !pushers.isEmpty()) {
+            reportedMeanwhile.add(from);
           }
         };
     Cancellable watching = trial.world.network().observe(new FramePurposes(listener));
@@ -61,7 +61,7 @@ class SlowCellTest {
     String site = stalled.name();
     assertThat(reply).isInstanceOf(Reply.Answered.class);
     assertThat(reducers).hasSizeBetween(1, CELLS / 2);
-    assertThat(sealedDuringRound).anyMatch(aggregator -> trial.pact.areCellMates(aggregator, site));
-    assertThat(reducers).noneMatch(aggregator -> trial.pact.areCellMates(aggregator, site));
+    assertThat(reportedMeanwhile).anyMatch(aggregator -> trial.pact.areCellMates(aggregator, site));
+    assertThat(((Reply.Answered) reply).answer().covered()).hasSize(SITES - 1);
   }
 }

@@ -58,6 +58,11 @@ public final class Admission {
     this.crowd = new Crowd(overlay.loop());
   }
 
+  /** This peer has been given many rows to merge. */
+  public void tookHeavyRole() {
+    backlogs.tookHeavyRole();
+  }
+
   /** This site has been asked for its contribution. */
   public void arrived(Query query) {
     backlogs.reportOwn();

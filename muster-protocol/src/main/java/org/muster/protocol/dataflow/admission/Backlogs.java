@@ -62,12 +62,12 @@ public final class Backlogs {
     this.engine = engine;
   }
 
-  /** For what waits outside the engine's queue and the line's, such as convoys and copies. */
+  /** For what waits outside the engine's queue and the line's, such as copies of answers. */
   public void countAlso(LongSupplier millis) {
     otherQueues.add(millis);
   }
 
-  public void tookHeavyRole() {
+  void tookHeavyRole() {
     heavyRoleAt = overlay.loop().now();
   }
 
@@ -86,7 +86,7 @@ public final class Backlogs {
     return sample().size();
   }
 
-  public boolean areManyBehind() {
+  private boolean areManyBehind() {
     long behind = count(report -> report.millis() >= BUSY_MILLIS);
     return behind > 1 && 10 * behind > sampleSize();
   }

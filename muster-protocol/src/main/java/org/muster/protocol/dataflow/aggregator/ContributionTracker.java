@@ -1,31 +1,49 @@
 package org.muster.protocol.dataflow.aggregator;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.math.DoubleMath;
+import com.google.protobuf.ByteString;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Decline;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.MissingSites;
+import org.muster.core.query.Precedence;
+import org.muster.core.query.Receipt;
 import org.muster.core.roster.Member;
+import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
-import org.muster.core.runtime.Scope;
+import org.muster.protocol.dataflow.role.Context;
+import org.muster.protocol.dataflow.role.Job;
+import org.muster.protocol.dataflow.transfer.BlockStore;
 import org.muster.protocol.dataflow.trust.FailureReports;
+import org.muster.protocol.dataflow.wire.AggregateRequest;
 import org.muster.protocol.dataflow.wire.ContributeReply;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
 import org.muster.protocol.dataflow.wire.FailureReport;
+import org.muster.protocol.dataflow.wire.Group;
+import org.muster.protocol.dataflow.wire.Groups;
 import org.muster.protocol.dataflow.wire.Procedures;
-import org.muster.protocol.overlay.Cells;
-import org.muster.protocol.overlay.ReplyListener;
+import org.muster.protocol.overlay.FailureDetector;
+import org.muster.protocol.overlay.Session;
 
 /**
- * Asks every roster member of the aggregator's cell for its contribution, and knows who is missing.
+ * Asks every member of an aggregator's group for its contribution, and knows where each one stands.
  *
  * <p>It goes over the roster again and again. The root may be waiting for a member that this peer
  * had not heard of, or for one that was still starting.
@@ -34,154 +52,326 @@ final class ContributionTracker implements Cancellable {
   private static final long SHORTEST_GAP_MILLIS = 200;
   private static final long LONGEST_GAP_MILLIS = 1_000;
 
-  /** The collection. */
-  interface Listener {
-    /** Says whether the rows are sound, and have been taken. */
-    boolean contributed(String site, ContributeReply reply);
-
-    /** A reply has changed what a seal would say, or else only who is awaited has changed. */
-    void changed(boolean worthSealing);
+  /** Where one site stands. */
+  private enum State {
+    /** It is thought to be alive, and has not replied. */
+    AWAITED,
+    /** It is suspected. Its request stays open. */
+    UNREACHABLE,
+    /** It has given a reason instead of rows, or its rows were not sound. */
+    ABSENT,
+    /** Its signed rows are in the store. */
+    ARRIVED,
+    /** Its rows have been handed on, to be merged. */
+    TAKEN
   }
+
+  /** A contribution whose signature has been checked, and the name of its block in the store. */
+  record Arrival(Member site, Receipt receipt, long block, long bytes, long afterMillis) {}
 
   private final Job job;
+  private final Group group;
   private final ContributeRequest request;
+  private final BlockStore store;
+  private final long storeNumber;
+  private final long startedAt;
   private final long ceiling;
-  private final Listener listener;
-  private final Map<String, Reason> missing = new LinkedHashMap<>();
-  private final Map<String, Decline> declines = new HashMap<>();
-
-  /** Those whose call is open, or whose reply is final. */
-  private final Set<String> asked = new HashSet<>();
-
+  private final Map<String, Site> sites = new LinkedHashMap<>();
+  private final SortedSet<String> otherMembers = new TreeSet<>();
   private final List<FailureReport> failures = new ArrayList<>();
-  private final Scope calls = new Scope();
-  private final Scope laterCalls = new Scope();
+  private long askAgainAt = Long.MIN_VALUE;
+  private long lastArrivalAt;
 
-  ContributionTracker(Job job, ContributeRequest request, long ceiling, Listener listener) {
+  ContributionTracker(
+      Job job, AggregateRequest order, BlockStore store, long storeNumber, long ceiling) {
     this.job = job;
-    this.request = request;
+    this.group = order.getGroup();
+    this.request =
+        ContributeRequest.newBuilder()
+            .setQuery(order.getQuery())
+            .setAppointment(order.getAppointment())
+            .setPrecedence(order.getPrecedence())
+            .addAllRosterSummary(order.getRosterSummaryList())
+            .build();
+    this.store = store;
+    this.storeNumber = storeNumber;
+    this.startedAt = job.now();
+    this.lastArrivalAt = startedAt;
     this.ceiling = ceiling;
-    this.listener = listener;
   }
 
-  void start() {
-    members().forEach(site -> missing.put(site, Reason.LATE));
-    askTheRest(calls);
+  /** Asks the members that have no open request and may yet contribute, if that is due. */
+  void askTheRest() {
+    if (job.hasReached(askAgainAt)) {
+      members().forEach(name -> sites.computeIfAbsent(name, Site::new).ask());
+      // The nearer the ceiling, the more often: by then, every moment may decide a refusal.
+      long gap = Math.clamp((ceiling - job.now()) / 10, SHORTEST_GAP_MILLIS, LONGEST_GAP_MILLIS);
+      askAgainAt = job.now() + gap;
+      var _ = job.hasReached(askAgainAt);
+    }
   }
 
-  /** Leaves open only the calls of the start. */
-  void stopAskingAgain() {
-    laterCalls.cancel();
+  /** Closes every open request. {@link #askTheRest} would make them again. */
+  @Override
+  public void cancel() {
+    sites.values().forEach(Site::hangUp);
   }
 
   List<String> members() {
-    var overlay = job.context().overlay();
-    Cells cells = new Cells(overlay.roster(), job.query().getCellBits());
-    return cells.members(cells.cellOf(overlay.self())).stream().map(Member::site).toList();
+    return Groups.members(group, job.context().overlay().roster());
   }
 
-  List<MissingSite> missing() {
-    return missing.entrySet().stream()
-        .map(site -> MissingSites.of(site.getKey(), site.getValue(), declines.get(site.getKey())))
+  List<String> awaited() {
+    return in(State.AWAITED).map(site -> site.name).toList();
+  }
+
+  /** How many sites' rows have come, whether or not they have been taken. */
+  int contributed() {
+    return (int) (in(State.ARRIVED).count() + in(State.TAKEN).count());
+  }
+
+  long lastArrivalAt() {
+    return lastArrivalAt;
+  }
+
+  /** The contributions that are ready to be merged. */
+  List<Arrival> arrivals() {
+    return in(State.ARRIVED)
+        .map(site -> requireNonNull(site.arrival))
+        .filter(arrival -> store.has(arrival.site().site(), arrival.block()))
         .toList();
+  }
+
+  void take(Arrival arrival) {
+    requireNonNull(sites.get(arrival.site().site())).state = State.TAKEN;
+  }
+
+  /** The site's rows were taken, and have since been found to be impossible. */
+  void reject(String site) {
+    requireNonNull(sites.get(site)).becomeAbsent(Reason.FAILED, null);
+  }
+
+  /** Every site but those, with its reason. One whose rows are on their way to a seal is late. */
+  List<MissingSite> missingBeside(Set<String> sealed) {
+    return sites.values().stream()
+        .filter(site -> !sealed.contains(site.name))
+        .map(Site::asMissing)
+        .toList();
+  }
+
+  SortedSet<String> otherMembers() {
+    return Collections.unmodifiableSortedSet(otherMembers);
   }
 
   List<FailureReport> failures() {
     return Collections.unmodifiableList(failures);
   }
 
-  /** The site's rows were taken, and have since been found to be impossible. */
-  void reject(String site) {
-    missing.put(site, Reason.FAILED);
+  /** Has those sites show, outside this query, whether they still answer requests. */
+  void keepOnTrial(List<String> stragglers, long millis) {
+    Context context = job.context();
+    stragglers.forEach(
+        site -> context.stragglers().keepOnTrial(context.dht(), site, request, millis));
   }
 
-  /** Those who are alive, and have not replied. */
-  List<String> awaited() {
-    return missing.keySet().stream().filter(site -> missing.get(site) == Reason.LATE).toList();
+  boolean hasCredit(String name) {
+    Site site = sites.get(name);
+    return site != null && site.hasCredit;
   }
 
-  @Override
-  public void cancel() {
-    calls.cancel();
-  }
-
-  boolean isCancelled() {
-    return calls.isCancelled();
-  }
-
-  /** The nearer the ceiling, the more often: by then, every moment may decide a refusal. */
-  private void askTheRest(Scope scope) {
-    if (scope.isCancelled()) {
-      return;
+  /**
+   * Gives credit to the sites that have offered large contributions, unless the group seems to have
+   * too many rows for one peer.
+   *
+   * @return by how many bits the group should be split; 0 if it should not be, or not yet
+   */
+  int giveCredit() {
+    List<Site> offering = in(State.AWAITED).filter(site -> site.isOffering()).toList();
+    if (offering.isEmpty()) {
+      return 0;
     }
-    for (String site : members()) {
-      if (asked.add(site)) {
-        scope.add(job.call(site, Procedures.CONTRIBUTE, request, new Call(site)));
+    LongSummaryStatistics known =
+        sites.values().stream()
+            .mapToLong(site -> site.bytes)
+            .filter(bytes -> bytes > 0)
+            .summaryStatistics();
+    long expected = known.getCount() + in(State.AWAITED).filter(site -> site.bytes == 0).count();
+    // A contribution goes whole to one aggregator, so no split helps with the largest.
+    double projected = (double) (known.getSum() - known.getMax()) * expected / known.getCount();
+    long wasted =
+        sites.values().stream().filter(site -> site.hasCredit).mapToLong(site -> site.bytes).sum();
+    long limit = job.context().transfers().limits().groupBytes();
+    int bitsLeft = Groups.bitsLeft(group, job.query().getCellBits());
+    if (projected <= limit + wasted || bitsLeft == 0) {
+      offering.forEach(Site::giveCredit);
+      return 0;
+    }
+    return 4 * known.getCount() < expected
+        ? 0
+        : Math.min(bitsLeft, DoubleMath.log2(projected / limit, RoundingMode.CEILING));
+  }
+
+  private Stream<Site> in(State state) {
+    return sites.values().stream().filter(site -> site.state == state);
+  }
+
+  private final class Site implements Session.Listener<ContributeReply> {
+    final String name;
+    State state = State.AWAITED;
+    @Nullable Session<ContributeRequest> session;
+
+    /** Whether its reply is being checked, or will not change if it is asked again. */
+    boolean hasReplied;
+
+    boolean hasOffered;
+    boolean hasCredit;
+    long bytes;
+    @Nullable MissingSite absence;
+    @Nullable Arrival arrival;
+
+    Site(String name) {
+      this.name = name;
+    }
+
+    void ask() {
+      if (session == null && !hasReplied) {
+        long order = Precedence.of(job.query());
+        session = job.context().dht().put(name, Procedures.CONTRIBUTE, request, order, this);
       }
     }
-    long left = ceiling - job.context().loop().now();
-    job.schedule(
-        Math.clamp(left / 10, SHORTEST_GAP_MILLIS, LONGEST_GAP_MILLIS),
-        () -> askTheRest(laterCalls));
-  }
 
-  private final class Call implements ReplyListener<ContributeReply> {
-    private final String site;
+    void hangUp() {
+      if (session != null) {
+        session.cancel();
+      }
+      session = null;
+      hasOffered = false;
+      hasCredit = false;
+    }
 
-    Call(String site) {
-      this.site = site;
+    boolean isOffering() {
+      return hasOffered && !hasCredit;
+    }
+
+    void giveCredit() {
+      hasCredit = true;
+      requireNonNull(session).update(request.toBuilder().setStore(storeNumber).build());
+    }
+
+    MissingSite asMissing() {
+      return switch (state) {
+        case ABSENT -> requireNonNull(absence);
+        case UNREACHABLE -> MissingSites.of(name, Reason.UNREACHABLE, null);
+        case AWAITED, ARRIVED, TAKEN -> MissingSites.of(name, Reason.LATE, null);
+      };
+    }
+
+    @Override
+    public void reported(ContributeReply offer) {
+      job.context().stragglers().replied(name);
+      hasOffered = true;
+      bytes = Math.clamp(offer.getOfferedBytes(), 1, Integer.MAX_VALUE);
+      job.reviewSoon();
     }
 
     @Override
     public void replied(ContributeReply reply) {
-      job.context().stragglers().replied(site);
+      job.context().stragglers().replied(name);
+      session = null;
+      hasOffered = false;
+      hasReplied = true;
       if (reply.getOtherMembersList().stream().allMatch(job.context().overlay().roster()::knows)) {
-        take(reply);
+        examine(reply);
+        job.reviewSoon();
         return;
       }
       // Invented members would lower every answer's coverage, so the site must prove them.
       job.learnFrom(
-          site,
+          name,
           learnt -> {
             if (learnt) {
-              take(reply);
+              examine(reply);
             } else {
-              asked.remove(site);
-              silent();
+              hasReplied = false;
+              state = State.UNREACHABLE;
             }
           });
     }
 
-    private void take(ContributeReply reply) {
-      Contribution contribution = reply.getContribution();
-      if (failures.size() < FailureReports.ENOUGH) {
-        job.context().failures().reportOf(job.query(), site, contribution).ifPresent(failures::add);
-      }
-      if (contribution.hasRows() && listener.contributed(site, reply)) {
-        missing.remove(site);
-        listener.changed(true);
-      } else {
-        Reason reason = reasonOf(contribution);
-        if (contribution.hasDecline()) {
-          declines.put(site, contribution.getDecline());
-        }
-        if (reason == Reason.RECOVERING) {
-          asked.remove(site);
-        }
-        listener.changed(missing.put(site, reason) != reason || contribution.hasFailure());
-      }
+    @Override
+    public void forgotten() {
+      hangUp();
+      ask();
     }
 
     @Override
     public void silent() {
-      missing.put(site, Reason.UNREACHABLE);
-      listener.changed(false);
+      // The query shows that its asker has just been alive, whatever this peer saw of it before.
+      FailureDetector detector = job.context().overlay().detector();
+      if (!name.equals(job.query().getAskingSite())
+          || !detector.takeSecondLook(name, this::giveUpIfSuspected)) {
+        giveUpIfSuspected();
+      }
+    }
+
+    private void giveUpIfSuspected() {
+      if (state == State.AWAITED
+          && !hasReplied
+          && job.context().overlay().detector().suspects(name)) {
+        state = State.UNREACHABLE;
+        job.reviewSoon();
+      }
     }
 
     @Override
     public void back() {
-      missing.put(site, Reason.LATE);
-      listener.changed(false);
+      state = State.AWAITED;
+      job.reviewSoon();
+    }
+
+    void becomeAbsent(Reason reason, @Nullable Decline decline) {
+      state = State.ABSENT;
+      absence = MissingSites.of(name, reason, decline);
+      // A site says that it is recovering also while it is merely starting.
+      hasReplied = reason != Reason.RECOVERING;
+    }
+
+    private void examine(ContributeReply reply) {
+      Contribution contribution = reply.getContribution();
+      if (failures.size() < FailureReports.ENOUGH) {
+        job.context().failures().reportOf(job.query(), name, contribution).ifPresent(failures::add);
+      }
+      if (!contribution.hasRows() || (reply.hasBlock() && !store.has(name, reply.getBlock()))) {
+        becomeAbsent(
+            reasonOf(contribution), contribution.hasDecline() ? contribution.getDecline() : null);
+        return;
+      }
+      Bundle rows =
+          reply.hasBlock() ? store.get(name, reply.getBlock()) : contribution.getRows().getBundle();
+      job.digest(List.of(rows), digests -> accept(reply, rows, digests.getFirst()));
+    }
+
+    private void accept(ContributeReply reply, Bundle rows, ByteString digest) {
+      Context context = job.context();
+      Roster roster = context.overlay().roster();
+      Optional<Receipt> receipt =
+          context
+              .attestations()
+              .receiptFor(job.query(), name, reply.getContribution().getRows(), digest);
+      Optional<Member> member = roster.find(name);
+      if (receipt.isEmpty() || member.isEmpty()) {
+        becomeAbsent(Reason.FAILED, null);
+        return;
+      }
+      long block = reply.hasBlock() ? reply.getBlock() : storeNumber;
+      if (!reply.hasBlock()) {
+        store.add(name, block, rows);
+      }
+      state = State.ARRIVED;
+      bytes = Math.max(1, rows.getSerializedSize());
+      lastArrivalAt = job.now();
+      arrival = new Arrival(member.get(), receipt.get(), block, bytes, lastArrivalAt - startedAt);
+      reply.getOtherMembersList().stream().filter(roster::knows).forEach(otherMembers::add);
     }
 
     /** Late means awaited here, and a site that has replied is not. */

@@ -1,4 +1,5 @@
 /**
- * An aggregator: it collects and seals one cell's contributions, and then reduces one partition.
+ * The aggregator of a cell: it collects the sites' contributions, merges them into seals, and
+ * pushes each seal's partitions to the reducers.
  */
 package org.muster.protocol.dataflow.aggregator;

@@ -1,12 +1,14 @@
 package org.muster.protocol.dataflow.asking;
 
-import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
@@ -16,18 +18,22 @@ import org.muster.core.query.Query;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
-import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.engine.AnswerCheck;
 import org.muster.protocol.dataflow.engine.Archive;
 import org.muster.protocol.dataflow.role.Context;
 import org.muster.protocol.dataflow.role.Counters.Counter;
+import org.muster.protocol.dataflow.role.Job;
+import org.muster.protocol.dataflow.wire.Groups;
 import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.dataflow.wire.ProgressRequest;
+import org.muster.protocol.dataflow.wire.RoleKeys;
 import org.muster.protocol.dataflow.wire.RunRequest;
 import org.muster.protocol.dataflow.wire.SignedQuery;
-import org.muster.protocol.overlay.Calls;
+import org.muster.protocol.dht.Holder;
+import org.muster.protocol.dht.Key;
+import org.muster.protocol.dht.Put;
 import org.muster.protocol.overlay.Cells;
-import org.muster.protocol.overlay.ReplyListener;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -39,6 +45,8 @@ import org.slf4j.LoggerFactory;
  * same.
  */
 public final class Asking implements Cancellable {
+  private static final Logger LOG = LoggerFactory.getLogger(Asking.class);
+
   /** For the root's refusal, which can name who is missing, to get here before this peer's own. */
   private static final long GRACE_MILLIS = 400;
 
@@ -48,32 +56,38 @@ public final class Asking implements Cancellable {
    */
   private static final long MOST_OVERRUN_MILLIS = 100;
 
-  private static final long SHORTEST_ECHO_MILLIS = 2_000;
+  /** A root that has not taken the query on after this, or a sixth of its time, gets a backup. */
+  private static final long SHORTEST_PATIENCE_MILLIS = 2_000;
+
   private static final long SEARCH_GAP_MILLIS = 250;
+  private static final int MOST_KEY_DRAWS = 8;
 
   private final Context context;
+  private final AnswerCheck answerCheck;
   private final Archive archive;
+  private final Roster roster;
   private final Query query;
   private final SignedQuery signed;
+  private final long startedAt;
   private final long deadline;
   private final long giveUpAt;
   private final Consumer<Outcome> done;
-  private final AnswerCheck answerCheck;
-  private final Roster roster;
-  private final long startedAt;
-  private final RootCandidates candidates;
-  private final Scope scope = new Scope();
-  private final List<String> liveRoots = new ArrayList<>();
+  private final Job job;
+
+  /**
+   * This peer, in a pact that is large enough for the others to refuse to follow it. It leads its
+   * own query only when it can reach nobody else, so that its refusal can say who is missing.
+   */
+  private final @Nullable String lastResort;
+
+  private final Put<RunRequest, Outcome> roots;
+  private final Set<Holder> takenOn = new HashSet<>();
 
   /** Outcomes other than an answer that only one root has given. */
   private final Map<Outcome.KindCase, Outcome> unconfirmed = new EnumMap<>(Outcome.KindCase.class);
 
-  private Cancellable search = Cancellable.NOTHING;
   private @Nullable Outcome ownRefusal;
-  private boolean hasTriedSelf;
   private boolean oneHasResigned;
-  private boolean hasBeenPut;
-  private boolean wasTakenOn;
   private Cancellable progressCall = Cancellable.NOTHING;
   private Cancellable storage = Cancellable.NOTHING;
 
@@ -85,19 +99,20 @@ public final class Asking implements Cancellable {
       long remainingMillis,
       Consumer<Outcome> done) {
     Cells cells = Cells.of(context.overlay().roster());
-    String self = context.overlay().self();
     this.context = context;
+    this.answerCheck = answerCheck;
     this.archive = archive;
     this.done = done;
-    this.answerCheck = answerCheck;
     this.roster = cells.roster();
     this.startedAt = context.loop().now();
-    this.deadline = context.loop().now() + rootsMillis(remainingMillis);
-    this.giveUpAt = context.loop().now() + longestMillis(remainingMillis);
+    this.deadline = startedAt + rootsMillis(remainingMillis);
+    this.giveUpAt = startedAt + longestMillis(remainingMillis);
+    this.lastResort = context.appointments().mayLeadOwnQueries() ? null : context.self();
+
     Query unstamped =
         Query.newBuilder()
-            .setKey(Keys.draw(context, cells))
-            .setAskingSite(self)
+            .setKey(drawKey(context, cells, lastResort))
+            .setAskingSite(context.self())
             .setAnalyst(question.analyst())
             .setIssuedAtMillis(context.loop().wallClock())
             .setCellBits(cells.bits())
@@ -108,7 +123,22 @@ public final class Asking implements Cancellable {
             .build();
     this.query = context.engine().planVersion().stamp(unstamped);
     this.signed = context.signatures().sign(query);
-    this.candidates = new RootCandidates(context, cells, query.getKey());
+    this.job =
+        new Job(
+            context,
+            query,
+            this::review,
+            bug -> finish(Outcome.newBuilder().setFailure(bug.getFailure()).build()));
+    this.roots =
+        job.own(
+            context
+                .dht()
+                .put(
+                    RoleKeys.root(query.getKey(), cells.bits(), cells.cellOf(context.self())),
+                    Procedures.RUN,
+                    Precedence.of(query),
+                    lastResort,
+                    new RootListener()));
   }
 
   /** How soon there is an outcome, if the loop is on time. */
@@ -143,12 +173,10 @@ public final class Asking implements Cancellable {
 
   public void start() {
     context.counters().add(Counter.QUERIES_ASKED, 1);
-    long patience = Math.max(0, giveUpAt - context.loop().now());
-    scope.add(context.loop().schedule(patience, this::giveUp));
-    scope.add(() -> progressCall.cancel());
-    scope.add(() -> search.cancel());
-    scope.add(() -> context.keysAwaitingEcho().remove(query.getKey()));
-    appointRoot();
+    job.own(context.loop().schedule(Math.max(0, giveUpAt - job.now()), this::giveUp));
+    job.own(() -> progressCall.cancel());
+    roots.review();
+    job.reviewSoon();
   }
 
   /**
@@ -156,172 +184,104 @@ public final class Asking implements Cancellable {
    */
   public void progress(Consumer<Progress> reply) {
     progressCall.cancel();
-    if (!scope.isCancelled() && !liveRoots.isEmpty()) {
-      var request = ProgressRequest.newBuilder().setKey(query.getKey()).build();
-      progressCall =
-          context
-              .calls()
-              .call(
-                  liveRoots.getFirst(),
-                  Procedures.PROGRESS,
-                  request,
-                  Calls.BACKGROUND,
-                  reply::accept);
-    }
+    var request = ProgressRequest.newBuilder().setKey(query.getKey()).build();
+    progressCall =
+        roots.holders().stream()
+            .filter(Holder::isLive)
+            .findFirst()
+            .map(
+                root ->
+                    context
+                        .dht()
+                        .call(
+                            root.site(),
+                            Procedures.PROGRESS,
+                            request,
+                            Long.MAX_VALUE,
+                            reply::accept))
+            .orElse(Cancellable.NOTHING);
   }
 
-  /** Stops the query across the pact: each role that loses its call cancels those it made. */
+  /** Stops the query across the pact: each role that loses its item cancels those it put. */
   @Override
   public void cancel() {
-    scope.cancel();
+    job.cancel();
     storage.cancel();
   }
 
   /**
-   * When nobody else can be reached, this peer leads the query itself, so that its refusal can say
-   * who is missing. The others would not follow it, so it goes on looking for a root meanwhile.
+   * A key whose first owners in this cell are fit to be the root and the aggregator, if a few draws
+   * find one. That spreads the load too.
    */
-  private void appointRoot() {
-    search.cancel();
-    Optional<String> root = candidates.next();
-    if (root.isPresent()) {
-      putAt(root.get());
+  private static long drawKey(Context context, Cells cells, @Nullable String unwanted) {
+    int home = cells.cellOf(context.self());
+    for (int draws = 1; ; draws++) {
+      long key = context.loop().random().nextLong();
+      Stream<Key> roles =
+          Stream.of(
+              RoleKeys.root(key, cells.bits(), home),
+              RoleKeys.aggregator(key, cells.bits(), Groups.of(cells.bits(), home)));
+      if (draws == MOST_KEY_DRAWS
+          || roles.allMatch(role -> context.dht().hasFitOwner(role, unwanted))) {
+        return key;
+      }
+    }
+  }
+
+  private void review() {
+    roots.review();
+    if (hasWorkingRoot() || (roots.backUp() && hasWorkingRoot())) {
       return;
     }
-    if (!hasTriedSelf && !liveRoots.contains(context.overlay().self())) {
-      hasTriedSelf = true;
-      oneHasResigned = true;
-      putAt(context.overlay().self());
-    }
-    search = context.loop().schedule(SEARCH_GAP_MILLIS, this::searchAgain);
-  }
-
-  /** A root that resigned because it had only just started may be ready by now. */
-  private void searchAgain() {
-    if (!hasOtherLiveRoot()) {
-      candidates
-          .next()
-          .or(candidates::nextResigned)
-          .ifPresentOrElse(this::putAt, this::appointRoot);
+    if (unconfirmed.isEmpty()) {
+      var _ = job.hasReached(job.now() + SEARCH_GAP_MILLIS);
+    } else {
+      // Nobody is left to give a second opinion.
+      giveUp();
     }
   }
 
-  private void putAt(String root) {
-    liveRoots.add(root);
-    // An echo shows that a root has taken the query on.
-    wasTakenOn |= hasBeenPut && !context.keysAwaitingEcho().contains(query.getKey());
-    hasBeenPut = true;
-    awaitEcho(root);
-    var request =
-        RunRequest.newBuilder()
-            .setQuery(signed)
-            .setRemainingMillis(remainingMillis())
-            .setMayResign(!oneHasResigned)
-            .setResumed(wasTakenOn)
-            .setAppointment(context.appointments().ofRoot(signed, root))
-            .build();
-    var listener =
-        new ReplyListener<Outcome>() {
-          @Override
-          public void replied(Outcome outcome) {
-            if (outcome.hasAnswer()) {
-              answerCheck.check(
-                  query,
-                  roster,
-                  root,
-                  outcome.getAnswer(),
-                  problems -> checked(root, outcome, problems));
-            } else if (outcome.getRefusal().getResigned()) {
-              // If the next is cut off too then so is this peer, and that root's refusal will say
-              // so.
-              if (!outcome.getRefusal().getOutdated()) {
-                oneHasResigned = true;
-                candidates.resigned(root);
-              }
-              lose(root);
-            } else {
-              weigh(root, outcome);
-            }
-          }
-
-          @Override
-          public void silent() {
-            lose(root);
-          }
-
-          @Override
-          public void back() {
-            liveRoots.add(root);
-          }
-        };
-    scope.add(context.calls().call(root, Procedures.RUN, request, Precedence.of(query), listener));
+  /** A root that only answers probes would never be suspected, so it must also show a start. */
+  private boolean hasWorkingRoot() {
+    long patience = Math.max(SHORTEST_PATIENCE_MILLIS, (deadline - startedAt) / 6);
+    return roots.holders().stream()
+        .filter(root -> root.isLive() && !root.site().equals(lastResort))
+        .anyMatch(root -> takenOn.contains(root) || !job.hasReached(root.since() + patience));
   }
 
-  /**
-   * A root that does its job asks this peer, its cell-mate, for a contribution. One that only
-   * answers probes would never be suspected.
-   */
-  private void awaitEcho(String root) {
-    context.keysAwaitingEcho().add(query.getKey());
-    scope.add(
-        context
-            .loop()
-            .schedule(
-                Math.max(SHORTEST_ECHO_MILLIS, remainingMillis() / 6),
-                () -> {
-                  if (context.keysAwaitingEcho().contains(query.getKey())
-                      && liveRoots.contains(root)) {
-                    lose(root);
-                  }
-                }));
-  }
-
-  private void checked(String root, Outcome answer, List<String> problems) {
-    if (scope.isCancelled()) {
+  private void checked(Holder root, Outcome answer, List<String> problems) {
+    if (job.isCancelled()) {
       return;
     }
     if (problems.isEmpty()) {
       finish(answer);
     } else {
       context.counters().add(Counter.ANSWERS_REJECTED, 1);
-      LoggerFactory.getLogger(Asking.class)
-          .warn(
-              "{} rejected an answer from {}: {}",
-              context.overlay().self(),
-              root,
-              problems.getFirst());
-      lose(root);
+      LOG.warn(
+          "{} rejected an answer from {}: {}", context.self(), root.site(), problems.getFirst());
+      roots.dismiss(root);
     }
   }
 
   /** Decides what to do about a refusal, a failure, or word that the pact is overloaded. */
-  private void weigh(String root, Outcome outcome) {
-    liveRoots.remove(root);
-    boolean isOwn = root.equals(context.overlay().self());
-    if (outcome.hasRefusal() && hasOtherLiveRoot()) {
-      // A root that was paused refuses on waking, while its successor may yet answer.
-      return;
-    }
-    if (outcome.hasRefusal() && isOwn && hasTriedSelf) {
+  private void weigh(Holder root, Outcome outcome) {
+    roots.release(root);
+    if (outcome.hasRefusal() && root.site().equals(lastResort)) {
       // Others do not follow this peer, so its refusal stands only if no root is found in time.
       ownRefusal = outcome;
-      return;
+    } else if (!outcome.hasRefusal() || !hasWorkingRoot()) {
+      // A root that was paused refuses on waking, while its successor may yet answer.
+      boolean believed =
+          (lastResort == null && root.site().equals(context.self()))
+              || unconfirmed.containsKey(outcome.getKindCase())
+              || (outcome.hasOverloaded() && context.admission().seesQueues());
+      Outcome attributed = attributed(outcome, root.site());
+      unconfirmed.put(outcome.getKindCase(), attributed);
+      if (believed || job.now() - startedAt > remainingMillis()) {
+        finish(believed ? outcome : attributed);
+      }
     }
-    boolean believed =
-        (isOwn && context.appointments().mayLeadOwnQueries())
-            || unconfirmed.containsKey(outcome.getKindCase())
-            || (outcome.hasOverloaded() && context.admission().seesQueues());
-    if (believed) {
-      finish(outcome);
-      return;
-    }
-    Outcome attributed = attributed(outcome, root);
-    unconfirmed.put(outcome.getKindCase(), attributed);
-    if (context.loop().now() - startedAt > remainingMillis()) {
-      finish(attributed);
-    } else if (!hasOtherLiveRoot()) {
-      candidates.next().ifPresentOrElse(this::putAt, () -> finish(attributed));
-    }
+    roots.dismiss(root);
   }
 
   private static Outcome attributed(Outcome outcome, String root) {
@@ -333,22 +293,8 @@ public final class Asking implements Cancellable {
         : outcome;
   }
 
-  /** Not counting this peer, if it leads the query only because it could reach nobody else. */
-  private boolean hasOtherLiveRoot() {
-    return liveRoots.stream()
-        .anyMatch(root -> !hasTriedSelf || !root.equals(context.overlay().self()));
-  }
-
-  private void lose(String root) {
-    liveRoots.remove(root);
-    if (!hasOtherLiveRoot()) {
-      context.counters().add(Counter.ROOT_FAILOVERS, 1);
-      appointRoot();
-    }
-  }
-
   private long remainingMillis() {
-    return Math.max(0, deadline - context.loop().now());
+    return Math.max(0, deadline - job.now());
   }
 
   private void giveUp() {
@@ -366,11 +312,60 @@ public final class Asking implements Cancellable {
 
   /** An answer's ID is given out only once this peer has the replicas' receipts for it. */
   private void finish(Outcome outcome) {
-    scope.cancel();
+    job.cancel();
     if (outcome.hasAnswer()) {
       storage = new AnswerStorage(outcome, done).start(context.loop(), archive, query, giveUpAt);
     } else {
       done.accept(outcome);
+    }
+  }
+
+  private final class RootListener implements Put.Listener<RunRequest, Outcome> {
+    @Override
+    public RunRequest itemFor(Holder root) {
+      context.counters().add(Counter.ROOT_FAILOVERS, roots.appointed() > 1 ? 1 : 0);
+      // If the next root is cut off too then so is this peer, and that root's refusal will say so.
+      oneHasResigned |= root.site().equals(lastResort);
+      return RunRequest.newBuilder()
+          .setQuery(signed)
+          .setRemainingMillis(remainingMillis())
+          .setMayResign(!oneHasResigned)
+          .setResumed(!takenOn.isEmpty())
+          .setAppointment(context.appointments().ofRoot(signed, root.site()))
+          .build();
+    }
+
+    @Override
+    public void reported(Holder root, Outcome outcome) {
+      takenOn.add(root);
+      if (outcome.hasAnswer()) {
+        answerCheck.check(
+            query,
+            roster,
+            root.site(),
+            outcome.getAnswer(),
+            problems -> checked(root, outcome, problems));
+      } else if (outcome.getKindCase() != Outcome.KindCase.KIND_NOT_SET) {
+        weigh(root, outcome);
+      }
+    }
+
+    @Override
+    public void replied(Holder root, Outcome outcome) {
+      if (outcome.getRefusal().getOutdated()
+          || outcome.hasAnswer()
+          || outcome.getKindCase() == Outcome.KindCase.KIND_NOT_SET) {
+        roots.dismiss(root);
+      } else if (outcome.getRefusal().getResigned()) {
+        oneHasResigned = true;
+      } else {
+        weigh(root, outcome);
+      }
+    }
+
+    @Override
+    public void changed() {
+      job.reviewSoon();
     }
   }
 }

@@ -5,10 +5,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Contribution;
-import org.muster.core.query.MissingSite;
+import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
-import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Scope;
+import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.role.Context;
 import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.trust.Appointments;
@@ -17,7 +18,7 @@ import org.muster.protocol.dataflow.wire.ContributeReply;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
 import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.overlay.FairShare;
-import org.muster.protocol.overlay.Responder;
+import org.muster.protocol.overlay.SessionResponder;
 import org.muster.protocol.overlay.SoftTable;
 
 /**
@@ -25,20 +26,20 @@ import org.muster.protocol.overlay.SoftTable;
  *
  * <p>It is kept for a while, so that an aggregator's successor gets it without a second scan. That
  * is only for speed. A contribution made again may be of a later snapshot, but says so, and a
- * manifest takes one seal of each cell.
+ * manifest takes one aggregator's seals for each site.
  */
 public final class Contributor {
   private static final long KEPT_MILLIS = 8_000;
   private static final long MOST_KEPT_BYTES = 32 << 20;
   private static final int MOST_QUERIES = 4_096;
 
-  private record Waiter(Responder<ContributeReply> responder, List<Long> rosterSummary) {}
-
+  /** A contribution that is being computed, or is kept. */
   private static final class Entry {
     final Query query;
-    final List<Waiter> waiters = new ArrayList<>();
-    Cancellable work = Cancellable.NOTHING;
+    final List<Delivery> waiting = new ArrayList<>();
+    final Scope work = new Scope();
     @Nullable Contribution contribution;
+    long keptBytes;
 
     Entry(Query query) {
       this.query = query;
@@ -50,13 +51,10 @@ public final class Contributor {
   /** By signature, which has been checked, and so stands for the whole query. */
   private final SoftTable<ByteString, Entry> entries;
 
-  private final Convoys convoys;
   private long keptBytes;
 
   public Contributor(Context context) {
     this.context = context;
-    this.convoys = new Convoys(context);
-    context.backlogs().countAlso(convoys::waitMillis);
     this.entries = new SoftTable<>(context.loop(), this::drop);
   }
 
@@ -64,66 +62,65 @@ public final class Contributor {
     return entries.size();
   }
 
-  public void contribute(ContributeRequest request, Responder<ContributeReply> responder) {
+  public void contribute(
+      ContributeRequest request, SessionResponder<ContributeRequest, ContributeReply> responder) {
     context
         .signatures()
-        .open(
-            request.getQuery(),
-            responder,
-            absent(MissingSite.Reason.DECLINED),
-            absent(MissingSite.Reason.OUTDATED))
+        .open(request.getQuery(), responder, absent(Reason.DECLINED), absent(Reason.OUTDATED))
         .ifPresent(query -> consider(query, request, responder));
   }
 
+  static ContributeReply absent(Reason reason) {
+    return ContributeReply.newBuilder()
+        .setContribution(Contribution.newBuilder().setAbsent(reason))
+        .build();
+  }
+
   private void consider(
-      Query query, ContributeRequest request, Responder<ContributeReply> responder) {
+      Query query,
+      ContributeRequest request,
+      SessionResponder<ContributeRequest, ContributeReply> responder) {
     Appointments appointments = context.appointments();
     Appointment appointment = request.getAppointment();
-    if (!appointments.agreesOnCells(query)) {
-      // One of the two rosters is behind, and will soon have caught up.
+    if (!appointments.agreesOnCells(query) || appointments.isBarred(responder.caller(), query)) {
+      // One of the two rosters will soon have caught up, or another aggregator will soon ask.
       responder.putOff();
     } else if (appointments.isAggregator(
         responder.caller(), query, request.getQuery(), appointment)) {
-      contribute(
-          Precedence.assign(query, request.getPrecedence()),
-          request.getQuery().getSignature(),
-          new Waiter(responder, request.getRosterSummaryList()));
+      serve(Precedence.assign(query, request.getPrecedence()), request, responder);
     } else if (request.hasAppointment()
         && !context.overlay().roster().knows(appointment.getRoot())) {
       // A newcomer can lead a query before the news of its admission is here.
       responder.putOff();
     } else {
-      responder.reply(absent(MissingSite.Reason.DECLINED));
+      responder.reply(absent(Reason.DECLINED));
     }
   }
 
-  private void contribute(Query query, ByteString key, Waiter waiter) {
-    context.keysAwaitingEcho().remove(query.getKey());
+  private void serve(
+      Query query,
+      ContributeRequest request,
+      SessionResponder<ContributeRequest, ContributeReply> responder) {
+    ByteString key = request.getQuery().getSignature();
     Entry known = entries.get(key);
-    if (known != null && known.contribution != null) {
-      reply(known.query, waiter, known.contribution);
-    } else if (known != null) {
-      await(key, known, waiter);
-    } else if (!FairShare.hasRoom(MOST_QUERIES, size(), () -> underWayFor(query.getAskingSite()))) {
-      waiter.responder().reply(absent(MissingSite.Reason.OVERLOADED));
+    if (known == null
+        && !FairShare.hasRoom(MOST_QUERIES, size(), () -> underWayFor(query.getAskingSite()))) {
+      responder.reply(absent(Reason.OVERLOADED));
+      return;
+    }
+    Entry entry = known == null ? start(key, query) : known;
+    Delivery delivery = new Delivery(context, request, responder);
+    responder.onAbandoned(
+        () -> {
+          delivery.cancel();
+          if (entry.waiting.remove(delivery) && entry.waiting.isEmpty()) {
+            entries.expire(key);
+          }
+        });
+    if (entry.contribution == null) {
+      entry.waiting.add(delivery);
     } else {
-      Entry entry = new Entry(query);
-      entries.put(key, entry, Timetable.LONGEST_MILLIS);
-      await(key, entry, waiter);
-      context.admission().arrived(query);
-      entry.work =
-          context
-              .engine()
-              .contribute(
-                  query,
-                  contribution ->
-                      computed(
-                          query,
-                          key,
-                          entry,
-                          context
-                              .failures()
-                              .signed(query, context.attestations().signed(query, contribution))));
+      delivery.send(entry.query, entry.contribution);
     }
   }
 
@@ -132,57 +129,55 @@ public final class Contributor {
         entry -> entry.contribution == null && entry.query.getAskingSite().equals(asker));
   }
 
-  private void await(ByteString key, Entry entry, Waiter waiter) {
-    entry.waiters.add(waiter);
-    waiter
-        .responder()
-        .onAbandoned(
-            () -> {
-              entry.waiters.remove(waiter);
-              if (entry.waiters.isEmpty()) {
-                entries.expire(key);
+  private Entry start(ByteString key, Query query) {
+    Entry entry = new Entry(query);
+    entries.put(key, entry, Timetable.LONGEST_MILLIS);
+    context.admission().arrived(query);
+    entry.work.add(context.engine().contribute(query, result -> sign(key, entry, result)));
+    return entry;
+  }
+
+  private void sign(ByteString key, Entry entry, Contribution contribution) {
+    if (!contribution.hasRows()) {
+      computed(key, entry, context.failures().signed(entry.query, contribution));
+      return;
+    }
+    Contribution.Rows rows = contribution.getRows();
+    context
+        .transfers()
+        .digest(
+            context.loop(),
+            List.of(rows.getBundle()),
+            digests -> {
+              if (!entry.work.isCancelled()) {
+                var signed = context.attestations().signed(entry.query, rows, digests.getFirst());
+                computed(key, entry, contribution.toBuilder().setRows(signed).build());
               }
             });
   }
 
-  private void computed(Query query, ByteString key, Entry entry, Contribution contribution) {
+  private void computed(ByteString key, Entry entry, Contribution contribution) {
     int bytes = contribution.getSerializedSize();
     context.counters().add(Counter.CONTRIBUTIONS, 1);
     context.counters().add(Counter.CONTRIBUTION_BYTES, bytes);
-    entry.waiters.forEach(waiter -> reply(query, waiter, contribution));
-    entry.waiters.clear();
+    entry.waiting.forEach(delivery -> delivery.send(entry.query, contribution));
+    entry.waiting.clear();
     entries.remove(key, entry);
+    // Of a large contribution, the engine has left only the first part on the heap.
+    long onHeap = Math.min(bytes, Engine.MOST_UNSPILLED_BYTES);
     // A second root asks again after a failure or a refusal, and must cost the site nothing more.
-    if ((!contribution.hasAbsent() || contribution.getAbsent() == MissingSite.Reason.DECLINED)
-        && keptBytes + bytes <= MOST_KEPT_BYTES
+    if ((!contribution.hasAbsent() || contribution.getAbsent() == Reason.DECLINED)
+        && keptBytes + onHeap <= MOST_KEPT_BYTES
         && entries.size() < MOST_QUERIES / 2) {
       entry.contribution = contribution;
-      entry.work = Cancellable.NOTHING;
-      keptBytes += bytes;
+      entry.keptBytes = onHeap;
+      keptBytes += onHeap;
       entries.put(key, entry, KEPT_MILLIS);
     }
   }
 
-  private void reply(Query query, Waiter waiter, Contribution contribution) {
-    convoys.send(
-        query,
-        waiter.responder(),
-        ContributeReply.newBuilder()
-            .setContribution(contribution)
-            .addAllOtherMembers(context.overlay().roster().namesBeyond(waiter.rosterSummary()))
-            .build());
-  }
-
   private void drop(Entry entry) {
     entry.work.cancel();
-    if (entry.contribution != null) {
-      keptBytes -= entry.contribution.getSerializedSize();
-    }
-  }
-
-  static ContributeReply absent(MissingSite.Reason reason) {
-    return ContributeReply.newBuilder()
-        .setContribution(Contribution.newBuilder().setAbsent(reason))
-        .build();
+    keptBytes -= entry.keptBytes;
   }
 }

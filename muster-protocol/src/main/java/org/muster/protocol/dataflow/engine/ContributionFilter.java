@@ -4,9 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
 import org.muster.core.plan.checks.PlanVersion;
-import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
-import org.muster.core.query.Cargo;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Query;
@@ -27,11 +25,9 @@ public abstract class ContributionFilter implements Engine {
 
   @Override
   public Cancellable merge(
-      Query query,
-      List<Bundle> earlier,
-      List<Submission> submissions,
-      Consumer<Computed<Merged>> done) {
-    return engine.merge(query, earlier, submissions, done);
+      Query query, List<Submission> submissions, Consumer<Computed<Merged>> done) {
+
+    return engine.merge(query, submissions, done);
   }
 
   @Override
@@ -56,13 +52,8 @@ public abstract class ContributionFilter implements Engine {
   }
 
   @Override
-  public Cancellable shrink(List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done) {
-    return engine.shrink(cargoes, done);
-  }
-
-  @Override
-  public Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done) {
-    return engine.restore(cargoes, done);
+  public Cancellable spill(Query query, Bundle rows, Consumer<Computed<Bundle>> done) {
+    return engine.spill(query, rows, done);
   }
 
   @Override

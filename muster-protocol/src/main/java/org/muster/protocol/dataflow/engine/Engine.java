@@ -4,9 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
 import org.muster.core.plan.checks.PlanVersion;
-import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
-import org.muster.core.query.Cargo;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Query;
@@ -20,8 +18,11 @@ import org.muster.core.runtime.Cancellable;
  * peers work on the same queries.
  */
 public interface Engine {
-  /** No bundle is larger: a query that would need one fails. */
-  int MAX_BUNDLE_BYTES = 48 << 20;
+  /** No answer is larger: a query whose rows would be fails. */
+  int MAX_ANSWER_BYTES = 48 << 20;
+
+  /** The engine leaves no more than this of one step's result on the heap. See {@link #spill}. */
+  int MOST_UNSPILLED_BYTES = 8 << 20;
 
   /** The version of the plan language that this engine computes. It is given no other plans. */
   PlanVersion planVersion();
@@ -32,24 +33,19 @@ public interface Engine {
   /**
    * Asked each time that a copy of this site's rows is about to go to a peer, whether they have
    * just been computed or were kept. The recipient is an aggregator, which may be this site, or a
-   * peer that will pass the rows on to one. They are sent only if the answer is true.
+   * relay on the way to one. They are sent only if the answer is true.
    */
   default boolean release(Query query, Contribution.Rows rows, String recipient) {
     return true;
   }
 
   /**
-   * Makes one bundle of any number of this peer's earlier merges and of sites' contributions;
-   * possibly of none. A contribution that no log could have produced is left out whole, and is
-   * named in the result. It never makes the merge fail.
+   * Makes one bundle of some contributions. A contribution that no log could have produced is left
+   * out whole, and is named in the result. It never makes the merge fail.
    */
-  Cancellable merge(
-      Query query,
-      List<Bundle> earlier,
-      List<Submission> submissions,
-      Consumer<Computed<Merged>> done);
+  Cancellable merge(Query query, List<Submission> submissions, Consumer<Computed<Merged>> done);
 
-  /** Deals a merged bundle into one slice for each partition. With one partition it is its own. */
+  /** Deals a merged bundle into one slice for each partition. */
   Cancellable split(
       Query query, Bundle merged, Layout layout, Consumer<Computed<List<Bundle>>> done);
 
@@ -68,13 +64,10 @@ public interface Engine {
   Cancellable finish(Query query, List<Bundle> slices, Consumer<Computed<ByteString>> done);
 
   /**
-   * Tells batches of this site's as differences from one another, where that is shorter. This and
-   * {@link #restore} go ahead of all other work: they are brief, and a line waits for them.
+   * Gives the same rows, held in a temporary file instead of on the heap. The file goes away once
+   * nothing refers to them. The engine does this by itself with the large results of its own steps.
    */
-  Cancellable shrink(List<Cargo> cargoes, Consumer<Computed<List<Cargo>>> done);
-
-  /** Gives back exactly the batches that another site shrank, or fails. */
-  Cancellable restore(List<Cargo> cargoes, Consumer<Computed<List<Batch>>> done);
+  Cancellable spill(Query query, Bundle rows, Consumer<Computed<Bundle>> done);
 
   /** About how long a contribution asked for now would wait for its turn. */
   long backlogMillis();

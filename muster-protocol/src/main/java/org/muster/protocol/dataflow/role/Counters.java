@@ -16,16 +16,20 @@ public final class Counters {
     /** Answers that a root gave this peer, and that failed its checks. */
     ANSWERS_REJECTED,
     AGGREGATOR_FAILOVERS,
+    REDUCER_FAILOVERS,
+    /** Speculative attempts that this peer started as a root. They also count as failovers. */
+    BACKUPS,
+    BROKEN_INVARIANTS,
     ROUNDS,
     /** Summed over the rounds that this peer started. */
     ROUND_PARTITIONS,
     CONTRIBUTIONS,
     CONTRIBUTION_BYTES,
-    CONVOYS,
-    CONVOYED_CONTRIBUTIONS,
     CELLS_COLLECTED,
+    SEALS,
+    GROUPS_SPLIT,
     PARTITIONS_REDUCED,
-    /** Rows that came to this peer, as a reducer, in slices of seals. */
+    /** Rows that came to this peer, as a reducer, in blocks of seals. */
     REHASHED_ROWS_IN,
     /** The most other peers that sent this one rows for a single query. */
     WIDEST_FAN_IN

@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
 import org.muster.protocol.dataflow.wire.Procedures;
-import org.muster.protocol.overlay.Calls;
+import org.muster.protocol.dht.Dht;
 import org.muster.protocol.overlay.Overlay;
 
 /**
@@ -67,19 +67,18 @@ public final class Stragglers {
   }
 
   /**
-   * Keeps one request open at a mute site for its full time. The queries that go on without it
-   * cancel theirs, so a site that is only slow could never show that it works.
+   * Keeps one request open for its full time at a site that has missed a collection, and counts it
+   * as a further miss if no reply comes. The queries that go on without it cancel theirs, so a site
+   * that is only slow could never show that it works.
    */
-  public void keepOnTrial(String site, ContributeRequest request, long millis) {
+  public void keepOnTrial(Dht dht, String site, ContributeRequest request, long millis) {
     Misses record = misses.get(site);
     if (record == null || record.onTrial) {
       return;
     }
     record.onTrial = true;
     Cancellable call =
-        overlay
-            .calls()
-            .call(site, Procedures.CONTRIBUTE, request, Calls.BACKGROUND, _ -> replied(site));
+        dht.call(site, Procedures.CONTRIBUTE, request, Long.MAX_VALUE, _ -> replied(site));
     overlay
         .loop()
         .schedule(
@@ -87,6 +86,7 @@ public final class Stragglers {
             () -> {
               call.cancel();
               record.onTrial = false;
+              record.count++;
             });
   }
 

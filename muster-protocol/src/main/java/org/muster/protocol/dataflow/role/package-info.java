@@ -1,2 +1,5 @@
-/** What all the roles at one peer share, from one query to the next. */
+/**
+ * What every role at one peer is built from: the peer's services, the lifetime of one role's work,
+ * and the blocks that it produces.
+ */
 package org.muster.protocol.dataflow.role;

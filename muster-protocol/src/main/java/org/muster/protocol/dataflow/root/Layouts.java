@@ -3,21 +3,30 @@ package org.muster.protocol.dataflow.root;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
+import org.muster.core.query.HeavyKey;
 import org.muster.core.query.Layout;
 
-/** Decides from the seals' sizes how many reducers a round gets, and which keys are split. */
+/**
+ * Decides how many reducers a query gets, and which keys are spread over all of them. It goes by
+ * the seals of some sites, and takes the others to be like those.
+ */
 final class Layouts {
   /** With fewer, a reducer's fixed costs outweigh its work. */
   private static final long ROWS_PER_PARTITION = 16_000;
 
-  /** Each partition also costs a slice from every seal, which should be worth its frames. */
-  private static final long ROWS_PER_SLICE = 1_000;
+  /** Each partition also costs a block from every cell, which should be worth its frames. */
+  private static final long ROWS_PER_BLOCK = 1_000;
+
+  /** With more, a second of dialling is worth it to have several reducers in a cell. */
+  private static final long MOST_ROWS_PER_PARTITION = 2_000_000;
+
+  /** A large pact has at most two reducers in a cell. A small one may always have this many. */
+  private static final int PARTITIONS_OF_A_SMALL_PACT = 16;
 
   /** A key is hot when it alone is this share of a fair partition. */
   private static final double HOT_SHARE = 0.1;
@@ -31,20 +40,25 @@ final class Layouts {
     for (Bundle bundle : sizes) {
       for (Batch batch : bundle.getBatchesList()) {
         rows.merge(batch.getExchange(), batch.getRows(), Long::sum);
-        batch
-            .getHeavyKeysList()
-            .forEach(
-                key ->
-                    heavyKeysOf(batch.getExchange())
-                        .merge(key.getHash(), key.getRows(), Long::sum));
+        for (HeavyKey key : batch.getHeavyKeysList()) {
+          heavyKeysOf(batch.getExchange()).merge(key.getHash(), key.getRows(), Long::sum);
+        }
       }
     }
   }
 
-  /** There can be a reducer for each seal at most. */
-  static Layout choose(Plan plan, List<Bundle> sizes) {
+  /** Whether the layout depends on sizes at all. If not, there is one partition. */
+  static boolean needSizes(Plan plan) {
+    return plan.getExchangesList().stream()
+        .anyMatch(exchange -> exchange.getStage() == 0 && isHashed(exchange));
+  }
+
+  /**
+   * @param share of the members that the sizes stand for
+   */
+  static Layout choose(Plan plan, List<Bundle> sizes, double share, int cells, int members) {
     Layouts layouts = new Layouts(plan, sizes);
-    var layout = Layout.newBuilder().setPartitions(layouts.partitions(sizes.size()));
+    var layout = Layout.newBuilder().setPartitions(layouts.partitions(share, cells, members));
     for (int exchange = 0; exchange < plan.getExchangesCount(); exchange++) {
       if (layout.getPartitions() > 1 && plan.getExchanges(exchange).hasSpreadAgainst()) {
         layouts.addHotKeys(exchange, layout);
@@ -53,36 +67,19 @@ final class Layouts {
     return layout.build();
   }
 
-  /**
-   * The layout for this many seals, if the sizes of some already settle it. They do not where keys
-   * may be split, since one cell can make a key hot.
-   *
-   * @param restIsSlight whether the other seals are unlikely to add many rows
-   */
-  static Optional<Layout> foresee(
-      Plan plan, List<Bundle> sizesSoFar, int seals, boolean restIsSlight) {
-    int partitions = new Layouts(plan, sizesSoFar).partitions(seals);
-    return Optional.of(Layout.newBuilder().setPartitions(partitions).build())
-        .filter(layout -> restIsSlight || isFull(layout, seals))
-        .filter(_ -> plan.getExchangesList().stream().noneMatch(Exchange::hasSpreadAgainst));
-  }
-
-  /** Whether it has as many reducers as this many seals allow. */
-  static boolean isFull(Layout layout, int seals) {
-    return 2 * layout.getPartitions() > seals;
-  }
-
-  private int partitions(int most) {
-    long rehashed = 0;
+  /** A power of two, since the engine has dealt large merges into such a number of buckets. */
+  private int partitions(double share, int cells, int members) {
+    double rehashed = 0;
     for (int exchange = 0; exchange < plan.getExchangesCount(); exchange++) {
-      if (plan.getExchanges(exchange).getDistribution() == Exchange.Distribution.HASH) {
-        rehashed += rows.getOrDefault(exchange, 0L);
+      if (isHashed(plan.getExchanges(exchange))) {
+        rehashed += rows.getOrDefault(exchange, 0L) / share;
       }
     }
-    long perPartition = Math.max(ROWS_PER_PARTITION, ROWS_PER_SLICE * most);
-    int wanted = Math.clamp(Math.ceilDiv(rehashed, perPartition), 1, most);
-    // The engine has dealt large merges into a power of two of buckets, and need not deal again.
-    return Integer.highestOneBit(Math.min(2 * wanted - 1, most));
+    double oneInACell =
+        Math.min(cells, rehashed / Math.max(ROWS_PER_PARTITION, ROWS_PER_BLOCK * cells));
+    int most = Math.max(2 * cells, Math.min(PARTITIONS_OF_A_SMALL_PACT, members / 4));
+    double wanted = Math.max(oneInACell, rehashed / MOST_ROWS_PER_PARTITION);
+    return Integer.highestOneBit((int) Math.clamp(2 * Math.ceil(wanted) - 1, 1, most));
   }
 
   private void addHotKeys(int exchange, Layout.Builder layout) {
@@ -103,5 +100,9 @@ final class Layouts {
 
   private Map<Long, Long> heavyKeysOf(int exchange) {
     return heavyKeys.computeIfAbsent(exchange, _ -> new TreeMap<>());
+  }
+
+  private static boolean isHashed(Exchange exchange) {
+    return exchange.getDistribution() == Exchange.Distribution.HASH;
   }
 }

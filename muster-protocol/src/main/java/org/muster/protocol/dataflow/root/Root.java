@@ -1,44 +1,59 @@
 package org.muster.protocol.dataflow.root;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Layout;
+import org.muster.core.query.Manifest;
 import org.muster.core.query.Outcome;
-import org.muster.core.query.Precedence;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
-import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.engine.Archive;
-import org.muster.protocol.dataflow.manifest.Choice;
-import org.muster.protocol.dataflow.manifest.Sealed;
 import org.muster.protocol.dataflow.role.Context;
 import org.muster.protocol.dataflow.role.Counters.Counter;
-import org.muster.protocol.dataflow.trust.FailureReports;
-import org.muster.protocol.dataflow.wire.Appointment;
-import org.muster.protocol.dataflow.wire.CollectRequest;
-import org.muster.protocol.dataflow.wire.Promise;
+import org.muster.protocol.dataflow.role.Job;
+import org.muster.protocol.dataflow.wire.Assignment;
+import org.muster.protocol.dataflow.wire.Groups;
 import org.muster.protocol.dataflow.wire.RunRequest;
-import org.muster.protocol.dataflow.wire.SignedQuery;
+import org.muster.protocol.dataflow.wire.Seal;
 import org.muster.protocol.dataflow.wire.Timetable;
-import org.muster.protocol.overlay.Cells;
 
 /**
- * One attempt at a query: has every cell sealed, chooses the manifest, and runs a round over it.
- *
- * <p>When a round loses an aggregator, that one cell is collected again and another round begins.
+ * Leads one attempt at a query. It has every cell collected, fixes the layout from the first seals,
+ * chooses the manifest when the last are in, and runs rounds over it until one finishes.
  */
-final class Root implements CellTracker.Listener, Rounds.Listener, Cancellable {
+final class Root implements Cancellable {
   static final Outcome RESIGNATION =
       Outcome.newBuilder().setRefusal(Outcome.Refusal.newBuilder().setResigned(true)).build();
 
-  /** How often the ceilings are looked at, and cells without an aggregator tried again. */
+  /** The root's states. ARCHITECTURE.md draws them. */
+  private enum State {
+    /** Too few sites are sealed to tell how many reducers the query needs. */
+    SAMPLING,
+    /** Seals are flowing to the reducers, and the manifest is still open. */
+    COLLECTING,
+    /** A round is under way. If one of its peers is lost, the root is collecting again. */
+    REDUCING,
+    /** A round has finished, and its answer is being written out for the asking peer. */
+    PACKING
+  }
+
+  /** How often roles that have no holder are offered again. */
   private static final long REVIEW_GAP_MILLIS = 250;
+
+  /** The layout is fixed once this share of the members is sealed. */
+  private static final double SAMPLE = 1 / 8.0;
+
+  /** A sample that proves too small by this factor has the layout chosen again. */
+  private static final int MOST_UNDERESTIMATE = 4;
 
   /**
    * When a cut heals, links come back one by one, each at its next retry. A query that had too few
@@ -49,189 +64,209 @@ final class Root implements CellTracker.Listener, Rounds.Listener, Cancellable {
   /** When this share of the other cells has gone silent, the fault is more likely here. */
   private static final double CUT_OFF_SHARE = 0.75;
 
+  /** A split group's old aggregator keeps its sites computing until the new ones have asked. */
+  private static final long HANDOVER_MILLIS = 1_500;
+
   private final Context context;
   private final Archive archive;
   private final Query query;
-  private final SignedQuery signed;
-  private final Appointment appointment;
-  private final FailureReports.Tally failures;
+  private final Job job;
   private final Timetable timetable;
+  private final Mandate mandate;
   private final Consumer<Outcome> done;
-  private final long attempt;
-  private final List<Long> rosterSummary;
-  private final long startedAt;
   private final boolean mayResign;
-  private final Map<String, Appointment> appointments = new HashMap<>();
-  private final CellTrackers seats;
-  private final Rounds rounds;
-  private final Scope computing = new Scope();
-  private final Scope scope = new Scope();
+  private final List<GroupTracker> groups = new ArrayList<>();
+  private final Speculation forAggregators;
+  private final Speculation forReducers;
+  private State state = State.SAMPLING;
+  private Assignment assignment = Assignment.getDefaultInstance();
+  private @Nullable Shuffle shuffle;
   private @Nullable Choice answered;
-  private boolean prompt;
   private long healingUntil = Long.MIN_VALUE;
+  private boolean ended;
 
   Root(Context context, Archive archive, Query query, RunRequest request, Consumer<Outcome> done) {
     this.context = context;
     this.archive = archive;
     this.query = query;
-    this.signed = request.getQuery();
-    this.appointment = request.getAppointment();
-    this.failures = context.failures().tally(query);
-    this.timetable =
-        Timetable.of(context.loop().now(), request.getRemainingMillis(), query.getCellBits());
-    this.startedAt = context.loop().now();
     this.done = done;
+    this.job = new Job(context, query, this::review, ending -> fail(ending.getFailure()));
+    this.timetable = Timetable.of(job.now(), request.getRemainingMillis(), query.getCellBits());
+    this.mandate = new Mandate(job, request, timetable, this::fail);
     this.mayResign = request.getMayResign();
-    this.attempt = context.loop().random().nextLong();
-    Cells cells = new Cells(context.overlay().roster(), query.getCellBits());
-    this.rosterSummary = cells.roster().summary();
-    this.seats =
-        new CellTrackers(context.loop(), computing, cells.cellOf(context.overlay().self()));
-    this.rounds = new Rounds(context, query, attempt, seats, this);
+    this.forAggregators = new Speculation(job, timetable.replyBy());
+    this.forReducers = new Speculation(job, timetable.replyBy());
   }
 
   void start() {
     context.counters().add(Counter.QUERIES_ROOTED, 1);
-    scope.add(computing);
-    computing.add(rounds);
-    scope.add(
-        context.loop().schedule(timetable.replyBy() - context.loop().now(), this::runOutOfTime));
-    seats.open(
-        IntStream.range(0, cells().count())
-            .mapToObj(
-                cell -> new CellTracker(context, query, cell, this::collectRequest, failures, this))
-            .toList(),
-        timetable.sealBy());
-    review();
+    for (int cell = 0; cell < 1 << query.getCellBits(); cell++) {
+      groups.add(new GroupTracker(mandate, Groups.of(query.getCellBits(), cell)));
+    }
+    if (!Layouts.needSizes(query.getPlan())) {
+      useLayout(layoutFor(List.of()));
+    }
+    job.reviewSoon();
   }
 
   Progress progress() {
-    return (answered == null ? choice() : answered).progress();
+    return (answered == null ? choose() : answered).progress();
   }
 
-  void promised(String aggregator, Promise promise) {
-    seats.of(cells().cellOf(aggregator)).promise(aggregator, promise);
-    changed();
+  boolean hasEnded() {
+    return ended;
   }
 
   @Override
   public void cancel() {
-    scope.cancel();
-  }
-
-  @Override
-  public void changed() {
-    long now = context.loop().now();
-    if (computing.isCancelled() || rounds.review(now < timetable.chooseBy())) {
-      return;
-    }
-    if (mayResign && isCutOff(seats.count(CellTracker::hasMetSilence))) {
-      resign();
-      return;
-    }
-    prompt = prompt || (now < startedAt + CellTrackers.PROMPT_MILLIS && isNearlyCollected());
-    if (now < timetable.chooseBy() && seats.awaitsWiderHomeSeal()) {
-      return;
-    }
-    boolean awaited = seats.count(CellTracker::isAwaited) > 0;
-
-    if (awaited && now < timetable.chooseBy()) {
-      if (prompt
-          && now >= healingUntil
-          && isNearlyCollected()
-          && seats.count(CellTracker::isLookedAtAgain) == 0) {
-        rounds.startAhead(seats.filled());
-      }
-      return;
-    }
-    Choice choice = choice();
-    Optional<String> objection = choice.objection(query.getTerms());
-    if (objection.isPresent()) {
-      healingUntil = Math.min(now + HEALING_MILLIS, timetable.chooseBy());
-    }
-    if (objection.isEmpty() && !choice.seals().isEmpty()) {
-      if (now >= healingUntil || choice.isWidestPossible()) {
-        rounds.start(choice, prompt);
-      }
-    } else if (objection.isPresent()
-        && (now >= timetable.coverBy() || choice.isHopeless(query.getTerms()))) {
-      finish(choice.refusal(objection.get()));
-    }
-  }
-
-  @Override
-  public boolean mayHedge() {
-    return seats.mayHedge();
-  }
-
-  @Override
-  public void failed(String message) {
-    finish(Outcome.newBuilder().setFailure(message).build());
-  }
-
-  @Override
-  public Choice choose(List<Sealed> offered) {
-    Cells cells = cells();
-    return Choice.of(
-        cells, offered, member -> seats.of(cells.cellOf(member.id())).reasonFor(member.site()));
-  }
-
-  @Override
-  public void answered(Choice choice, ByteString rows) {
-    answered = choice;
-    computing.cancel();
-    var outcome = Outcome.newBuilder().setUnlessStored(choice.refusal("").getRefusal());
-    scope.add(
-        archive.pack(
-            query,
-            context.attestations().attested(query, choice, rows),
-            rows,
-            answer -> finish(outcome.setAnswer(answer).build())));
+    ended = true;
+    job.cancel();
   }
 
   private void review() {
-    computing.add(context.loop().schedule(REVIEW_GAP_MILLIS, this::review));
-    seats.review();
-    changed();
+    if (job.hasReached(timetable.replyBy())) {
+      runOutOfTime();
+    } else if (state != State.PACKING) {
+      var _ = job.hasReached(job.now() + REVIEW_GAP_MILLIS);
+      Optional<ShuffleAttempt.Result> result =
+          shuffle == null ? Optional.empty() : shuffle.result();
+      if (result.isPresent()) {
+        pack(result.get());
+      } else if (mayResign && isCutOff()) {
+        finish(RESIGNATION);
+      } else {
+        lead();
+      }
+    }
   }
 
-  private CollectRequest.Builder collectRequest(String aggregator) {
-    return CollectRequest.newBuilder()
-        .setAttempt(attempt)
-        .setQuery(signed)
-        .setAppointment(
-            appointments.computeIfAbsent(
-                aggregator, site -> context.appointments().ofAggregator(signed, appointment, site)))
-        .setPrecedence(Precedence.of(query))
-        .setSealWithinMillis(timetable.sealBy() - context.loop().now())
-        .addAllRosterSummary(rosterSummary);
+  private void lead() {
+    splitGroups();
+    if (state == State.SAMPLING && shareOf(offers()) >= SAMPLE) {
+      useLayout(layoutFor(offers()));
+    }
+    if (shuffle != null) {
+      assignment = shuffle.review();
+      state = shuffle.isUnderWay() ? State.REDUCING : State.COLLECTING;
+    }
+    for (GroupTracker group : groups) {
+      group.assign(assignment);
+      group.review();
+    }
+    forAggregators.review(
+        groups, shuffle == null ? AggregatorAttempt.SEALED : AggregatorAttempt.DELIVERED);
+    if (state != State.REDUCING
+        && (groups.stream().noneMatch(GroupTracker::isAwaited)
+            || job.hasReached(timetable.chooseBy()))) {
+      decide(choose());
+    }
   }
 
-  private Cells cells() {
-    return new Cells(context.overlay().roster(), query.getCellBits());
+  /** Starts a round over the choice, refuses the query, or goes on waiting for more sites. */
+  private void decide(Choice choice) {
+    Optional<String> objection = choice.objection(query.getTerms());
+    if (objection.isPresent()) {
+      groups.forEach(GroupTracker::thaw);
+      healingUntil = Math.min(job.now() + HEALING_MILLIS, timetable.chooseBy());
+      if (job.hasReached(timetable.coverBy()) || choice.isHopeless(query.getTerms())) {
+        finish(choice.refusal(objection.get()));
+      }
+    } else if (job.hasReached(healingUntil) || choice.isWidestPossible()) {
+      Layout wanted = layoutFor(choice.offers());
+      if (shuffle == null
+          || (!shuffle.hasBegun()
+              && wanted.getPartitions() >= MOST_UNDERESTIMATE * shuffle.layout().getPartitions())) {
+        useLayout(wanted);
+        job.reviewSoon();
+      } else {
+        shuffle.run(choice);
+        state = shuffle.isUnderWay() ? State.REDUCING : State.COLLECTING;
+      }
+    }
   }
 
-  private Choice choice() {
-    return choose(seats.offered());
+  private void splitGroups() {
+    for (GroupTracker group : List.copyOf(groups)) {
+      if (!group.parts().isEmpty()) {
+        context.counters().add(Counter.GROUPS_SPLIT, 1);
+        groups.remove(group);
+        job.own(context.loop().schedule(HANDOVER_MILLIS, group::close));
+        group.parts().forEach(part -> groups.add(new GroupTracker(mandate, part)));
+      }
+    }
   }
 
-  /** Making a manifest takes as long as the roster is, so it is not tried for every seal. */
-  private boolean isNearlyCollected() {
-    List<Sealed> offered = seats.offered();
-    int covered = offered.stream().mapToInt(held -> held.seal().getCoveredCount()).sum();
-    return covered >= query.getTerms().getMinCoverage() * cells().roster().members().size();
+  private void useLayout(Layout layout) {
+    if (shuffle != null) {
+      shuffle.close();
+    }
+    shuffle = new Shuffle(mandate, forReducers, layout, assignment);
+    state = State.COLLECTING;
   }
 
-  private boolean isCutOff(long silentCells) {
-    return silentCells > 2 && silentCells >= CUT_OFF_SHARE * (cells().count() - 1);
+  private Layout layoutFor(List<Choice.Offer> offers) {
+    List<Bundle> sizes =
+        offers.stream()
+            .flatMap(offer -> offer.report().getSealsList().stream())
+            .map(Seal::getSizes)
+            .toList();
+    int members = context.overlay().roster().members().size();
+    double share = Math.max(shareOf(offers), SAMPLE);
+    return Layouts.choose(query.getPlan(), sizes, share, 1 << query.getCellBits(), members);
   }
 
-  private void resign() {
-    finish(RESIGNATION);
+  private double shareOf(List<Choice.Offer> offers) {
+    return offers.stream().mapToDouble(offer -> offer.attempt().covered()).sum()
+        / context.overlay().roster().members().size();
+  }
+
+  private List<Choice.Offer> offers() {
+    return groups.stream()
+        .flatMap(
+            group -> group.best().map(best -> new Choice.Offer(group, best, best.report)).stream())
+        .toList();
+  }
+
+  private Choice choose() {
+    return Choice.of(
+        context.overlay().roster(),
+        offers(),
+        member ->
+            groups.stream()
+                .filter(group -> Groups.contains(group.group(), member.id()))
+                .findFirst()
+                .orElseThrow()
+                .reasonFor(member.site()));
+  }
+
+  private boolean isCutOff() {
+    long silent = groups.stream().filter(GroupTracker::hasMetSilence).count();
+    return silent > 2 && silent >= CUT_OFF_SHARE * (groups.size() - 1);
+  }
+
+  private void pack(ShuffleAttempt.Result result) {
+    Choice choice = result.choice();
+    checkState(choice.objection(query.getTerms()).isEmpty(), "The manifest breaks the terms");
+    checkState(
+        result.seals().stream().mapToInt(Seal::getCoveredCount).sum()
+            == choice.manifest().getCoveredCount(),
+        "The seals do not cover each site of the manifest once");
+    state = State.PACKING;
+    answered = choice;
+    groups.forEach(GroupTracker::close);
+    requireNonNull(shuffle).close();
+    ByteString rows = Analysis.rows(query.getPlan(), result);
+    Manifest manifest =
+        context
+            .attestations()
+            .attested(query, choice.manifest(), result.seals(), result.steps(), rows);
+    var outcome = Outcome.newBuilder().setUnlessStored(choice.refusal("").getRefusal());
+    job.own(
+        archive.pack(query, manifest, rows, answer -> finish(outcome.setAnswer(answer).build())));
   }
 
   private void runOutOfTime() {
-    Choice choice = answered == null ? choice() : answered;
+    Choice choice = answered == null ? choose() : answered;
     finish(
         choice.refusal(
             choice
@@ -239,8 +274,14 @@ final class Root implements CellTracker.Listener, Rounds.Listener, Cancellable {
                 .orElse("The query could not be finished by the deadline.")));
   }
 
+  private void fail(String message) {
+    finish(Outcome.newBuilder().setFailure(message).build());
+  }
+
   private void finish(Outcome outcome) {
-    scope.cancel();
-    done.accept(outcome);
+    if (!ended) {
+      cancel();
+      done.accept(outcome);
+    }
   }
 }

@@ -2,9 +2,6 @@ package org.muster.protocol.dataflow.root;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.Empty;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Precedence;
@@ -14,16 +11,14 @@ import org.muster.protocol.dataflow.engine.Archive;
 import org.muster.protocol.dataflow.role.Context;
 import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.wire.ProgressRequest;
-import org.muster.protocol.dataflow.wire.Promise;
 import org.muster.protocol.dataflow.wire.RunRequest;
 import org.muster.protocol.overlay.FairShare;
 import org.muster.protocol.overlay.Responder;
-import org.muster.protocol.overlay.SoftTable;
+import org.muster.protocol.overlay.SessionResponder;
 
 /** The queries that this peer leads. It decides whether to take one on, and passes calls to it. */
 public final class Roots {
   private static final int MOST_ROOTS = 512;
-  private static final long OUTCOME_KEPT_MILLIS = 8_000;
 
   private static final Outcome UNSOUND_QUERY =
       Outcome.newBuilder().setFailure("The query is malformed, or not signed by a member.").build();
@@ -47,32 +42,21 @@ public final class Roots {
    */
   private final Table<Long, String, Root> rootsByKey = HashBasedTable.create();
 
-  /** By signature. If a reply is lost, running the query again would often be too late. */
-  private final SoftTable<ByteString, Outcome> outcomes;
-
   public Roots(Context context, Archive archive, BooleanSupplier caughtUp) {
     this.context = context;
     this.caughtUp = caughtUp;
     this.archive = archive;
-    this.outcomes = new SoftTable<>(context.loop(), _ -> {});
   }
 
   public int size() {
     return rootsByKey.size();
   }
 
-  public void run(RunRequest request, Responder<Outcome> responder) {
+  public void run(RunRequest request, SessionResponder<RunRequest, Outcome> responder) {
     context
         .signatures()
         .open(request.getQuery(), responder, UNSOUND_QUERY, OUTDATED)
         .ifPresent(query -> consider(query, aged(request, responder.ageMillis()), responder));
-  }
-
-  public void promised(Promise promise, Responder<Empty> sender) {
-    for (Root root : List.copyOf(rootsByKey.row(promise.getKey()).values())) {
-      root.promised(sender.caller(), promise);
-    }
-    sender.reply(Empty.getDefaultInstance());
   }
 
   public void progress(ProgressRequest request, Responder<Progress> responder) {
@@ -84,13 +68,13 @@ public final class Roots {
     }
   }
 
-  private void consider(Query query, RunRequest request, Responder<Outcome> responder) {
-    Outcome known = outcomes.get(request.getQuery().getSignature());
+  private void consider(
+      Query query, RunRequest request, SessionResponder<RunRequest, Outcome> responder) {
+
     String asker = query.getAskingSite();
     if (!responder.caller().equals(asker)) {
       responder.reply(UNSOUND_QUERY);
-    } else if (known != null && (request.getMayResign() || !known.getRefusal().getResigned())) {
-      responder.reply(known);
+
     } else if (rootsByKey.contains(query.getKey(), asker)
         || !context.appointments().agreesOnCells(query)) {
       responder.putOff();
@@ -113,9 +97,10 @@ public final class Roots {
     }
   }
 
-  private void start(Query query, RunRequest request, Responder<Outcome> responder) {
+  private void start(
+      Query query, RunRequest request, SessionResponder<RunRequest, Outcome> responder) {
     long key = query.getKey();
-    ByteString signature = request.getQuery().getSignature();
+
     Root root =
         new Root(
             context,
@@ -123,22 +108,25 @@ public final class Roots {
             query,
             request,
             outcome -> {
-              rootsByKey.remove(key, query.getAskingSite());
-              if (!outcome.getRefusal().getResigned()) {
+              if (outcome.getRefusal().getResigned()) {
+                rootsByKey.remove(key, query.getAskingSite());
+                responder.reply(outcome);
+              } else {
+                // As a report it is sent again if it is lost, for as long as the asker wants it.
                 context.admission().tellOfEnd(query, outcome.hasAnswer());
+                responder.report(outcome);
               }
-              if (outcomes.size() < MOST_ROOTS) {
-                outcomes.put(signature, outcome, OUTCOME_KEPT_MILLIS);
-              }
-              responder.reply(outcome);
             });
     rootsByKey.put(key, query.getAskingSite(), root);
     responder.onAbandoned(
         () -> {
           rootsByKey.remove(key, query.getAskingSite());
-          root.cancel();
-          context.admission().tellOfEnd(query, false);
+          if (!root.hasEnded()) {
+            root.cancel();
+            context.admission().tellOfEnd(query, false);
+          }
         });
+    responder.report(Outcome.getDefaultInstance());
     root.start();
   }
 

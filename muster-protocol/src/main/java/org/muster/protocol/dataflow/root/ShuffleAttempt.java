@@ -1,117 +1,162 @@
 package org.muster.protocol.dataflow.root;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import org.muster.core.query.Layout;
-import org.muster.protocol.dataflow.manifest.Choice;
-import org.muster.protocol.dataflow.manifest.Sealed;
-import org.muster.protocol.dataflow.wire.ReduceReply;
+import org.muster.core.attestation.Digests;
+import org.muster.core.plan.Plan;
+import org.muster.protocol.dataflow.wire.Assignment;
 import org.muster.protocol.dataflow.wire.Round;
+import org.muster.protocol.dataflow.wire.Seal;
+import org.muster.protocol.dataflow.wire.Step;
+import org.muster.protocol.dataflow.wire.Topology;
+import org.muster.protocol.dht.Holder;
+import org.slf4j.LoggerFactory;
 
-/** One choice of seals, some perhaps only promised. It has one round, and perhaps a backup's. */
+/**
+ * One round: a choice of seals, and the reducers that compute the answer over them. Each round is
+ * exact over its own manifest, so the first to finish wins, and a false suspicion costs no time.
+ */
 final class ShuffleAttempt {
-  /** One cell's part in a round. */
-  static final class Part {
-    final CellTracker seat;
-    final Round.Source source;
-    private final int appointments;
+  /** The rows of a finished round, with the signed seals and steps that lead to them. */
+  record Result(Choice choice, List<Seal> seals, List<Step> steps, ByteString rows) {}
 
-    /** Null while it is only promised. */
-    @Nullable Sealed sealed;
+  /** The blocks that one peer has signed for, and how to get rid of that peer. */
+  private record Producer(List<ByteString> outputs, Runnable dismissal) {}
 
-    Part(CellTracker seat, Round.Source source) {
-      this.seat = seat;
-      this.source = source;
-      this.appointments = seat.appointments();
-      this.sealed = seat.find(source).orElse(null);
-    }
+  private final Topology topology;
+  private final Choice choice;
+  private final Assignment assignment;
+  private final List<PartitionTracker> partitions;
+  private final List<Holder> reducers;
+  private final Round round;
+  private boolean broken;
 
-    String aggregator() {
-      return source.getAggregator();
-    }
-
-    boolean isInDoubt() {
-      return seat.appointments() > appointments || isLost();
-    }
-
-    private boolean isLatecomer() {
-      return sealed == null || appointments > 1;
-    }
-
-    private boolean isLost() {
-      return sealed == null ? !seat.awaits(source) : !seat.stillHolds(sealed);
-    }
+  ShuffleAttempt(
+      int number,
+      Plan plan,
+      Choice choice,
+      Assignment assignment,
+      List<PartitionTracker> partitions,
+      List<Holder> reducers) {
+    this.topology = new Topology(plan, partitions.size());
+    this.choice = choice;
+    this.assignment = assignment;
+    this.partitions = partitions;
+    this.reducers = reducers;
+    this.round =
+        Round.newBuilder()
+            .setNumber(number)
+            .addAllSources(choice.sources())
+            .addAllReducers(assignment.getReducersList())
+            .build();
   }
 
-  final List<Part> parts;
-  final Layout layout;
-  final boolean prompt;
+  void start() {
+    partitions.forEach(partition -> partition.run(round));
+    choice.offers().forEach(offer -> offer.group().freeze(offer.attempt()));
+  }
 
-  /** As of the start: a round that began on a promise fetches its rows, however few they are. */
-  final boolean rowsAreHere;
+  /** Whether one of its peers has been lost or has needed a backup. It may finish all the same. */
+  boolean isInDoubt(Assignment present) {
+    return broken
+        || present.getNumber() != assignment.getNumber()
+        || choice.offers().stream()
+            .map(Choice.Offer::attempt)
+            .anyMatch(attempt -> !attempt.isUsable(assignment) || attempt.isStuck(assignment));
+  }
 
-  @Nullable Choice choice;
-  @Nullable ReduceReply result;
-
-  /** Until one has been called on. A round with few reducers is light, and soon run again. */
-  boolean hasBackups;
-
-  ShuffleAttempt(List<Part> parts, Layout layout, boolean prompt) {
-    this.hasBackups = prompt && Layouts.isFull(layout, parts.size());
-    this.parts = sparingLatecomers(parts, layout.getPartitions());
-    this.layout = layout;
-    this.prompt = prompt;
-    this.rowsAreHere =
-        layout.getPartitions() == 1
-            && parts.stream()
-                .allMatch(part -> part.sealed != null && part.sealed.seal().getWhole());
+  boolean isSameAs(Choice other, Assignment present) {
+    return present.getNumber() == assignment.getNumber()
+        && other.sources().equals(round.getSourcesList());
   }
 
   /**
-   * The first parts' aggregators are the reducers. A latecomer would hold them all up, so it
-   * changes places with one from the end. The others keep their partitions, and the slices that
-   * they have.
+   * Empty until the rows and every signature are here. If a reducer has signed for another block
+   * than its producer has, both are dismissed, since the root cannot tell which of them is wrong.
    */
-  private static List<Part> sparingLatecomers(List<Part> parts, int partitions) {
-    List<Part> order = new ArrayList<>(parts);
-
-    int spare = order.size() - 1;
-    for (int partition = 1; partition < partitions; partition++) {
-      while (spare >= partitions && order.get(spare).isLatecomer()) {
-        spare--;
-      }
-      if (spare >= partitions && order.get(partition).isLatecomer()) {
-        Collections.swap(order, partition, spare--);
+  Optional<Result> result() {
+    ByteString rows =
+        partitions.getFirst().reportOf(reducers.getFirst()).getRowsMap().get(round.getNumber());
+    if (rows == null || broken) {
+      return Optional.empty();
+    }
+    List<Seal> seals = new ArrayList<>();
+    ListMultimap<Integer, Producer> byStage = ArrayListMultimap.create();
+    for (Choice.Offer offer : choice.offers()) {
+      // Seals are only ever added to a report, and signed later.
+      for (Seal seal :
+          offer.attempt().report.getSealsList().subList(0, offer.report().getSealsCount())) {
+        if (!seal.hasStep() || !seal.getLayout().equals(assignment.getLayout())) {
+          return Optional.empty();
+        }
+        seals.add(seal);
+        byStage.put(
+            0,
+            new Producer(
+                seal.getStep().getOutputsList(),
+                () -> offer.group().dismiss(offer.attempt().holder)));
       }
     }
-    return order;
-  }
-
-  void takeInPromisedSeals() {
-    for (Part part : parts) {
-      if (part.sealed == null) {
-        part.sealed = part.seat.find(part.source).orElse(null);
+    List<Step> steps = new ArrayList<>();
+    for (int stage = 1; stage <= topology.lastStage(); stage++) {
+      for (int partition = 0; partition < topology.width(stage); partition++) {
+        Optional<Step> step = stepOf(stage, partition);
+        Runnable dismissal = dismissalOf(partition);
+        if (step.isEmpty() || !hasReadWhatWasWritten(step.get(), byStage, dismissal)) {
+          return Optional.empty();
+        }
+        steps.add(step.get());
+        byStage.put(stage, new Producer(step.get().getOutputsList(), dismissal));
       }
     }
+    if (!steps.getLast().getOutputsList().equals(List.of(Digests.ofResult(rows)))) {
+      blame(dismissalOf(0));
+      return Optional.empty();
+    }
+    return Optional.of(new Result(choice, seals, steps, rows));
   }
 
-  boolean isSealed() {
-    return parts.stream().allMatch(part -> part.sealed != null);
+  private Optional<Step> stepOf(int stage, int partition) {
+    return partitions.get(partition).reportOf(reducers.get(partition)).getStepsList().stream()
+        .filter(
+            step ->
+                step.getRound() == round.getNumber() && step.getAttestation().getStage() == stage)
+        .findFirst();
   }
 
-  List<Sealed> seals() {
-    return parts.stream().flatMap(part -> Optional.ofNullable(part.sealed).stream()).toList();
+  private boolean hasReadWhatWasWritten(
+      Step step, ListMultimap<Integer, Producer> byStage, Runnable dismissal) {
+    int partition = step.getAttestation().getPartition();
+    Iterator<ByteString> read = step.getInputsList().iterator();
+    for (int stage : topology.newProducers(step.getAttestation().getStage(), partition)) {
+      for (Producer producer : byStage.get(stage)) {
+        if (producer.outputs().size() != topology.receivers(stage)) {
+          return blame(producer.dismissal());
+        }
+        if (!read.hasNext() || !read.next().equals(producer.outputs().get(partition))) {
+          return blame(producer.dismissal(), dismissal);
+        }
+      }
+    }
+    return !read.hasNext() || blame(dismissal);
   }
 
-  /** The parts whose aggregators it cannot finish without. */
-  List<Part> needed() {
-    return rowsAreHere ? parts.subList(0, 1) : parts;
+  private Runnable dismissalOf(int partition) {
+    return () -> partitions.get(partition).dismiss(reducers.get(partition));
   }
 
-  boolean canFinish() {
-    return needed().stream().noneMatch(Part::isLost);
+  /** Gives the round up. Always false, which is what the failed check then returns. */
+  private boolean blame(Runnable... dismissals) {
+    broken = true;
+    LoggerFactory.getLogger(ShuffleAttempt.class)
+        .warn("event=digests_differ round={} dismissed={}", round.getNumber(), dismissals.length);
+    Arrays.stream(dismissals).forEach(Runnable::run);
+    return false;
   }
 }

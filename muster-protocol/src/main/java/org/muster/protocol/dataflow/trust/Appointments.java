@@ -57,7 +57,8 @@ public final class Appointments {
    * bits than the pact's size calls for, one aggregator would be given several cells' rows.
    */
   public boolean agreesOnCells(Query query) {
-    return Cells.plausibleBits(members()).contains(query.getCellBits());
+    return Cells.plausibleBits(members(), overlay.roster().charter().getCellSize())
+        .contains(query.getCellBits());
   }
 
   /** Whether this peer may take the site's orders as the query's root. */
@@ -66,6 +67,13 @@ public final class Appointments {
     return site.equals(overlay.self())
         || ((!site.equals(asker) || members() < SMALLEST_ENFORCING_PACT)
             && isSigned(asker, ROOT, content(signed, site), appointment.getByAsker()));
+  }
+
+  /** Whether that site asked the query, and so must not see this one's rows in any role. */
+  public boolean isBarred(String site, Query query) {
+    return site.equals(query.getAskingSite())
+        && !site.equals(overlay.self())
+        && members() >= SMALLEST_ENFORCING_PACT;
   }
 
   /** Whether this site may send its rows to that one. */

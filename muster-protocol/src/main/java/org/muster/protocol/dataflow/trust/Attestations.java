@@ -2,13 +2,12 @@ package org.muster.protocol.dataflow.trust;
 
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import org.muster.core.attestation.Claim;
+import org.muster.core.attestation.Digests;
 import org.muster.core.attestation.Subject;
 import org.muster.core.identity.Notary;
 import org.muster.core.query.Attestation;
@@ -18,10 +17,8 @@ import org.muster.core.query.Manifest;
 import org.muster.core.query.Query;
 import org.muster.core.query.Receipt;
 import org.muster.core.query.Snapshots;
-import org.muster.protocol.dataflow.manifest.Choice;
-import org.muster.protocol.dataflow.manifest.Sealed;
 import org.muster.protocol.dataflow.wire.Seal;
-import org.muster.protocol.overlay.Cells;
+import org.muster.protocol.dataflow.wire.Step;
 import org.muster.protocol.overlay.Overlay;
 
 /** Signs what this peer does in each role, and checks what the role below it has signed. */
@@ -39,24 +36,16 @@ public final class Attestations {
     receiptLog = log;
   }
 
-  public Contribution signed(Query query, Contribution contribution) {
-    if (!contribution.hasRows()) {
-      return contribution;
-    }
-    Contribution.Rows rows = contribution.getRows();
-    Claim claim =
-        Claim.ofContribution(
-            Subject.of(query), rows.getSnapshot(), Claim.digestOf(rows.getBundle()));
-    return contribution.toBuilder()
-        .setRows(rows.toBuilder().setSignature(claim.sign(notary)))
-        .build();
+  public Contribution.Rows signed(Query query, Contribution.Rows rows, ByteString digest) {
+    Claim claim = Claim.ofContribution(Subject.of(query), rows.getSnapshot(), digest);
+    return rows.toBuilder().setSignature(claim.sign(notary)).build();
   }
 
   /**
    * Empty unless that site signed these rows, in its own name, for this query and within its terms.
    */
-  public Optional<Receipt> receiptFor(Query query, String site, Contribution.Rows rows) {
-    ByteString digest = Claim.digestOf(rows.getBundle());
+  public Optional<Receipt> receiptFor(
+      Query query, String site, Contribution.Rows rows, ByteString digest) {
     Claim claim = Claim.ofContribution(Subject.of(query), rows.getSnapshot(), digest);
     if (!rows.getSnapshot().getSite().equals(site)
         || !Snapshots.isAcceptable(rows.getSnapshot(), query)
@@ -71,60 +60,87 @@ public final class Attestations {
             .build());
   }
 
-  /** A seal of the sites that gave these receipts. */
-  public Seal.Builder seal(Query query, List<Receipt> receipts) {
+  /** Keeps the sites' signatures behind a new seal, and gives the evidence that names them. */
+  public ByteString keep(Query query, List<Receipt> receipts) {
     receiptLog.accept(query, List.copyOf(receipts));
-    List<CoveredSite> covered = receipts.stream().map(Receipt::getSnapshot).toList();
-    ByteString evidence = Claim.evidenceOf(receipts);
-    return Seal.newBuilder()
-        .addAllCovered(covered)
-        .setAttestation(
-            attest(Claim.ofSeal(Subject.of(query), covered, evidence)).setEvidence(evidence));
+    return Claim.evidenceOf(receipts);
   }
 
   /**
-   * Whether that aggregator signed the seal, and it says only what an aggregator of its cell may.
+   * The step of an aggregator that has partitioned a seal's rows into blocks with these digests.
    */
-  public boolean isSealedBy(String aggregator, Query query, Seal seal) {
-    Attestation given = seal.getAttestation();
-    return keepsToItsCell(aggregator, query, seal)
-        && given.getEvidence().size() == Claim.EVIDENCE_BYTES
-        && given.getSite().equals(aggregator)
-        && given.getPublicKey().equals(overlay.keyOf(aggregator))
-        && Claim.ofSeal(Subject.of(query), seal.getCoveredList(), given.getEvidence())
-            .isSigned(notary, given.getPublicKey(), given.getSignature());
+  public Step sealStep(
+      Query query, List<CoveredSite> covered, ByteString evidence, List<ByteString> outputs) {
+    var seal = Attestation.newBuilder().setEvidence(evidence).setOutputs(Digests.sum(outputs));
+    return Step.newBuilder()
+        .addAllOutputs(outputs)
+        .setAttestation(sign(seal, Claim.ofSeal(Subject.of(query), covered, seal)))
+        .build();
   }
 
-  /** The choice's manifest, with its aggregators' signatures and the root's own. */
-  public Manifest attested(Query query, Choice choice, ByteString rows) {
-    Manifest manifest = choice.manifest();
+  /** The step of a reducer that has run one stage. */
+  public Step.Builder reducerStep(
+      Query query, int stage, int partition, List<ByteString> inputs, List<ByteString> outputs) {
+    var step =
+        Attestation.newBuilder()
+            .setStage(stage)
+            .setPartition(partition)
+            .setInputs(Digests.sum(inputs))
+            .setOutputs(Digests.sum(outputs));
+    return Step.newBuilder()
+        .addAllInputs(inputs)
+        .addAllOutputs(outputs)
+        .setAttestation(sign(step, Claim.ofStep(Subject.of(query), step)));
+  }
+
+  /** Whether that aggregator has signed the seal's step. */
+  public boolean isSignedBy(String aggregator, Query query, Seal seal) {
+    Attestation given = seal.getStep().getAttestation();
+    return given.getEvidence().size() == Claim.EVIDENCE_BYTES
+        && given.getInputs().isEmpty()
+        && isSignedBy(
+            aggregator,
+            seal.getStep(),
+            Claim.ofSeal(Subject.of(query), seal.getCoveredList(), given));
+  }
+
+  /** Whether that reducer has signed the step. */
+  public boolean isSignedBy(String reducer, Query query, Step step) {
+    Attestation given = step.getAttestation();
+    return given.getEvidence().isEmpty()
+        && given.getInputs().equals(Digests.sum(step.getInputsList()))
+        && isSignedBy(reducer, step, Claim.ofStep(Subject.of(query), given));
+  }
+
+  /** The manifest, with the signatures of its seals, of the reducers' steps, and of this root. */
+  public Manifest attested(
+      Query query, Manifest manifest, List<Seal> seals, List<Step> steps, ByteString rows) {
     Map<String, Integer> places = HashMap.newHashMap(manifest.getCoveredCount());
     for (int place = 0; place < manifest.getCoveredCount(); place++) {
       places.put(manifest.getCovered(place).getSite(), place);
     }
     Manifest.Builder attested = manifest.toBuilder();
-    for (Sealed held : choice.seals()) {
+    for (Seal seal : seals) {
       List<Integer> covers =
-          held.seal().getCoveredList().stream()
-              .map(site -> places.get(site.getSite()))
-              .sorted()
-              .toList();
+          seal.getCoveredList().stream().map(site -> places.get(site.getSite())).sorted().toList();
       attested.addSeals(
-          held.seal().getAttestation().toBuilder().clearCovers().addAllCovers(covers));
+          seal.getStep().getAttestation().toBuilder().clearCovers().addAllCovers(covers));
     }
-    return attested.setRoot(attest(Claim.ofAnswer(Subject.of(query), manifest, rows))).build();
+    steps.forEach(step -> attested.addSteps(step.getAttestation()));
+    Claim whole = Claim.ofAnswer(Subject.of(query), manifest, rows);
+    return attested.setRoot(sign(Attestation.newBuilder(), whole)).build();
   }
 
-  private static boolean keepsToItsCell(String aggregator, Query query, Seal seal) {
-    Set<String> named = new HashSet<>();
-    return seal.getCoveredList().stream().allMatch(site -> Snapshots.isAcceptable(site, query))
-        && Sealed.sitesOf(seal)
-            .allMatch(
-                site -> named.add(site) && Cells.areMates(site, aggregator, query.getCellBits()));
+  private boolean isSignedBy(String site, Step step, Claim claim) {
+    Attestation given = step.getAttestation();
+    return given.getSite().equals(site)
+        && given.getPublicKey().equals(overlay.keyOf(site))
+        && given.getOutputs().equals(Digests.sum(step.getOutputsList()))
+        && claim.isSigned(notary, given.getPublicKey(), given.getSignature());
   }
 
-  private Attestation.Builder attest(Claim claim) {
-    return Attestation.newBuilder()
+  private Attestation.Builder sign(Attestation.Builder attestation, Claim claim) {
+    return attestation
         .setSite(overlay.self())
         .setPublicKey(overlay.keyOf(overlay.self()))
         .setSignature(claim.sign(notary));

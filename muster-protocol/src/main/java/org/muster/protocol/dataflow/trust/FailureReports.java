@@ -13,7 +13,6 @@ import org.muster.core.plan.ValueErrors;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Query;
 import org.muster.protocol.dataflow.wire.FailureReport;
-import org.muster.protocol.dataflow.wire.Seal;
 import org.muster.protocol.overlay.Overlay;
 
 /**
@@ -91,13 +90,10 @@ public final class FailureReports {
       this.query = query;
     }
 
-    /** Takes in the sites' reports that a seal carries. */
-    public Optional<String> add(Seal seal) {
+    /** Takes in the sites' reports that an aggregator passes on. */
+    public Optional<String> add(List<FailureReport> offered) {
       List<FailureReport> reports =
-          seal.getFailuresList().stream()
-              .limit(ENOUGH)
-              .filter(report -> isGenuine(query, report))
-              .toList();
+          offered.stream().limit(ENOUGH).filter(report -> isGenuine(query, report)).toList();
       for (FailureReport report : reports) {
         // With two in hand there is no need to spend the first one's allowance.
         Optional<String> failure =

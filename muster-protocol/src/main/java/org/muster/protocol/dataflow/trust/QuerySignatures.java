@@ -121,7 +121,7 @@ public final class QuerySignatures {
   private static boolean isWellFormed(Query query) {
     try {
       PlanChecker.check(query.getPlan());
-      return query.getCellBits() >= 1 && query.getCellBits() <= Cells.MOST_BITS;
+      return query.getCellBits() >= 0 && query.getCellBits() <= Cells.MOST_BITS;
     } catch (InvalidPlanException invalid) {
       return false;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
@@ -20,9 +21,21 @@ class LayoutsTest {
           .build();
 
   @Test
-  void reducersFollowTheRowsButNeverOutnumberTheSeals() {
+  void reducersFollowTheRowsUpToOneInEachCell() {
     assertThat(layout(batch(0, 10), batch(1, 10)).getPartitions()).isOne();
     assertThat(layout(batch(0, 1_000_000), batch(1, 10)).getPartitions()).isEqualTo(8);
+  }
+
+  @Test
+  void aSampleStandsForTheSitesThatHaveNotSealedYet() {
+    List<Bundle> sample = List.of(Bundle.newBuilder().addBatches(batch(0, 16_000)).build());
+    assertThat(Layouts.choose(JOIN, sample, 1, 8, 100).getPartitions()).isOne();
+    assertThat(Layouts.choose(JOIN, sample, 1 / 8.0, 8, 100).getPartitions()).isEqualTo(8);
+  }
+
+  @Test
+  void veryManyRowsGetSeveralReducersInACell() {
+    assertThat(layout(batch(0, 100_000_000), batch(1, 10)).getPartitions()).isEqualTo(16);
   }
 
   @Test
@@ -39,7 +52,10 @@ class LayoutsTest {
   private static Layout layout(Batch left, Batch right) {
     return Layouts.choose(
         JOIN,
-        Collections.nCopies(8, Bundle.newBuilder().addBatches(left).addBatches(right).build()));
+        Collections.nCopies(8, Bundle.newBuilder().addBatches(left).addBatches(right).build()),
+        1,
+        8,
+        100);
   }
 
   private static Batch batch(int exchange, long rows, long... rowsByKey) {

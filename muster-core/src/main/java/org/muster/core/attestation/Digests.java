@@ -1,0 +1,45 @@
+package org.muster.core.attestation;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import java.math.BigInteger;
+
+/**
+ * The digests that link one step of a query to the next.
+ *
+ * <p>A step signs the sum of the digests of the blocks that it read, and the sum for those that it
+ * wrote. Each block is written once and read once, so over a whole answer the two totals are equal.
+ * That lets a reader follow the chain from 32 bytes a step, where lists would take kilobytes. The
+ * sums show whose signed statements disagree. They do not show that a step computed correctly.
+ */
+public final class Digests {
+  public static final int BYTES = 16;
+
+  private Digests() {}
+
+  /** Of the block that a producer made under this name for this partition. */
+  public static ByteString ofBlock(long name, int partition, ByteString rowsDigest) {
+    Hasher hasher = Hashing.sha256().newHasher().putLong(name).putInt(partition);
+    return ByteString.copyFrom(
+        hasher.putBytes(rowsDigest.toByteArray()).hash().asBytes(), 0, BYTES);
+  }
+
+  /** Of an answer's rows, which are the last step's only output. */
+  public static ByteString ofResult(ByteString rows) {
+    Hasher hasher = Hashing.sha256().newHasher();
+    rows.asReadOnlyByteBufferList().forEach(hasher::putBytes);
+    return ByteString.copyFrom(hasher.hash().asBytes(), 0, BYTES);
+  }
+
+  /** Modulo 2 to the 128th power. */
+  public static ByteString sum(Iterable<ByteString> digests) {
+    // The leading one keeps the leading zeros of the sum in the array.
+    BigInteger sum = BigInteger.ONE.shiftLeft(2 * Byte.SIZE * BYTES);
+    for (ByteString digest : digests) {
+      sum = sum.add(new BigInteger(1, digest.toByteArray()));
+    }
+    byte[] bytes = sum.toByteArray();
+    return ByteString.copyFrom(bytes, bytes.length - BYTES, BYTES);
+  }
+}

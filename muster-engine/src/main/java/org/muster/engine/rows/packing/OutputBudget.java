@@ -1,0 +1,39 @@
+package org.muster.engine.rows.packing;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import org.muster.engine.rows.QueryException;
+import org.muster.protocol.dataflow.engine.Engine;
+
+/**
+ * Counts what all the writers of one step have written, and spills what the heap should not hold.
+ */
+public final class OutputBudget {
+  /** A bundle's size must fit in an int. No step that writes this much could end in time anyway. */
+  private static final long MOST_BYTES = 1_500L << 20;
+
+  /** Each spilled piece is a mapped file, and a process may have only so many. */
+  private static final int SMALLEST_PIECE_BYTES = 256 << 10;
+
+  private final Spool spool;
+  private long writtenBytes;
+
+  public OutputBudget(Spool spool) {
+    this.spool = spool;
+  }
+
+  void add(int bytes) {
+    writtenBytes += bytes;
+    if (writtenBytes > MOST_BYTES) {
+      throw new QueryException("one step of the query makes too many rows; filter or group more");
+    }
+  }
+
+  boolean wantsSpilled(int unspilledBytes) {
+    return writtenBytes > Engine.MOST_UNSPILLED_BYTES && unspilledBytes >= SMALLEST_PIECE_BYTES;
+  }
+
+  ByteString spill(ByteString data) throws IOException {
+    return spool.spill(data);
+  }
+}

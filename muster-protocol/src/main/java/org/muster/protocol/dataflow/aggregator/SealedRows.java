@@ -1,0 +1,113 @@
+package org.muster.protocol.dataflow.aggregator;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Batch;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Layout;
+import org.muster.core.query.Receipt;
+import org.muster.protocol.dataflow.role.Job;
+import org.muster.protocol.dataflow.role.Output;
+import org.muster.protocol.dataflow.transfer.BlockStore;
+import org.muster.protocol.dataflow.wire.Assignment;
+import org.muster.protocol.dataflow.wire.Seal;
+import org.muster.protocol.dataflow.wire.Step;
+import org.muster.protocol.dataflow.wire.Topology;
+
+/** One seal at its aggregator: the merged rows, and their partitions once there is a layout. */
+final class SealedRows {
+  private final Job job;
+  private final String root;
+  private final BlockStore store;
+  private final ByteString evidence;
+  private Seal seal;
+  private @Nullable Layout wanted;
+  private @Nullable Output output;
+
+  /** Whether the root has been told of it, or is about to be. It is never taken back. */
+  private boolean published;
+
+  SealedRows(Job job, String root, BlockStore store, List<Receipt> receipts, Bundle merged) {
+    this.job = job;
+    this.root = root;
+    this.store = store;
+    this.evidence = job.context().attestations().keep(job.query(), receipts);
+    Seal.Builder made = Seal.newBuilder().setId(job.context().loop().random().nextLong());
+    receipts.forEach(receipt -> made.addCovered(receipt.getSnapshot()));
+    this.seal = made.setSizes(sizesOf(merged)).build();
+    store.add(job.context().self(), seal.getId(), merged);
+  }
+
+  Seal seal() {
+    return seal;
+  }
+
+  boolean isPublished() {
+    return published;
+  }
+
+  /** Partitions the rows and pushes them, as far as the assignment allows and that is not done. */
+  void advance(Assignment assignment) {
+    Layout layout = assignment.getLayout();
+    if (!assignment.hasLayout()) {
+      // The root needs the sizes in order to choose the layout.
+      published = true;
+    } else if (output != null && seal.getLayout().equals(layout)) {
+      output.pushTo(assignment.getReducersList());
+    } else if (!Objects.equals(layout, wanted) && store.has(job.context().self(), seal.getId())) {
+      wanted = layout;
+      Bundle merged = store.get(job.context().self(), seal.getId());
+      if (layout.getPartitions() == 1) {
+        partitioned(layout, List.of(merged));
+      } else {
+        var _ =
+            job.<List<Bundle>>compute(
+                done -> job.context().engine().split(job.query(), merged, layout, done),
+                blocks -> partitioned(layout, blocks));
+      }
+    }
+  }
+
+  boolean isDelivered(Assignment assignment) {
+    return output != null
+        && seal.getLayout().equals(assignment.getLayout())
+        && output.isDeliveredTo(assignment.getReducersList());
+  }
+
+  private void partitioned(Layout layout, List<Bundle> all) {
+    Topology topology = new Topology(job.query().getPlan(), layout.getPartitions());
+    List<Bundle> blocks = all.subList(0, topology.receivers(0));
+    job.digest(
+        blocks,
+        digests -> {
+          if (Objects.equals(layout, wanted)) {
+            output = new Output(job, root, seal.getId(), blocks);
+            Step step =
+                job.context()
+                    .attestations()
+                    .sealStep(
+                        job.query(), seal.getCoveredList(), evidence, output.digests(digests));
+            seal = seal.toBuilder().setLayout(layout).setStep(step).build();
+            published = true;
+          }
+        });
+  }
+
+  /** One batch without data for each exchange. */
+  private static Bundle sizesOf(Bundle merged) {
+    Map<Integer, Batch.Builder> sizes = new TreeMap<>();
+    for (Batch batch : merged.getBatchesList()) {
+      Batch.Builder size =
+          sizes.computeIfAbsent(
+              batch.getExchange(), number -> Batch.newBuilder().setExchange(number));
+      size.setRows(size.getRows() + batch.getRows()).addAllHeavyKeys(batch.getHeavyKeysList());
+    }
+    Bundle.Builder bundle = Bundle.newBuilder();
+    sizes.values().forEach(bundle::addBatches);
+    return bundle.build();
+  }
+}

@@ -1,0 +1,127 @@
+package org.muster.protocol.dataflow.reducer;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.muster.core.query.Layout;
+import org.muster.core.query.Precedence;
+import org.muster.core.query.Query;
+import org.muster.protocol.dataflow.role.Context;
+import org.muster.protocol.dataflow.role.Counters.Counter;
+import org.muster.protocol.dataflow.role.HeldRoles;
+import org.muster.protocol.dataflow.role.Job;
+import org.muster.protocol.dataflow.transfer.BlockStore;
+import org.muster.protocol.dataflow.wire.Ending;
+import org.muster.protocol.dataflow.wire.ReduceReport;
+import org.muster.protocol.dataflow.wire.ReduceRequest;
+import org.muster.protocol.dataflow.wire.Round;
+import org.muster.protocol.dataflow.wire.Topology;
+import org.muster.protocol.overlay.SessionResponder;
+
+/**
+ * The reducer of one partition. Blocks are pushed to it from the moment that it exists, and it
+ * keeps each seal's apart, since only the root's {@link Round} says which of them count.
+ */
+public final class Reducer implements BlockStore.Listener {
+  /** An older round is left running, since it may finish first, but only the newest few are. */
+  private static final int MOST_ROUNDS = 3;
+
+  private final Context context;
+  private final Job job;
+  private final SessionResponder<ReduceRequest, ReduceReport> root;
+  private final Layout layout;
+  private final int partition;
+  private final BlockStore store;
+  private final List<PartitionRun> runs = new ArrayList<>();
+  private ReduceReport lastReport = ReduceReport.getDefaultInstance();
+
+  private Reducer(
+      Context context,
+      Query query,
+      ReduceRequest request,
+      SessionResponder<ReduceRequest, ReduceReport> root) {
+    this.context = context;
+    this.root = root;
+    this.job = new Job(context, query, this::review, ending -> root.reply(ended(ending)));
+    this.layout = request.getLayout();
+    this.partition = request.getPartition();
+    this.store = job.own(context.transfers().open(root.caller(), request.getStore(), query, this));
+  }
+
+  /** Takes up the role that a root offers, or tells the root why not. */
+  public static void take(
+      Context context,
+      HeldRoles held,
+      ReduceRequest request,
+      SessionResponder<ReduceRequest, ReduceReport> root) {
+    Optional<Query> query =
+        held.admit(request.getQuery(), request.getAppointment(), root, Reducer::ended);
+    if (query.isEmpty()) {
+      return;
+    }
+    int partitions = request.getLayout().getPartitions();
+    if (request.getPartition() < 0
+        || request.getPartition() >= partitions
+        || partitions > Topology.MOST_PARTITIONS) {
+      root.reply(ended(HeldRoles.UNABLE));
+      return;
+    }
+    Query placed = Precedence.assign(query.get(), request.getPrecedence());
+    Reducer reducer = new Reducer(context, placed, request, root);
+    root.onUpdate(reducer::instructed);
+    reducer.instructed(request);
+    held.start(reducer.job, root);
+  }
+
+  /** Which aggregators count is not known until there is a round, and their blocks come first. */
+  @Override
+  public boolean accepts(String sender) {
+    return true;
+  }
+
+  @Override
+  public void changed() {
+    job.reviewSoon();
+  }
+
+  @Override
+  public void failed(String message) {
+    job.resign(message);
+  }
+
+  private void instructed(ReduceRequest request) {
+    Round round = request.getRound();
+    if (round.getReducersCount() == layout.getPartitions()
+        && (runs.isEmpty() || round.getNumber() > runs.getLast().number())) {
+      context.counters().add(Counter.PARTITIONS_REDUCED, 1);
+      runs.add(new PartitionRun(job, root.caller(), store, layout, partition, round));
+      if (runs.size() > MOST_ROUNDS) {
+        runs.removeFirst().cancel();
+      }
+      job.reviewSoon();
+    }
+  }
+
+  private void review() {
+    runs.forEach(PartitionRun::advance);
+    if (runs.stream().allMatch(run -> run.steps().isEmpty())) {
+      return;
+    }
+    ReduceReport.Builder report =
+        ReduceReport.newBuilder()
+            .setRound(runs.getLast().number())
+            .setProgress(runs.getLast().progress());
+    for (PartitionRun run : runs) {
+      report.addAllSteps(run.steps());
+      run.rows().ifPresent(rows -> report.putRows(run.number(), rows));
+    }
+    if (!report.build().equals(lastReport)) {
+      lastReport = report.build();
+      root.report(lastReport);
+    }
+  }
+
+  private static ReduceReport ended(Ending ending) {
+    return ReduceReport.newBuilder().setEnding(ending).build();
+  }
+}

@@ -1,0 +1,72 @@
+package org.muster.protocol.dataflow.role;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.muster.core.query.Query;
+import org.muster.protocol.dataflow.trust.Appointments;
+import org.muster.protocol.dataflow.wire.Appointment;
+import org.muster.protocol.dataflow.wire.Ending;
+import org.muster.protocol.dataflow.wire.SignedQuery;
+import org.muster.protocol.overlay.FairShare;
+import org.muster.protocol.overlay.Responder;
+
+/** The roles of one kind that roots have given this peer. It decides whether to take one more. */
+public final class HeldRoles {
+  private static final int MOST_ROLES = 2_048;
+  private static final Ending OUTDATED = Ending.newBuilder().setOutdated(true).build();
+
+  public static final Ending UNABLE =
+      Ending.newBuilder().setResigned("This peer cannot take the query.").build();
+
+  private final Context context;
+  private final BooleanSupplier isCaughtUp;
+  private final Multiset<String> askers = HashMultiset.create();
+
+  public HeldRoles(Context context, BooleanSupplier isCaughtUp) {
+    this.context = context;
+    this.isCaughtUp = isCaughtUp;
+  }
+
+  public int size() {
+    return askers.size();
+  }
+
+  /**
+   * Gives the query if the caller is its root and this peer can take the role. Otherwise the call
+   * has been dealt with.
+   */
+  public <R> Optional<Query> admit(
+      SignedQuery signed, Appointment appointment, Responder<R> root, Function<Ending, R> reply) {
+    if (!isCaughtUp.getAsBoolean()) {
+      // It would leave out the sites that joined while it was away, and wait for the dead.
+      root.reply(reply.apply(UNABLE));
+      return Optional.empty();
+    }
+    Optional<Query> opened =
+        context.signatures().open(signed, root, reply.apply(UNABLE), reply.apply(OUTDATED));
+    Appointments appointments = context.appointments();
+    Optional<Query> admitted =
+        opened.filter(
+            query ->
+                appointments.agreesOnCells(query)
+                    && appointments.isRoot(root.caller(), query, signed, appointment)
+                    && FairShare.hasRoom(
+                        MOST_ROLES, size(), () -> askers.count(query.getAskingSite())));
+    if (opened.isPresent() && admitted.isEmpty()) {
+      root.reply(reply.apply(UNABLE));
+    }
+    return admitted;
+  }
+
+  /** Counts the job until it ends, which it does at the latest when its root lets it go. */
+  public void start(Job job, Responder<?> root) {
+    String asker = job.query().getAskingSite();
+    askers.add(asker);
+    job.own(() -> askers.remove(asker));
+    root.onAbandoned(job::cancel);
+    job.reviewSoon();
+  }
+}

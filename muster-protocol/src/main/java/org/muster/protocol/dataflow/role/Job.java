@@ -1,0 +1,167 @@
+package org.muster.protocol.dataflow.role;
+
+import com.google.protobuf.ByteString;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Query;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Scope;
+import org.muster.protocol.dataflow.engine.Computed;
+import org.muster.protocol.dataflow.role.Counters.Counter;
+import org.muster.protocol.dataflow.wire.Ending;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The timers, calls and computing of one role in one query. They all stop when it is cancelled, or
+ * when any of them fails.
+ *
+ * <p>A role is a state machine with one function, its <em>review</em>, that looks at all that it
+ * knows and takes whichever steps are due. An event only records what happened and asks for a
+ * review. So the order in which events come cannot matter, and none can interrupt another.
+ */
+public final class Job implements Cancellable {
+  private static final Logger LOG = LoggerFactory.getLogger(Job.class);
+
+  private final Context context;
+  private final Query query;
+  private final Runnable review;
+  private final Consumer<Ending> onFault;
+  private final Scope scope = new Scope();
+  private boolean reviewIsDue;
+  private Cancellable alarm = Cancellable.NOTHING;
+  private long alarmAt = Long.MAX_VALUE;
+
+  public Job(Context context, Query query, Runnable review, Consumer<Ending> onFault) {
+    this.context = context;
+    this.query = query;
+    this.review = review;
+    this.onFault = onFault;
+    scope.add(() -> alarm.cancel());
+  }
+
+  public Context context() {
+    return context;
+  }
+
+  public Query query() {
+    return query;
+  }
+
+  public long now() {
+    return context.loop().now();
+  }
+
+  /** Has this cancelled when the job ends. */
+  public <T extends Cancellable> T own(T part) {
+    scope.add(part);
+    return part;
+  }
+
+  /** Reviews the role after the present callback, once for any number of requests. */
+  public void reviewSoon() {
+    if (!reviewIsDue) {
+      reviewIsDue = true;
+      context
+          .loop()
+          .execute(
+              () -> {
+                reviewIsDue = false;
+                guarded(review);
+              });
+    }
+  }
+
+  /**
+   * Whether that moment has come. If not, there will be a review by then, provided that every
+   * review until then asks again.
+   */
+  public boolean hasReached(long moment) {
+    if (moment > now() && moment < alarmAt && !scope.isCancelled()) {
+      alarm.cancel();
+      alarmAt = moment;
+      alarm =
+          context
+              .loop()
+              .schedule(
+                  moment - now(),
+                  () -> {
+                    alarmAt = Long.MAX_VALUE;
+                    reviewSoon();
+                  });
+    }
+    return moment <= now();
+  }
+
+  /** Has the engine do some work, gives {@code done} the result, and then reviews the role. */
+  public <T> Cancellable compute(
+      Function<Consumer<Computed<T>>, Cancellable> work, Consumer<T> done) {
+    return own(
+        work.apply(
+            computed -> {
+              switch (computed) {
+                case Computed.Value<T>(T value) -> finish(done, value);
+                case Computed.QueryFault<T>(String message) ->
+                    fail(Ending.newBuilder().setFailure(message).build());
+                case Computed.PeerFault<T>(String message) -> resign(message);
+              }
+            }));
+  }
+
+  /** The same for the digests of some rows. */
+  public void digest(List<Bundle> bundles, Consumer<List<ByteString>> done) {
+    context.transfers().digest(context.loop(), bundles, digests -> finish(done, digests));
+  }
+
+  /** The same for learning a site's roster. {@code done} hears whether that worked. */
+  public void learnFrom(String site, Consumer<Boolean> done) {
+    context.rosterSync().learnFrom(site, learnt -> finish(done, learnt));
+  }
+
+  public void resign(String reason) {
+    fail(Ending.newBuilder().setResigned(reason).build());
+  }
+
+  public boolean isCancelled() {
+    return scope.isCancelled();
+  }
+
+  @Override
+  public void cancel() {
+    scope.cancel();
+  }
+
+  private <T> void finish(Consumer<T> done, T value) {
+    guarded(() -> done.accept(value));
+    reviewSoon();
+  }
+
+  /**
+   * A broken invariant, or any other bug, fails this one query rather than leave it half changed.
+   */
+  private void guarded(Runnable step) {
+    try {
+      if (!scope.isCancelled()) {
+        step.run();
+      }
+    } catch (RuntimeException bug) {
+      LOG.error(
+          "event=broken_invariant site={} query={}",
+          context.self(),
+          HexFormat.of().toHexDigits(query.getKey()),
+          bug);
+      context.counters().add(Counter.BROKEN_INVARIANTS, 1);
+      fail(Ending.newBuilder().setFailure("Muster has a bug: " + bug).build());
+    }
+  }
+
+  private void fail(Ending ending) {
+    if (!scope.isCancelled()) {
+      cancel();
+      onFault.accept(ending);
+    }
+  }
+}

@@ -1,0 +1,298 @@
+package org.muster.protocol.dataflow.root;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.muster.core.query.CoveredSite;
+import org.muster.core.query.MissingSite;
+import org.muster.core.query.MissingSite.Reason;
+import org.muster.core.query.Snapshots;
+import org.muster.core.roster.Member;
+import org.muster.protocol.dataflow.role.Counters.Counter;
+import org.muster.protocol.dataflow.role.Job;
+import org.muster.protocol.dataflow.wire.AggregateReport;
+import org.muster.protocol.dataflow.wire.AggregateRequest;
+import org.muster.protocol.dataflow.wire.Assignment;
+import org.muster.protocol.dataflow.wire.Group;
+import org.muster.protocol.dataflow.wire.Groups;
+import org.muster.protocol.dataflow.wire.Procedures;
+import org.muster.protocol.dataflow.wire.RoleKeys;
+import org.muster.protocol.dataflow.wire.Seal;
+import org.muster.protocol.dht.Holder;
+import org.muster.protocol.dht.Key;
+import org.muster.protocol.dht.Put;
+
+/**
+ * The root's hold on one group of sites, which is nearly always a whole cell. It keeps the
+ * aggregator's role put at a live member, checks each report, and says whose seals to use.
+ */
+final class GroupTracker implements Role, Put.Listener<AggregateRequest, AggregateReport> {
+  private final Mandate mandate;
+  private final Job job;
+  private final Group group;
+  private final Put<AggregateRequest, AggregateReport> put;
+  private final Map<Holder, AggregatorAttempt> attempts = new LinkedHashMap<>();
+  private final Set<String> outdated = new HashSet<>();
+  private final Set<String> silenced = new LinkedHashSet<>();
+  private Assignment assignment = Assignment.getDefaultInstance();
+
+  private long appointedAt;
+  private int splitBits;
+
+  GroupTracker(Mandate mandate, Group group) {
+    this.mandate = mandate;
+    this.job = mandate.job();
+    this.group = group;
+    Key key = RoleKeys.aggregator(job.query().getKey(), job.query().getCellBits(), group);
+    this.put = mandate.put(key, Procedures.AGGREGATE, this);
+  }
+
+  Group group() {
+    return group;
+  }
+
+  /** Finds an aggregator if there is none, and lets go of a successor that is no longer needed. */
+  void review() {
+    put.review();
+    boolean hasEarlier = false;
+    for (AggregatorAttempt attempt : attempts.values()) {
+      // A burst makes many seem silent for a moment, and each of their cells would be sent twice.
+      if (hasEarlier && attempt.holder.isLive() && attempt.progress(assignment) == 0) {
+        put.release(attempt.holder);
+      }
+      hasEarlier |=
+          attempt.holder.isLive()
+              && !attempt.isStuck(assignment)
+              && !isAsker(attempt)
+              && !put.isOverdue(attempt.holder);
+    }
+  }
+
+  /** Tells the aggregators where to push. */
+  void assign(Assignment reducers) {
+    if (reducers.getNumber() != assignment.getNumber()) {
+      assignment = reducers;
+      put.renew();
+    }
+  }
+
+  /** Has an aggregator whose seals have been chosen stop asking the sites that it lacks. */
+  void freeze(AggregatorAttempt attempt) {
+    if (attempt.isAsking()) {
+      attempt.frozen = true;
+      put.renew();
+    }
+  }
+
+  /** Has the aggregators ask again, since the query no longer has enough sites. */
+  void thaw() {
+    if (attempts.values().stream().anyMatch(attempt -> attempt.frozen)) {
+      attempts.values().forEach(attempt -> attempt.frozen = false);
+      put.renew();
+    }
+  }
+
+  /** The aggregator whose seals would make the widest manifest, if there is any. */
+  Optional<AggregatorAttempt> best() {
+    return attempts.values().stream()
+        .filter(attempt -> attempt.isUsable(assignment))
+        .max(
+            Comparator.<AggregatorAttempt, Boolean>comparing(
+                    attempt -> !attempt.isStuck(assignment))
+                .thenComparingInt(AggregatorAttempt::covered)
+                .thenComparing(attempt -> attempt.report.getComplete())
+                .thenComparingInt(attempt -> attempt.progress(assignment)));
+  }
+
+  /** Whether an aggregator may yet give more than the best has. */
+  boolean isAwaited() {
+    if (best().filter(attempt -> attempt.report.getComplete() && !isAsker(attempt)).isPresent()) {
+      return false;
+    }
+    return put.isSeeking()
+        || attempts.values().stream()
+            .anyMatch(attempt -> attempt.holder.isLive() && !attempt.report.getComplete());
+  }
+
+  /** Whether an aggregator has fallen silent, and none has come back since on a direct link. */
+  boolean hasMetSilence() {
+    return !silenced.isEmpty()
+        && silenced.stream().noneMatch(job.context().overlay().detector()::isLinkedDirectly);
+  }
+
+  /** Why a member of this group is missing, for as long as no report says so. */
+  Reason reasonFor(String site) {
+    if (outdated.contains(site)) {
+      return Reason.OUTDATED;
+    }
+    return put.isHeld() && isAwaited() ? Reason.LATE : Reason.UNREACHABLE;
+  }
+
+  /** The parts into which its aggregator has asked for it to be divided; none if it has not. */
+  List<Group> parts() {
+    return splitBits == 0 ? List.of() : Groups.split(group, splitBits);
+  }
+
+  void dismiss(Holder holder) {
+    attempts.remove(holder);
+    put.dismiss(holder);
+  }
+
+  void close() {
+    put.cancel();
+  }
+
+  @Override
+  public boolean isHeld() {
+    return put.isHeld();
+  }
+
+  @Override
+  public int progress() {
+    return best().map(attempt -> attempt.progress(assignment)).orElse(0);
+  }
+
+  @Override
+  public boolean isOverdue() {
+    return put.holders().stream().filter(Holder::isLive).allMatch(put::isOverdue);
+  }
+
+  @Override
+  public long appointedAt() {
+    return appointedAt;
+  }
+
+  @Override
+  public boolean backUp() {
+    // One that is only overdue is not stuck if it is heard again.
+    List<AggregatorAttempt> earlier =
+        attempts.values().stream().filter(attempt -> !put.isOverdue(attempt.holder)).toList();
+    boolean found = put.backUp();
+    if (found) {
+      earlier.forEach(attempt -> attempt.backedUpAt = attempt.progress(assignment));
+    }
+    return found;
+  }
+
+  @Override
+  public AggregateRequest itemFor(Holder holder) {
+    if (!attempts.containsKey(holder)) {
+      attempts
+          .values()
+          .removeIf(old -> old.holder.state() == Holder.State.ENDED && !old.isUsable(assignment));
+      attempts.put(holder, new AggregatorAttempt(holder));
+      appointedAt = holder.since();
+      job.context().counters().add(Counter.AGGREGATOR_FAILOVERS, put.appointed() > 1 ? 1 : 0);
+    }
+    return mandate
+        .forAggregator(holder)
+        .setGroup(group)
+        .setAssignment(assignment)
+        .setFrozen(requireNonNull(attempts.get(holder)).frozen)
+        .build();
+  }
+
+  /** A report may name members that this peer has not heard of, but its sender must prove them. */
+  @Override
+  public void reported(Holder holder, AggregateReport report) {
+    AggregatorAttempt attempt = requireNonNull(attempts.get(holder));
+    boolean isLearning = attempt.unchecked != null;
+    attempt.unchecked = report;
+    if (isLearning) {
+      return;
+    }
+    if (knowsAllOf(report)) {
+      check(attempt);
+      job.reviewSoon();
+    } else {
+      job.learnFrom(holder.site(), _ -> check(attempt));
+    }
+  }
+
+  @Override
+  public void replied(Holder holder, AggregateReport reply) {
+    if (reply.getEnding().hasOutdated()) {
+      outdated.add(holder.site());
+    }
+    mandate.ended(put, holder, reply.getEnding());
+  }
+
+  @Override
+  public void changed() {
+    put.holders().stream()
+        .filter(holder -> !holder.isLive())
+        .forEach(holder -> silenced.add(holder.site()));
+    job.reviewSoon();
+  }
+
+  /** The other sites give the asker no rows, so as an aggregator it can cover only itself. */
+  private boolean isAsker(AggregatorAttempt attempt) {
+    return attempt.holder.site().equals(job.query().getAskingSite());
+  }
+
+  private void check(AggregatorAttempt attempt) {
+    AggregateReport report = requireNonNull(attempt.unchecked);
+    attempt.unchecked = null;
+    if (!knowsAllOf(report)) {
+      put.decline(attempt.holder);
+    } else if (!isSound(attempt, report)) {
+      dismiss(attempt.holder);
+    } else {
+      attempt.report = report;
+      int bitsLeft = Groups.bitsLeft(group, job.query().getCellBits());
+      splitBits = Math.max(splitBits, Math.min(report.getSplitBits(), bitsLeft));
+      mandate.heard(report);
+    }
+  }
+
+  private boolean knowsAllOf(AggregateReport report) {
+    return Stream.concat(sitesOf(report), report.getOtherMembersList().stream())
+        .allMatch(job.context().overlay().roster()::knows);
+  }
+
+  /** Whether the report says only what this group's aggregator may, and takes back no seal. */
+  private boolean isSound(AggregatorAttempt attempt, AggregateReport report) {
+    List<Seal> before = attempt.report.getSealsList();
+    Set<Long> ids = new HashSet<>();
+    for (int place = 0; place < report.getSealsCount(); place++) {
+      Seal seal = report.getSeals(place);
+      Seal old = place < before.size() ? before.get(place) : null;
+      boolean isSame =
+          old != null
+              && old.getId() == seal.getId()
+              && old.getCoveredList().equals(seal.getCoveredList());
+      boolean isNew =
+          old == null
+              && seal.getCoveredCount() > 0
+              && seal.getCoveredList().stream()
+                  .allMatch(site -> Snapshots.isAcceptable(site, job.query()));
+      boolean isSigned =
+          !seal.hasStep()
+              || (old != null && old.getStep().equals(seal.getStep()))
+              || job.context().attestations().isSignedBy(attempt.holder.site(), job.query(), seal);
+      if (!ids.add(seal.getId()) || !(isSame || isNew) || !isSigned) {
+        return false;
+      }
+    }
+    Set<String> named = new HashSet<>();
+    return report.getSealsCount() >= before.size()
+        && sitesOf(report)
+            .allMatch(site -> named.add(site) && Groups.contains(group, Member.idOf(site)));
+  }
+
+  private static Stream<String> sitesOf(AggregateReport report) {
+    return Stream.concat(
+        report.getSealsList().stream()
+            .flatMap(seal -> seal.getCoveredList().stream())
+            .map(CoveredSite::getSite),
+        report.getMissingList().stream().map(MissingSite::getSite));
+  }
+}

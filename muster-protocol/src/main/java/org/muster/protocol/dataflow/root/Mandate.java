@@ -1,0 +1,116 @@
+package org.muster.protocol.dataflow.root;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import com.google.protobuf.MessageLite;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.muster.core.query.MissingSite.Reason;
+import org.muster.core.query.Precedence;
+import org.muster.core.query.Query;
+import org.muster.protocol.dataflow.role.Job;
+import org.muster.protocol.dataflow.trust.FailureReports;
+import org.muster.protocol.dataflow.wire.AggregateReport;
+import org.muster.protocol.dataflow.wire.AggregateRequest;
+import org.muster.protocol.dataflow.wire.Appointment;
+import org.muster.protocol.dataflow.wire.Ending;
+import org.muster.protocol.dataflow.wire.ReduceRequest;
+import org.muster.protocol.dataflow.wire.RunRequest;
+import org.muster.protocol.dataflow.wire.SignedQuery;
+import org.muster.protocol.dataflow.wire.Timetable;
+import org.muster.protocol.dht.Holder;
+import org.muster.protocol.dht.Key;
+import org.muster.protocol.dht.Put;
+import org.muster.protocol.overlay.Procedure;
+
+/** What a root gives to every role that it appoints, and does with a role's last word. */
+final class Mandate {
+  private static final ImmutableSet<Reason> UNFIT =
+      Sets.immutableEnumSet(Reason.UNREACHABLE, Reason.OUTDATED, Reason.FAILED);
+
+  private final Job job;
+  private final SignedQuery signed;
+  private final Appointment own;
+  private final Timetable timetable;
+  private final List<Long> rosterSummary;
+  private final FailureReports.Tally failures;
+  private final Consumer<String> onFailure;
+  private final Map<String, Appointment> appointments = new HashMap<>();
+  private final Set<String> unfit = new HashSet<>();
+
+  /**
+   * @param onFailure hears of a failure of the query once that is believed
+   */
+  Mandate(Job job, RunRequest request, Timetable timetable, Consumer<String> onFailure) {
+    this.job = job;
+    this.signed = request.getQuery();
+    this.own = request.getAppointment();
+    this.timetable = timetable;
+    this.rosterSummary = job.context().overlay().roster().summary();
+    this.failures = job.context().failures().tally(job.query());
+    this.onFailure = onFailure;
+  }
+
+  Job job() {
+    return job;
+  }
+
+  /** The asker gets a role in its own query only if nobody else can take it. */
+  <Q extends MessageLite, R extends MessageLite> Put<Q, R> put(
+      Key key, Procedure<Q, R> namespace, Put.Listener<Q, R> listener) {
+    Query query = job.query();
+    return job.own(
+        job.context()
+            .dht()
+            .put(key, namespace, Precedence.of(query), query.getAskingSite(), listener));
+  }
+
+  AggregateRequest.Builder forAggregator(Holder holder) {
+    return AggregateRequest.newBuilder()
+        .setQuery(signed)
+        .setAppointment(
+            appointments.computeIfAbsent(
+                holder.site(),
+                site -> job.context().appointments().ofAggregator(signed, own, site)))
+        .setPrecedence(Precedence.of(job.query()))
+        .setSealWithinMillis(timetable.sealBy() - holder.since())
+        .addAllRosterSummary(rosterSummary);
+  }
+
+  ReduceRequest.Builder forReducer(Holder holder) {
+    return ReduceRequest.newBuilder()
+        .setQuery(signed)
+        .setAppointment(own)
+        .setPrecedence(Precedence.of(job.query()))
+        .setStore(holder.id());
+  }
+
+  /** A peer that has resigned may be asked again. One whose word is not believed may not. */
+  void ended(Put<?, ?> put, Holder holder, Ending ending) {
+    if (ending.hasFailure()) {
+      failures.add(holder.site(), ending.getFailure()).ifPresent(onFailure);
+    }
+    if (ending.hasFailure() || ending.hasOutdated()) {
+      put.dismiss(holder);
+    }
+  }
+
+  /** Takes note of what an aggregator has found out about its sites. */
+  void heard(AggregateReport report) {
+    report.getMissingList().stream()
+        .filter(site -> UNFIT.contains(site.getReason()))
+        .forEach(site -> unfit.add(site.getSite()));
+    failures.add(report.getFailuresList()).ifPresent(onFailure);
+  }
+
+  /**
+   * Whether the site has given an aggregator cause to think that it could not take a role either.
+   */
+  boolean seemsUnfit(String site) {
+    return unfit.contains(site);
+  }
+}

@@ -1,0 +1,173 @@
+package org.muster.protocol.dataflow.root;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Layout;
+import org.muster.core.query.Query;
+import org.muster.core.roster.Member;
+import org.muster.protocol.dataflow.role.Counters.Counter;
+import org.muster.protocol.dataflow.role.Job;
+import org.muster.protocol.dataflow.trust.Attestations;
+import org.muster.protocol.dataflow.wire.Procedures;
+import org.muster.protocol.dataflow.wire.ReduceReport;
+import org.muster.protocol.dataflow.wire.ReduceRequest;
+import org.muster.protocol.dataflow.wire.RoleKeys;
+import org.muster.protocol.dataflow.wire.Round;
+import org.muster.protocol.dataflow.wire.Step;
+import org.muster.protocol.dataflow.wire.Topology;
+import org.muster.protocol.dht.Holder;
+import org.muster.protocol.dht.Key;
+import org.muster.protocol.dht.Put;
+import org.muster.protocol.overlay.Cells;
+
+/** The root's hold on one partition. It keeps the reducer's role put at a live peer. */
+final class PartitionTracker implements Role, Put.Listener<ReduceRequest, ReduceReport> {
+  private final Mandate mandate;
+  private final Job job;
+  private final Layout layout;
+  private final int partition;
+  private final int initialProgress;
+  private final Put<ReduceRequest, ReduceReport> put;
+  private final Map<Holder, ReduceReport> reports = new HashMap<>();
+  private final Map<Holder, Round> rounds = new HashMap<>();
+  private @Nullable Holder chosen;
+
+  /**
+   * @param isReducer whether a site is the reducer of any of the layout's partitions
+   */
+  PartitionTracker(Mandate mandate, Layout layout, int partition, Predicate<String> isReducer) {
+    this.mandate = mandate;
+    this.job = mandate.job();
+    this.layout = layout;
+    this.partition = partition;
+    Query query = job.query();
+    Topology topology = new Topology(query.getPlan(), layout.getPartitions());
+    this.initialProgress = Topology.progress(topology.stageAfter(0, partition), false);
+    int home = Cells.prefixOf(Member.idOf(job.context().self()), query.getCellBits());
+    Key key = RoleKeys.reducer(query.getKey(), query.getCellBits(), home, partition);
+    this.put = mandate.put(key, Procedures.REDUCE, this);
+    // The first partition runs the last stage, whose rows are needed here.
+    put.avoid(
+        partition == 0
+            ? site -> !site.equals(job.context().self())
+            : isReducer.or(mandate::seemsUnfit));
+    // This peer can always be the reducer, so the asker never has to see other sites' rows.
+    if (!query.getAskingSite().equals(job.context().self())) {
+      put.exclude(query.getAskingSite());
+    }
+  }
+
+  /** The reducer for the next round. It changes only when that one is lost or gets a backup. */
+  Optional<Holder> reducer() {
+    put.review();
+    if (chosen == null || !chosen.isLive()) {
+      chooseNewest();
+    }
+    return Optional.ofNullable(chosen);
+  }
+
+  /** Has the present reducer run this round. Earlier ones go on with the rounds that they have. */
+  void run(Round round) {
+    rounds.put(requireNonNull(chosen), round);
+    put.renew();
+  }
+
+  boolean isAt(String site) {
+    return chosen != null && chosen.site().equals(site);
+  }
+
+  ReduceReport reportOf(Holder holder) {
+    return reports.getOrDefault(holder, ReduceReport.getDefaultInstance());
+  }
+
+  void dismiss(Holder holder) {
+    reports.remove(holder);
+    put.dismiss(holder);
+  }
+
+  void close() {
+    put.cancel();
+  }
+
+  @Override
+  public boolean isHeld() {
+    return chosen != null && chosen.isLive();
+  }
+
+  @Override
+  public int progress() {
+    ReduceReport report = reportOf(requireNonNull(chosen));
+    Round round = rounds.get(chosen);
+    return round != null && round.getNumber() == report.getRound()
+        ? Math.max(initialProgress, report.getProgress())
+        : initialProgress;
+  }
+
+  @Override
+  public boolean isOverdue() {
+    return put.isOverdue(requireNonNull(chosen));
+  }
+
+  @Override
+  public long appointedAt() {
+    return requireNonNull(chosen).since();
+  }
+
+  @Override
+  public boolean backUp() {
+    boolean found = put.backUp();
+    chooseNewest();
+    job.reviewSoon();
+    return found;
+  }
+
+  @Override
+  public ReduceRequest itemFor(Holder holder) {
+    if (reports.putIfAbsent(holder, ReduceReport.getDefaultInstance()) == null) {
+      job.context().counters().add(Counter.REDUCER_FAILOVERS, put.appointed() > 1 ? 1 : 0);
+    }
+    return mandate
+        .forReducer(holder)
+        .setLayout(layout)
+        .setPartition(partition)
+        .setRound(rounds.getOrDefault(holder, Round.getDefaultInstance()))
+        .build();
+  }
+
+  @Override
+  public void reported(Holder holder, ReduceReport report) {
+    List<Step> checked = reportOf(holder).getStepsList();
+    Attestations attestations = job.context().attestations();
+    if (report.getStepsList().stream()
+        .allMatch(
+            step ->
+                checked.contains(step)
+                    || (step.getAttestation().getPartition() == partition
+                        && attestations.isSignedBy(holder.site(), job.query(), step)))) {
+      reports.put(holder, report);
+      job.reviewSoon();
+    } else {
+      dismiss(holder);
+    }
+  }
+
+  @Override
+  public void replied(Holder holder, ReduceReport reply) {
+    mandate.ended(put, holder, reply.getEnding());
+  }
+
+  @Override
+  public void changed() {
+    job.reviewSoon();
+  }
+
+  private void chooseNewest() {
+    put.holders().stream().filter(Holder::isLive).forEach(holder -> chosen = holder);
+  }
+}

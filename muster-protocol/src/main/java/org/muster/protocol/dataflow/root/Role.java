@@ -1,0 +1,19 @@
+package org.muster.protocol.dataflow.root;
+
+/** One aggregator's or reducer's place in a query, as {@link Speculation} sees it. */
+interface Role {
+  /** Whether a live peer holds it. */
+  boolean isHeld();
+
+  /** How far its furthest holder has got. Only its fellows' progress can be compared with this. */
+  int progress();
+
+  /** Whether every live holder is late with a sign of life. */
+  boolean isOverdue();
+
+  /** When its newest holder was appointed. */
+  long appointedAt();
+
+  /** Starts a speculative attempt at one more peer. Says whether there was one to take it. */
+  boolean backUp();
+}

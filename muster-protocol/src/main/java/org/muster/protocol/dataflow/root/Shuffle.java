@@ -1,0 +1,92 @@
+package org.muster.protocol.dataflow.root;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.muster.core.query.Layout;
+import org.muster.protocol.dataflow.role.Counters.Counter;
+import org.muster.protocol.dataflow.role.Job;
+import org.muster.protocol.dataflow.wire.Assignment;
+import org.muster.protocol.dataflow.wire.Topology;
+import org.muster.protocol.dht.Holder;
+
+/** The root's reducers for one layout, and the rounds that they run. */
+final class Shuffle {
+  private final Job job;
+  private final Layout layout;
+  private final List<PartitionTracker> partitions;
+  private final Speculation speculation;
+  private final List<ShuffleAttempt> rounds = new ArrayList<>();
+  private List<Holder> reducers = List.of();
+  private Assignment assignment;
+
+  /**
+   * @param before the assignment that the aggregators have now, if this replaces an earlier layout
+   */
+  Shuffle(Mandate mandate, Speculation speculation, Layout layout, Assignment before) {
+    this.job = mandate.job();
+    this.speculation = speculation;
+    this.layout = layout;
+    this.assignment = before;
+    this.partitions =
+        IntStream.range(0, layout.getPartitions())
+            .mapToObj(
+                partition -> new PartitionTracker(mandate, layout, partition, this::isReducer))
+            .toList();
+  }
+
+  Layout layout() {
+    return layout;
+  }
+
+  /** Keeps a reducer for every partition, and says where aggregators should push. */
+  Assignment review() {
+    List<Holder> present = partitions.stream().flatMap(each -> each.reducer().stream()).toList();
+    if (present.size() == partitions.size() && !present.equals(reducers)) {
+      reducers = present;
+      var next = Assignment.newBuilder().setNumber(assignment.getNumber() + 1).setLayout(layout);
+      present.forEach(
+          holder -> next.addReducersBuilder().setSite(holder.site()).setStore(holder.id()));
+      assignment = next.build();
+    }
+    if (isUnderWay()) {
+      int stages = job.query().getPlan().getStagesCount();
+      speculation.review(partitions, Topology.progress(stages, false));
+    }
+    return assignment;
+  }
+
+  boolean hasBegun() {
+    return !rounds.isEmpty();
+  }
+
+  /** Whether the newest round should finish with no more help. */
+  boolean isUnderWay() {
+    return hasBegun() && !rounds.getLast().isInDoubt(assignment);
+  }
+
+  /** Starts a round over those seals, unless the newest is just that. */
+  void run(Choice choice) {
+    if (!reducers.isEmpty() && !(hasBegun() && rounds.getLast().isSameAs(choice, assignment))) {
+      job.context().counters().add(Counter.ROUNDS, 1);
+      job.context().counters().add(Counter.ROUND_PARTITIONS, partitions.size());
+      rounds.add(
+          new ShuffleAttempt(
+              rounds.size() + 1, job.query().getPlan(), choice, assignment, partitions, reducers));
+      rounds.getLast().start();
+    }
+  }
+
+  Optional<ShuffleAttempt.Result> result() {
+    return rounds.stream().flatMap(round -> round.result().stream()).findFirst();
+  }
+
+  private boolean isReducer(String site) {
+    return partitions.stream().anyMatch(partition -> partition.isAt(site));
+  }
+
+  void close() {
+    partitions.forEach(PartitionTracker::close);
+  }
+}

@@ -1,0 +1,89 @@
+package org.muster.protocol.dataflow.root;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.muster.protocol.dataflow.role.Counters.Counter;
+import org.muster.protocol.dataflow.role.Job;
+
+/**
+ * The one rule for a peer that answers probes but does not get on with its role: a role that stays
+ * behind its fellows gets one backup, within a budget, and the first result wins.
+ *
+ * <p>A role is behind while at least half of the others have got further, and none has got less
+ * far. It may stay so for as long again as the query had taken by then, or for a third of the time
+ * that was left if that is less. So the rule needs no opinion of whether the pact is busy: when
+ * everyone is slow, it waits correspondingly long. A role that is late even with a sign of life
+ * does not have to fall behind first.
+ */
+final class Speculation {
+  /** A role may always be behind for this long, or for a tenth of the deadline if that is more. */
+  private static final long LEAST_LAG_MILLIS = 1_000;
+
+  /**
+   * In a query that has taken longer, the half second that an early backup saves is not worth it.
+   */
+  private static final long YOUNG_MILLIS = 2_500;
+
+  private static final int LEAST_BUDGET = 2;
+  private static final int ROLES_PER_BACKUP = 8;
+
+  private record Lag(int progress, long since) {}
+
+  private final Job job;
+  private final long startedAt;
+  private final long deadline;
+  private final long leastLagMillis;
+  private final Map<Role, Lag> lags = new HashMap<>();
+  private final Set<Role> backedUp = new HashSet<>();
+
+  Speculation(Job job, long deadline) {
+    this.deadline = deadline;
+    this.job = job;
+    this.startedAt = job.now();
+    this.leastLagMillis =
+        Math.max(LEAST_LAG_MILLIS, job.query().getTerms().getDeadlineMillis() / 10);
+  }
+
+  /**
+   * Looks at all the roles of one kind.
+   *
+   * @param finished the progress from which a role has nothing left to do for now
+   */
+  void review(List<? extends Role> roles, int finished) {
+    List<? extends Role> held = roles.stream().filter(Role::isHeld).toList();
+    int least = held.stream().mapToInt(Role::progress).min().orElse(finished);
+    long ahead = held.stream().filter(role -> role.progress() > least).count();
+    boolean someLag = least < finished && 2 * ahead >= held.size() - 1;
+    int budget = Math.max(LEAST_BUDGET, roles.size() / ROLES_PER_BACKUP);
+    for (Role role : held) {
+      if (role.progress() < finished && job.now() - startedAt < YOUNG_MILLIS && role.isOverdue()) {
+        backUp(role, budget);
+      }
+      Lag lag = lags.get(role);
+      if (!someLag || role.progress() > least) {
+        lags.remove(role);
+        continue;
+      }
+      if (lag == null || lag.progress() != least) {
+        lag = new Lag(least, job.now());
+        lags.put(role, lag);
+      }
+      long patience =
+          Math.min(Math.max(leastLagMillis, lag.since() - startedAt), (deadline - lag.since()) / 3);
+      long due = Math.max(lag.since(), role.appointedAt()) + patience;
+      if (job.hasReached(due)) {
+        backUp(role, budget);
+      }
+    }
+  }
+
+  private void backUp(Role role, int budget) {
+    if (backedUp.size() < budget && !backedUp.contains(role) && role.backUp()) {
+      backedUp.add(role);
+      job.context().counters().add(Counter.BACKUPS, 1);
+    }
+  }
+}

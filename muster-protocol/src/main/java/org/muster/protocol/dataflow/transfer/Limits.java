@@ -1,0 +1,16 @@
+package org.muster.protocol.dataflow.transfer;
+
+/**
+ * The sizes at which the dataflow divides its work. The simulator makes them tiny, so that its few
+ * bytes are chunked, spilled and split as gigabytes would be.
+ *
+ * @param chunkBytes the most rows in one message
+ * @param sealBytes an aggregator merges its contributions once it has this much
+ * @param groupBytes a group of sites that would send more is split over several aggregators
+ * @param heapBytes other sites' rows beyond this are spilled to disk
+ */
+public record Limits(int chunkBytes, long sealBytes, long groupBytes, long heapBytes) {
+  public static Limits forHeap(long heapBytes) {
+    return new Limits(1 << 20, 24 << 20, 64 << 20, heapBytes / 10);
+  }
+}

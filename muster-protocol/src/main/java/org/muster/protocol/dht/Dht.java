@@ -1,0 +1,158 @@
+package org.muster.protocol.dht;
+
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.protobuf.MessageLite;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.roster.Member;
+import org.muster.core.runtime.Cancellable;
+import org.muster.protocol.overlay.Cells;
+import org.muster.protocol.overlay.FailureDetector;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.overlay.Procedure;
+import org.muster.protocol.overlay.ReplyListener;
+import org.muster.protocol.overlay.Session;
+import org.muster.protocol.overlay.SessionResponder;
+
+/** One peer's access to the distributed hash table. Use it only on the peer's loop. */
+public final class Dht {
+  /**
+   * What a peer has learned about others that makes them worse owners than their rank says.
+   *
+   * @param isMute whether a site answers probes, but not requests
+   * @param isBehind whether a site has much more work waiting than its neighbours
+   */
+  public record Reputation(Predicate<String> isMute, Predicate<String> isBehind) {}
+
+  /** A peer that has just started is busy with handshakes, and runs cold code. */
+  private static final long WARMING_UP_MILLIS = 15_000;
+
+  /** How many of the best-ranked available owners are compared. */
+  private static final int COMPARED = 6;
+
+  private final Overlay overlay;
+  private final Reputation reputation;
+
+  public Dht(Overlay overlay, Reputation reputation) {
+    this.overlay = overlay;
+    this.reputation = reputation;
+  }
+
+  /** For users whose choice of owners does not depend on their load. */
+  public static Dht of(Overlay overlay) {
+    return new Dht(overlay, new Reputation(_ -> false, _ -> false));
+  }
+
+  /** The first owners of a point among the members' IDs: those that are nearest to it. */
+  public List<String> owners(long point, int count) {
+    return Lists.transform(overlay.nearest(point, count), Member::site);
+  }
+
+  /** The best of the key's first owners that are wanted, and are not suspected. */
+  public Optional<String> choose(Key key, Predicate<String> isWanted) {
+    return FluentIterable.from(owners(key))
+        .filter(site -> isWanted.test(site) && !overlay.detector().suspects(site))
+        .limit(COMPARED)
+        .stream()
+        .min(Comparator.comparingInt(site -> penalty(key, site)));
+  }
+
+  /**
+   * The key's owners in rank order, whether they are alive or not. The first are the holders of its
+   * slot, which are linked to the slot's holders in all other cells.
+   */
+  Iterable<String> owners(Key key) {
+    Cells cells = new Cells(overlay.roster(), key.cellBits());
+    int slot = cells.slotOf(key.slot());
+    FluentIterable<Integer> inTurn =
+        FluentIterable.from(ContiguousSet.closedOpen(0, key.mayLeaveCell() ? cells.count() : 1))
+            .transform(step -> (key.cell() + step) % cells.count());
+    return inTurn
+        .transformAndConcat(cell -> cells.holders(slot, cell))
+        .append(
+            inTurn.transformAndConcat(
+                cell -> Iterables.skip(cells.ranked(slot, cell), cells.holders(slot, cell).size())))
+        .transform(Member::site);
+  }
+
+  /**
+   * Keeps an item at a live owner of the key, and renews it there until the result is cancelled.
+   * Nothing is sent before {@link Put#review} is first called.
+   *
+   * @param order the place of large messages in the send queues: lower goes first
+   * @param lastResort a site that is chosen only if no other owner can be
+   */
+  public <Q extends MessageLite, R extends MessageLite> Put<Q, R> put(
+      Key key,
+      Procedure<Q, R> namespace,
+      long order,
+      @Nullable String lastResort,
+      Put.Listener<Q, R> listener) {
+    return new Put<>(this, key, namespace, order, lastResort, listener);
+  }
+
+  /** Puts an item at one member. A member's name is a key that no other member can own. */
+  public <Q extends MessageLite, R extends MessageLite> Session<Q> put(
+      String member, Procedure<Q, R> namespace, Q item, long order, Session.Listener<R> listener) {
+    return overlay.calls().open(member, namespace, item, order, listener);
+  }
+
+  /**
+   * Sends one member a request, again if need be, until it replies or this is cancelled. A get is
+   * such a request, and so is a put that needs no renewal once it has been acknowledged.
+   */
+  public <Q extends MessageLite, R extends MessageLite> Cancellable call(
+      String member, Procedure<Q, R> namespace, Q request, long order, ReplyListener<R> listener) {
+    return overlay.calls().call(member, namespace, request, order, listener);
+  }
+
+  /** Has the handler told of each item that is put at this peer, and of each request. */
+  public <Q extends MessageLite, R extends MessageLite> void subscribe(
+      Procedure<Q, R> namespace, BiConsumer<Q, ? super SessionResponder<Q, R>> handler) {
+    overlay.calls().serve(namespace, handler);
+  }
+
+  /** Whether the key's first owner is as good a choice as any peer could be. */
+  public boolean hasFitOwner(Key key, @Nullable String unwanted) {
+    String first = Iterables.getFirst(owners(key), null);
+    return first != null
+        && !first.equals(unwanted)
+        && !overlay.detector().suspects(first)
+        && penalty(key, first) == 0;
+  }
+
+  /**
+   * The one rule by which an owner is chosen: the lowest penalty wins, and rank breaks ties. Each
+   * drawback outweighs all the later ones together.
+   */
+  private int penalty(Key key, String site) {
+    FailureDetector detector = overlay.detector();
+    Cells cells = new Cells(overlay.roster(), key.cellBits());
+    Optional<Member> member = overlay.roster().find(site);
+    List<Member> holders = cells.holders(cells.slotOf(key.slot()), cells.cellOf(site));
+    boolean[] drawbacks = {
+      reputation.isMute().test(site),
+      member.filter(Cells::isFast).isEmpty(),
+      // It would have to dial every other cell.
+      member.filter(holders::contains).isEmpty(),
+      !site.equals(overlay.self()) && !detector.isLinked(site),
+      reputation.isBehind().test(site) || detector.hasJustArrived(site, WARMING_UP_MILLIS)
+    };
+    int penalty = 0;
+    for (boolean applies : drawbacks) {
+      penalty = 2 * penalty + (applies ? 1 : 0);
+    }
+    return penalty;
+  }
+
+  Overlay overlay() {
+    return overlay;
+  }
+}

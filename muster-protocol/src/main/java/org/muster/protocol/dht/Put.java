@@ -1,0 +1,315 @@
+package org.muster.protocol.dht;
+
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.protobuf.MessageLite;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
+import org.muster.protocol.overlay.FailureDetector;
+import org.muster.protocol.overlay.Procedure;
+import org.muster.protocol.overlay.Session;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An item that is kept at a live owner of its key. This is the failover of every role in a query.
+ *
+ * <p>When no {@link Holder} is live, the item is put at the next owner. Earlier holders keep it,
+ * since a suspicion may be wrong, so it is up to the listener to take one holder's results.
+ */
+public final class Put<Q extends MessageLite, R extends MessageLite> implements Cancellable {
+  /** A peer also turns an item down while it is starting, and a whole cell may start at once. */
+  private static final long ASK_AGAIN_MILLIS = 200;
+
+  /** How many suspected owners are dialled afresh when no other is left. */
+  private static final int SECOND_LOOKS = 3;
+
+  private static final int MOST_PROBED = 256;
+
+  /** Supplies the item, and hears from its holders. */
+  public interface Listener<Q, R> {
+    /** The item as that holder should have it now. */
+    Q itemFor(Holder holder);
+
+    void reported(Holder holder, R report);
+
+    /**
+     * The holder's last reply. Its site may be given the item again, when all others have had their
+     * turn, unless it is {@link #dismiss dismissed}.
+     */
+    void replied(Holder holder, R reply);
+
+    /**
+     * A holder has been added or has changed its state or is overdue, or a second look has ended.
+     */
+    void changed();
+  }
+
+  private final Dht dht;
+  private final Loop loop;
+  private final FailureDetector detector;
+  private final Key key;
+  private final Procedure<Q, R> namespace;
+  private final long order;
+  private final @Nullable String lastResort;
+  private final Listener<Q, R> listener;
+  private final Map<Holder, Session<Q>> sessions = new LinkedHashMap<>();
+  private final Map<String, Long> declinedAt = new LinkedHashMap<>();
+  private final Set<String> dismissed = new HashSet<>();
+  private final Set<String> hasForgotten = new HashSet<>();
+  private Predicate<String> isAvoided = _ -> false;
+  private int appointed;
+  private int retries;
+  private boolean lookedAgain;
+  private int openLooks;
+  private boolean cancelled;
+
+  Put(
+      Dht dht,
+      Key key,
+      Procedure<Q, R> namespace,
+      long order,
+      @Nullable String lastResort,
+      Listener<Q, R> listener) {
+    this.dht = dht;
+    this.loop = dht.overlay().loop();
+    this.detector = dht.overlay().detector();
+    this.key = key;
+    this.namespace = namespace;
+    this.order = order;
+    this.lastResort = lastResort;
+    this.listener = listener;
+  }
+
+  /** The holders that have not ended, oldest first. */
+  public List<Holder> holders() {
+    return List.copyOf(sessions.keySet());
+  }
+
+  public boolean isHeld() {
+    return sessions.keySet().stream().anyMatch(Holder::isLive);
+  }
+
+  /**
+   * Whether the holder is late with a sign of life, though not yet for long enough to be suspected.
+   */
+  public boolean isOverdue(Holder holder) {
+    return holder.overdueAt > Long.MIN_VALUE
+        && !detector.hasHeardSince(holder.site(), holder.overdueAt - 1);
+  }
+
+  /** Whether every owner is suspected, and some are being given a last chance. */
+  public boolean isSeeking() {
+    return !isHeld() && openLooks > 0;
+  }
+
+  /** How many holders there have been. */
+  public int appointed() {
+    return appointed;
+  }
+
+  /**
+   * Finds a holder unless there is a live one. The last resort does not count as one, so the search
+   * goes on while it holds the item. Call this at the start, and then now and then.
+   */
+  public void review() {
+    if (cancelled || isHeldByAnother() || (addHolder("failover") && isHeldByAnother())) {
+      return;
+    }
+    List<String> owners = ImmutableList.copyOf(Iterables.limit(dht.owners(key), MOST_PROBED));
+    if (!lookedAgain) {
+      // A whole cell is too much to leave out on a suspicion that may be seconds old.
+      lookedAgain = true;
+      for (String owner : owners) {
+        if (openLooks < SECOND_LOOKS && detector.takeSecondLook(owner, this::lookEnded)) {
+          openLooks++;
+        }
+      }
+    } else {
+      // A peer that starts again dials only its own neighbours, and this one may not be among them.
+      for (int tried = 0; tried < Math.min(SECOND_LOOKS, owners.size()); tried++) {
+        detector.retryNow(owners.get(retries++ % owners.size()));
+      }
+    }
+  }
+
+  /** Puts the item at one more owner, beside the live ones. Says whether there was one to take. */
+  public boolean backUp() {
+    return !cancelled && addHolder("backup");
+  }
+
+  /** Sends each holder its item again, if that has changed. */
+  public void renew() {
+    sessions.forEach((holder, session) -> session.update(listener.itemFor(holder)));
+  }
+
+  /** Takes the item from a holder that is no longer needed. Its site may be given it again. */
+  public void release(Holder holder) {
+    holder.state = Holder.State.ENDED;
+    Session<Q> session = sessions.remove(holder);
+    if (session != null) {
+      session.cancel();
+    }
+  }
+
+  /** Takes the item from a holder whose site may be given it again once the others have had it. */
+  public void decline(Holder holder) {
+    declinedAt.put(holder.site(), loop.now());
+    release(holder);
+    changed();
+  }
+
+  /** Gives the item to such a site only when no other owner is left that has not had it. */
+  public void avoid(Predicate<String> sites) {
+    isAvoided = sites;
+  }
+
+  /** Never gives the item to that site. */
+  public void exclude(String site) {
+    dismissed.add(site);
+  }
+
+  /** Takes the item from a holder, and never gives it to that site again. */
+  public void dismiss(Holder holder) {
+    exclude(holder.site());
+    release(holder);
+    changed();
+  }
+
+  @Override
+  public void cancel() {
+    cancelled = true;
+    holders().forEach(this::release);
+  }
+
+  private boolean isHeldByAnother() {
+    return sessions.keySet().stream()
+        .anyMatch(holder -> holder.isLive() && !holder.site().equals(lastResort));
+  }
+
+  private boolean addHolder(String cause) {
+    if (appointed > 0) {
+      // Failures come together. Probing the successors now keeps their timeouts from adding up.
+      int probed = (int) Math.min(MOST_PROBED, 1L << Math.min(2 * appointed - 1, Integer.SIZE));
+      FluentIterable.from(dht.owners(key))
+          .filter(site -> isUntried(site) && !detector.suspects(site))
+          .limit(probed)
+          .forEach(site -> detector.check(site, 0));
+    }
+    Optional<String> best =
+        dht.choose(key, site -> isUntried(site) && !isAvoided.test(site))
+            .or(() -> dht.choose(key, this::isUntried))
+            .or(() -> dht.choose(key, site -> isFree(site) && !declinedAt.containsKey(site)))
+            .or(this::firstToHaveDeclined);
+    best.ifPresent(
+        site -> {
+          if (appointed++ > 0) {
+            LoggerFactory.getLogger(Put.class)
+                .info(
+                    "event={} site={} role={} cell={} to={} attempt={} earlier={}",
+                    cause,
+                    dht.overlay().self(),
+                    namespace.name(),
+                    key.cell(),
+                    site,
+                    appointed,
+                    sessions.keySet().stream().map(Holder::site).toList());
+          }
+          Holder holder = new Holder(site, loop.random().nextLong(), loop.now());
+          sessions.put(
+              holder,
+              dht.put(
+                  site, namespace, listener.itemFor(holder), order, new HolderListener(holder)));
+        });
+    return best.isPresent();
+  }
+
+  private boolean isUntried(String site) {
+    return isFree(site) && !declinedAt.containsKey(site) && !site.equals(lastResort);
+  }
+
+  private boolean isFree(String site) {
+    return !dismissed.contains(site)
+        && sessions.keySet().stream().noneMatch(holder -> holder.site().equals(site));
+  }
+
+  private Optional<String> firstToHaveDeclined() {
+    return declinedAt.entrySet().stream()
+        .filter(declined -> declined.getValue() <= loop.now() - ASK_AGAIN_MILLIS)
+        .sorted(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .filter(site -> isFree(site) && !detector.suspects(site))
+        .findFirst();
+  }
+
+  private void lookEnded() {
+    openLooks--;
+    changed();
+  }
+
+  private void changed() {
+    if (!cancelled) {
+      review();
+      listener.changed();
+    }
+  }
+
+  /** Turns what one session hears into its holder's state. */
+  private final class HolderListener implements Session.Listener<R> {
+    private final Holder holder;
+
+    HolderListener(Holder holder) {
+      this.holder = holder;
+    }
+
+    @Override
+    public void reported(R report) {
+      listener.reported(holder, report);
+    }
+
+    @Override
+    public void replied(R reply) {
+      release(holder);
+      declinedAt.put(holder.site(), loop.now());
+      listener.replied(holder, reply);
+      changed();
+    }
+
+    @Override
+    public void forgotten() {
+      // Once is a lost frame or a restart. A site that never holds the item must not keep its turn.
+      if (hasForgotten.add(holder.site())) {
+        release(holder);
+        changed();
+      } else {
+        decline(holder);
+      }
+    }
+
+    @Override
+    public void overdue() {
+      holder.overdueAt = loop.now();
+      listener.changed();
+    }
+
+    @Override
+    public void silent() {
+      holder.state = Holder.State.SILENT;
+      changed();
+    }
+
+    @Override
+    public void back() {
+      holder.state = Holder.State.LIVE;
+      changed();
+    }
+  }
+}

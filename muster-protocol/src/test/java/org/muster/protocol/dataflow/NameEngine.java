@@ -1,0 +1,158 @@
+package org.muster.protocol.dataflow;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.muster.core.plan.Exchange;
+import org.muster.core.plan.Plan;
+import org.muster.core.plan.checks.PlanVersion;
+import org.muster.core.query.Batch;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Contribution;
+import org.muster.core.query.Layout;
+import org.muster.core.query.Query;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
+import org.muster.protocol.dataflow.engine.Computed;
+import org.muster.protocol.dataflow.engine.Engine;
+import org.muster.protocol.dataflow.engine.Merged;
+import org.muster.protocol.dataflow.engine.Submission;
+
+/**
+ * An engine whose rows are only the letters that name the sites they came from. Every partition
+ * gets all the letters, so an exact answer has each covered site's letter once for each partition.
+ */
+final class NameEngine implements Engine {
+  /** What a site claims to send. Six such sites make two partitions. */
+  private static final int ROWS = 10_000;
+
+  private final String site;
+  private final Loop loop;
+  private final List<Runnable> held = new ArrayList<>();
+  private boolean isHolding;
+  private int padding;
+
+  NameEngine(String site, Loop loop) {
+    this.site = site;
+    this.loop = loop;
+  }
+
+  /** The sites' rows are rehashed, reduced in every partition, and gathered. */
+  static Plan plan() {
+    Plan.Builder plan = Plan.newBuilder();
+    plan.addStagesBuilder();
+    plan.addStagesBuilder().addReads(0);
+    plan.addStagesBuilder().addReads(1).setSingle(true);
+    plan.addExchangesBuilder().addKeys(0);
+    plan.addExchangesBuilder().setStage(1).setDistribution(Exchange.Distribution.GATHER);
+    for (Exchange.Builder exchange : plan.getExchangesBuilderList()) {
+      exchange.addTypesBuilder();
+      exchange.getSourceBuilder().getValuesBuilder().addTypesBuilder();
+    }
+    plan.getResultBuilder().setReceive(1);
+    plan.addColumnsBuilder();
+    return plan.build();
+  }
+
+  /** The letters in some rows, in alphabetical order. */
+  static String lettersOf(List<Bundle> bundles) {
+    return bundles.stream()
+        .flatMap(bundle -> bundle.getBatchesList().stream())
+        .flatMapToInt(batch -> batch.getData().toStringUtf8().chars())
+        .filter(Character::isLetter)
+        .sorted()
+        .mapToObj(Character::toString)
+        .collect(Collectors.joining());
+  }
+
+  /** Takes work from now on, but finishes none until it is released. */
+  void hold() {
+    isHolding = true;
+  }
+
+  void release() {
+    isHolding = false;
+    held.forEach(loop::execute);
+    held.clear();
+  }
+
+  /** Makes this site's contribution so many bytes larger. */
+  void pad(int bytes) {
+    padding = bytes;
+  }
+
+  @Override
+  public Cancellable contribute(Query query, Consumer<Contribution> done) {
+    Contribution.Builder contribution = Contribution.newBuilder();
+    contribution
+        .getRowsBuilder()
+        .setBundle(bundle(0, ROWS, site + " ".repeat(padding)))
+        .getSnapshotBuilder()
+        .setSite(site);
+    return run(() -> done.accept(contribution.build()));
+  }
+
+  @Override
+  public Cancellable merge(
+      Query query, List<Submission> submissions, Consumer<Computed<Merged>> done) {
+    String letters = lettersOf(submissions.stream().map(Submission::rows).toList());
+    return give(new Merged(bundle(0, ROWS * submissions.size(), letters), ImmutableMap.of()), done);
+  }
+
+  @Override
+  public Cancellable split(
+      Query query, Bundle merged, Layout layout, Consumer<Computed<List<Bundle>>> done) {
+    return give(Collections.nCopies(layout.getPartitions(), merged), done);
+  }
+
+  @Override
+  public Cancellable reduce(
+      Query query,
+      int stage,
+      List<Bundle> blocks,
+      Layout layout,
+      Consumer<Computed<List<Bundle>>> done) {
+    return split(query, bundle(1, 1, lettersOf(blocks)), layout, done);
+  }
+
+  @Override
+  public Cancellable finish(Query query, List<Bundle> blocks, Consumer<Computed<ByteString>> done) {
+    return give(ByteString.copyFromUtf8(lettersOf(blocks)), done);
+  }
+
+  @Override
+  public Cancellable spill(Query query, Bundle rows, Consumer<Computed<Bundle>> done) {
+    return give(rows, done);
+  }
+
+  @Override
+  public PlanVersion planVersion() {
+    return PlanVersion.CURRENT;
+  }
+
+  @Override
+  public long backlogMillis() {
+    return 0;
+  }
+
+  private static Bundle bundle(int exchange, int rows, String text) {
+    Batch.Builder batch = Batch.newBuilder().setExchange(exchange).setRows(rows);
+    return Bundle.newBuilder().addBatches(batch.setData(ByteString.copyFromUtf8(text))).build();
+  }
+
+  private <T> Cancellable give(T value, Consumer<Computed<T>> done) {
+    return run(() -> done.accept(new Computed.Value<>(value)));
+  }
+
+  private Cancellable run(Runnable job) {
+    if (!isHolding) {
+      return loop.schedule(1, job);
+    }
+    held.add(job);
+    return () -> held.remove(job);
+  }
+}

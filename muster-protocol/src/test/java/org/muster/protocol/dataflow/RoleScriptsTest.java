@@ -1,0 +1,237 @@
+package org.muster.protocol.dataflow;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.muster.core.plan.checks.PlanVersion;
+import org.muster.core.query.CoveredSite;
+import org.muster.core.query.Manifest;
+import org.muster.core.query.Outcome;
+import org.muster.core.query.PackedAnswer;
+import org.muster.core.query.Query;
+import org.muster.core.query.Terms;
+import org.muster.core.roster.Roster;
+import org.muster.core.runtime.Cancellable;
+import org.muster.protocol.dataflow.engine.Archive;
+import org.muster.protocol.dataflow.transfer.Limits;
+import org.muster.protocol.dataflow.trust.Appointments;
+import org.muster.protocol.dataflow.trust.QuerySignatures;
+import org.muster.protocol.dataflow.wire.Procedures;
+import org.muster.protocol.dataflow.wire.RunRequest;
+import org.muster.protocol.dataflow.wire.SignedQuery;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.overlay.Session;
+import org.muster.testkit.ModelNotary;
+import org.muster.testkit.SeededPact;
+import org.muster.testkit.world.Host;
+import org.muster.testkit.world.World;
+
+/**
+ * Takes one query through each script, on eight peers in two cells. A line that starts with {@code
+ * >} is an event. The indented lines after it are the messages between the roles, as they arrive.
+ * Messages within one peer are not shown. To write those lines anew, run this with {@code
+ * -Dscripts.record=true}, and read what has changed.
+ */
+class RoleScriptsTest {
+  private static final Path SCRIPTS =
+      Path.of("muster-protocol/src/test/resources/org/muster/protocol/roles");
+  private static final String SITES = "abcdefgh";
+  private static final long KEY = 0;
+  private static final int DEADLINE_MILLIS = 20_000;
+  private static final Limits LIMITS = new Limits(1_000, 100_000, 4_000, 100_000);
+
+  private record Peer(Host host, Overlay overlay, NameEngine engine) {}
+
+  private final World world = new World(1);
+  private final Roster roster =
+      new SeededPact(
+              "",
+              SITES.length(),
+              number ->
+                  SeededPact.plainDetails(number).toBuilder()
+                      .setSite(SITES.substring(number, number + 1))
+                      .build(),
+              4)
+          .roster();
+  private final Map<String, Peer> peers = new TreeMap<>();
+  private final List<String> transcript = new ArrayList<>();
+  private boolean isShown = true;
+
+  static List<String> scripts() throws IOException {
+    try (Stream<Path> files = Files.list(SCRIPTS)) {
+      return files.map(file -> file.getFileName().toString()).sorted().toList();
+    }
+  }
+
+  @BeforeEach
+  void startPact() {
+    world.network().setRoundTrips(20, 20);
+    roster
+        .members()
+        .forEach(member -> peers.put(member.site(), peer(world.addHost(member.site()))));
+    peers.values().forEach(peer -> peer.overlay().start());
+    world.runFor(60_000);
+    RoleMessages messages = new RoleMessages();
+    world
+        .network()
+        .observe(
+            (from, to, frame) ->
+                messages
+                    .describe(frame)
+                    .ifPresent(text -> write(from + " -> " + to + ": " + text)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("scripts")
+  void theRolesDoWhatTheScriptSays(String name) throws IOException {
+    List<String> script = Files.readAllLines(SCRIPTS.resolve(name));
+    for (String line : script) {
+      if (!line.startsWith(" ")) {
+        transcript.add(line);
+      }
+      if (line.startsWith("> ")) {
+        List<String> words = Splitter.on(' ').splitToList(line.substring(2));
+        play(words.getFirst(), words.subList(1, words.size()));
+      }
+    }
+    if (Boolean.getBoolean("scripts.record")) {
+      Files.write(SCRIPTS.resolve(name), transcript);
+    } else {
+      assertThat(String.join("\n", transcript)).isEqualTo(String.join("\n", script));
+    }
+  }
+
+  private void play(String event, List<String> words) {
+    switch (event) {
+      case "ask" -> ask(words.get(0), words.get(1), Double.parseDouble(words.get(2)));
+      case "wait" -> world.runFor(Long.parseLong(words.getFirst()));
+      case "skip" -> {
+        isShown = false;
+        world.runFor(Long.parseLong(words.getFirst()));
+        isShown = true;
+      }
+      default -> words.forEach(site -> playFor(requireNonNull(peers.get(site)), event));
+    }
+  }
+
+  private static void playFor(Peer peer, String event) {
+    switch (event) {
+      case "crash" -> peer.host().crash();
+      case "pause" -> peer.host().pause();
+      case "hold-engine" -> peer.engine().hold();
+      case "release-engine" -> peer.engine().release();
+      case "send-more" -> peer.engine().pad(2_500);
+      default -> throw new IllegalArgumentException("Unknown event: " + event);
+    }
+  }
+
+  /** Puts a query with a fixed key at that root, so that the roles are the same in every run. */
+  private void ask(String asker, String root, double minCoverage) {
+    Overlay overlay = requireNonNull(peers.get(asker)).overlay();
+    Query query =
+        Query.newBuilder()
+            .setKey(KEY)
+            .setAskingSite(asker)
+            .setIssuedAtMillis(overlay.loop().wallClock())
+            .setCellBits(1)
+            .setPlan(NameEngine.plan())
+            .setTerms(
+                Terms.newBuilder().setMinCoverage(minCoverage).setDeadlineMillis(DEADLINE_MILLIS))
+            .build();
+    SignedQuery signed =
+        new QuerySignatures(overlay, overlay.notary(), PlanVersion.CURRENT)
+            .sign(PlanVersion.CURRENT.stamp(query));
+    RunRequest request =
+        RunRequest.newBuilder()
+            .setQuery(signed)
+            .setRemainingMillis(DEADLINE_MILLIS)
+            .setAppointment(new Appointments(overlay).ofRoot(signed, root))
+            .build();
+    var _ = overlay.calls().open(root, Procedures.RUN, request, 0, new Asker());
+  }
+
+  private Peer peer(Host host) {
+    String site = host.site();
+    Overlay overlay =
+        new Overlay(
+            site, host.loop(), host.transport(), () -> roster, ModelNotary.of(roster, site));
+    NameEngine engine = new NameEngine(site, host.loop());
+    var _ =
+        new Dataflow(
+            overlay,
+            engine,
+            LIMITS,
+            new PlainArchive(),
+            (_, _, _, _, problems) -> problems.accept(List.of()),
+            (_, done) -> done.accept(true),
+            () -> true);
+    return new Peer(host, overlay, engine);
+  }
+
+  private void write(String line) {
+    if (isShown) {
+      transcript.add("    " + line);
+    }
+  }
+
+  /** Writes the root's outcome into the transcript. */
+  private final class Asker implements Session.Listener<Outcome> {
+    @Override
+    public void reported(Outcome outcome) {
+      if (outcome.hasAnswer()) {
+        write(outcome.getAnswer().getId());
+      } else if (outcome.hasRefusal()) {
+        write("REFUSAL" + RoleMessages.missing(outcome.getRefusal().getMissingList()));
+      }
+    }
+
+    @Override
+    public void replied(Outcome outcome) {
+      throw new AssertionError("The root turned the query down: " + outcome);
+    }
+
+    @Override
+    public void forgotten() {
+      throw new AssertionError("The root lost the query");
+    }
+  }
+
+  /** Makes an answer whose ID says in words what it holds. */
+  private static final class PlainArchive implements Archive {
+    @Override
+    public Cancellable pack(
+        Query query, Manifest manifest, ByteString rows, Consumer<PackedAnswer> packed) {
+      String covered =
+          manifest.getCoveredList().stream().map(CoveredSite::getSite).collect(joining());
+      String words =
+          "ANSWER "
+              + rows.toStringUtf8()
+              + ", covers "
+              + covered
+              + RoleMessages.missing(manifest.getMissingList());
+      packed.accept(PackedAnswer.newBuilder().setId(words).build());
+      return Cancellable.NOTHING;
+    }
+
+    @Override
+    public Cancellable store(
+        Query query, PackedAnswer answer, Consumer<PackedAnswer> stored, Consumer<String> failed) {
+      throw new AssertionError("The scripts end before an answer is stored");
+    }
+  }
+}
