@@ -53,7 +53,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     version = "Muster 0.1.0",
     scope = ScopeType.INHERIT)
 public final class Main {
-  /** In the order in which the help lists them. */
+  /** The released commands, in the order in which the help lists them. */
   private static final List<Class<?>> COMMANDS =
       List.of(
           ShellCommand.class,
@@ -97,7 +97,10 @@ public final class Main {
             .execute(arguments));
   }
 
-  /** Reading every command's options takes a quarter of a second, and most runs need one's. */
+  /**
+   * Returns the commands to load. Reading every command's options takes a quarter of a second, and
+   * most runs need only one command.
+   */
   private static List<Class<?>> commandsFor(List<Class<?>> all, String[] arguments) {
     List<Class<?>> named =
         all.stream()

@@ -13,7 +13,7 @@ import org.muster.core.query.MissingSites;
 /**
  * An answer, as docs/api.md describes it.
  *
- * @param json the whole, exactly as the peer sent it
+ * @param json the whole answer, exactly as the peer sent it
  */
 public record Answer(
     String id,
@@ -32,10 +32,13 @@ public record Answer(
   /** Something that a reader of the rows should know. */
   public record Warning(String code, String message) {}
 
-  /** The type is named as in PostgreSQL. */
+  /** One column of the answer. Its type is named as in PostgreSQL. */
   public record Column(String name, String type) {}
 
-  /** Every member is in exactly one of the lists. */
+  /**
+   * The sites that an answer covers, and those that it does not. Every member is in exactly one of
+   * the lists.
+   */
   public record Manifest(int members, List<Covered> covered, List<Missing> missing) {}
 
   /** A site that is counted, and its snapshot. */

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 
-/** Reads what peers say. Numbers keep their digits, and fields that are new are passed over. */
+/** Parses a peer's replies. Numbers keep all their digits, and unknown fields are ignored. */
 final class Json {
   static final ObjectMapper MAPPER =
       JsonMapper.builder()

@@ -25,13 +25,17 @@ import java.util.function.Consumer;
 
 /**
  * Calls one peer. Thread-safe and cheap to make. Methods block, and throw {@link PeerException}
- * when the peer says no. Interrupting a call hangs up, which cancels a query across the pact.
+ * when the peer replies with an error. Interrupting a call hangs up, which cancels a query across
+ * the pact.
  */
 public final class MusterClient {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final Duration INGEST_PATIENCE = Duration.ofMinutes(5);
 
-  /** The peer may take one second beyond a deadline; the rest is for the way back. */
+  /**
+   * How long to wait beyond a deadline. The peer may take one second more, and the rest is for the
+   * network.
+   */
   private static final Duration GRACE = Duration.ofSeconds(5);
 
   private static final HttpClient HTTP =
@@ -81,7 +85,10 @@ public final class MusterClient {
     return Json.MAPPER.readValue(sendBatch(table, csv, idempotencyKey).body(), Receipt.class);
   }
 
-  /** Like {@link #ingest}. False if the peer had seen the key before, and so stored nothing. */
+  /**
+   * Works like {@link #ingest}, but returns false if the peer had seen the key before, and so
+   * stored nothing.
+   */
   public boolean ingestIfNew(String table, BodyPublisher csv, String idempotencyKey)
       throws IOException {
     return !sendBatch(table, csv, idempotencyKey)
@@ -103,7 +110,7 @@ public final class MusterClient {
     return Answer.parse(send(query(question), question.deadline().plus(GRACE)));
   }
 
-  /** The watcher is called on another thread. */
+  /** Asks a question, and reports its progress. The watcher is called on another thread. */
   public Answer ask(Question question, Consumer<Progress> watcher) throws IOException {
     QueryEvents events = new QueryEvents(watcher);
     exchange(
@@ -152,8 +159,9 @@ public final class MusterClient {
   }
 
   /**
-   * HttpClient's own timeout ends with the headers, and a peer can stall after them. Its sendAsync
-   * delivers through the common pool, whose one thread on a small machine may be busy for long.
+   * Sends a request, with a time limit on the whole reply. HttpClient's own timeout ends with the
+   * headers, and a peer can stall after them. Its sendAsync will not do either, because it delivers
+   * through the common pool, whose one thread on a small machine may be busy for long.
    */
   private <T> HttpResponse<T> exchange(
       HttpRequest.Builder request, BodyHandler<T> handler, Duration patience) throws IOException {

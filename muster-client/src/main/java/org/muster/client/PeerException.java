@@ -28,12 +28,15 @@ public final class PeerException extends IOException {
         return new PeerException(error);
       }
     } catch (JacksonException notJson) {
-      // Said below, as for any other stranger's reply.
+      // The exception below reports this, as it does any reply that is not from a peer.
     }
     return new IOException("What replied is not a Muster peer. Check the URL.");
   }
 
-  /** Such as {@code refused}, {@code overloaded}, {@code invalid_query} or {@code query_failed}. */
+  /**
+   * Returns the error's code, such as {@code refused}, {@code overloaded}, {@code invalid_query} or
+   * {@code query_failed}.
+   */
   public String code() {
     return error.path("code").asText();
   }

@@ -48,7 +48,7 @@ public final class Profiles {
   }
 
   public static void save(SortedMap<String, Profile> profiles) throws IOException {
-    // A temporary file is its owner's alone from the start.
+    // A temporary file is readable only by its owner from the moment that it is made.
     Path next = Files.createTempFile(Files.createDirectories(folder()), "profiles", ".next");
     new TomlMapper().writeValue(next.toFile(), profiles);
     Files.move(next, file(), StandardCopyOption.ATOMIC_MOVE);

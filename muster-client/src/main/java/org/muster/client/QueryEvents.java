@@ -20,7 +20,7 @@ final class QueryEvents implements Flow.Subscriber<String> {
     this.watcher = watcher;
   }
 
-  /** Call when the stream has ended. */
+  /** Returns the answer, or throws the error. Call it when the stream has ended. */
   Answer answer() throws IOException {
     if (!event.equals("answer")) {
       throw PeerException.parse(data);
@@ -48,7 +48,7 @@ final class QueryEvents implements Flow.Subscriber<String> {
     }
   }
 
-  // The response's future reports both endings.
+  // Does nothing, because the response's future reports both success and failure.
   @Override
   public void onError(Throwable trouble) {}
 

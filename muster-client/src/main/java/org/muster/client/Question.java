@@ -14,7 +14,7 @@ public record Question(
     Optional<Instant> asOf,
     List<String> requiredSites,
     Optional<Duration> maxLag) {
-  /** With the terms that a peer would assume. */
+  /** Makes a question with the default terms. */
   public static Question of(String sql) {
     return new Question(
         sql, 0.9, Duration.ofSeconds(20), Optional.empty(), List.of(), Optional.empty());

@@ -1,5 +1,5 @@
 /**
- * The words and the seams that everything else is written in: the schema, plans and queries, keys
- * and the roster, and the interfaces to time, disks and links, with their real implementations.
+ * The types that all other modules share: the schema, plans and queries, keys and the roster, and
+ * the interfaces to time, disks and links.
  */
 package org.muster.core;

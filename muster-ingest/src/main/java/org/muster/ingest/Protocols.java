@@ -13,12 +13,12 @@ public final class Protocols {
   private static final int SCTP = 132;
   private static final int UDP_LITE = 136;
 
-  /** IANA's reserved number, for logs that do not know. */
+  /** The number for an unknown protocol. IANA has reserved it. */
   public static final int UNKNOWN = 255;
 
   private Protocols() {}
 
-  /** From a name or a number. */
+  /** Returns a protocol's number, given its name or its number. */
   public static int number(String text) {
     return switch (Ascii.toLowerCase(text)) {
       case "icmp" -> ICMP;
@@ -48,7 +48,10 @@ public final class Protocols {
     };
   }
 
-  /** For other protocols, logs fill the port fields with zeros or with ICMP's type and code. */
+  /**
+   * Returns whether the protocol has ports. For other protocols, logs fill the port fields with
+   * zeros or with ICMP's type and code.
+   */
   public static boolean hasPorts(int protocol) {
     return switch (protocol) {
       case TCP, UDP, DCCP, SCTP, UDP_LITE -> true;

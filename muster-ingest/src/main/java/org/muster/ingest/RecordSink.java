@@ -6,7 +6,7 @@ import org.muster.core.schema.Row;
 public interface RecordSink {
   void row(Row row);
 
-  /** A sound record that is no row, such as an alert or an exporter's options. */
+  /** Reports a valid record that gives no row, such as an alert or an exporter's options. */
   void skipped();
 
   /**

@@ -32,7 +32,7 @@ public final class RecordTally {
     skipped.increment();
   }
 
-  /** Returns how many there now are for that reason. */
+  /** Counts a malformed record, and returns how many there now are with the same reason. */
   public synchronized long addMalformed(String place, MalformedException problem) {
     latest.put(problem.reason(), describe(place, problem));
     return malformed.merge(problem.reason(), 1L, Long::sum);
@@ -82,7 +82,10 @@ public final class RecordTally {
     return ImmutableList.copyOf(latest.values());
   }
 
-  /** Safe to print: the detail quotes input that an attacker may have chosen. */
+  /**
+   * Describes a problem in a way that is safe to print. Its detail quotes input that an attacker
+   * may have chosen.
+   */
   public static String describe(String place, MalformedException problem) {
     String detail = Ascii.truncate(String.valueOf(problem.getMessage()), 200, "...");
     return CharMatcher.javaIsoControl()

@@ -1,5 +1,5 @@
 /**
- * Real logs on their way to the common schema.
+ * Turns real logs into rows of the common schema.
  *
  * <p>Decoders ({@code lines}, {@code netflow}) turn bytes into rows and hand them to a {@link
  * org.muster.ingest.RecordSink}; they touch no file, socket or store. {@code files} runs them over

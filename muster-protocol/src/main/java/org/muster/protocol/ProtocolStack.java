@@ -30,7 +30,9 @@ import org.muster.protocol.recovery.Recovery;
 import org.muster.protocol.recovery.Standing;
 import org.muster.protocol.verification.AnswerInspector;
 
-/** Everything that one peer says to others. Once it has started, use it only on its loop. */
+/**
+ * All the parts of one peer's protocol, put together. Once it has started, use it only on its loop.
+ */
 public final class ProtocolStack {
   /** All that the protocol keeps across restarts, and the site's own batches. */
   public record Storage(
@@ -43,7 +45,7 @@ public final class ProtocolStack {
   private final Answers answers;
   private final Dataflow dataflow;
 
-  /** Reads the disks, so it blocks. */
+  /** Builds the stack. It reads the disks, so it blocks. */
   public ProtocolStack(
       Loop loop,
       Transport transport,
@@ -85,7 +87,10 @@ public final class ProtocolStack {
     membership.whenReady(answers::catchUp);
   }
 
-  /** A recovering site is ready too: it serves others, and its operator must be able to ask it. */
+  /**
+   * Returns whether the peer is ready. A recovering site counts as ready, because it serves others
+   * and its operator must be able to ask it.
+   */
   public boolean isReady() {
     return readiness() == Readiness.READY;
   }
@@ -141,7 +146,10 @@ public final class ProtocolStack {
     return overlay;
   }
 
-  /** Those whose names end in "_held" count soft state, and are zero in an idle pact. */
+  /**
+   * Returns the protocol's counters. Those whose names end in "_held" measure soft state, and are
+   * zero in an idle pact. Most others are totals since the start.
+   */
   public SortedMap<String, Long> counters() {
     SortedMap<String, Long> counters = dataflow.counters();
     counters.put("calls_held", (long) overlay.calls().held());

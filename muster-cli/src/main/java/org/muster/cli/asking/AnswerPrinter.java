@@ -10,7 +10,10 @@ import picocli.CommandLine;
 final class AnswerPrinter {
   private AnswerPrinter() {}
 
-  /** The coverage is always printed; to standard error where it would spoil CSV or JSON. */
+  /**
+   * Prints the rows and the coverage. The coverage goes to standard error if it would spoil CSV or
+   * JSON.
+   */
   static void print(CommandLine command, Answer answer, Format format, boolean wholeManifest) {
     command.getOut().append(format.render(answer)).flush();
     PrintWriter notes = format.isForPrograms() ? command.getErr() : command.getOut().append('\n');

@@ -25,7 +25,10 @@ public final class ResolveCommand implements Callable<Integer> {
   @Parameters(arity = "1..*", paramLabel = "<address>", description = "A host, or its pseudonym.")
   private List<String> addresses = List.of();
 
-  /** An address that cannot be resolved does not stop the rest, since answers mix many sites'. */
+  /**
+   * Resolves each address. One that cannot be resolved does not stop the rest, because an answer
+   * mixes the pseudonyms of many sites.
+   */
   @Override
   public Integer call() throws IOException {
     int exitCode = ExitCode.OK;

@@ -146,8 +146,8 @@ public final class VerifyCommand implements Callable<Integer> {
   }
 
   /**
-   * The members' keys and who of them are founders, as a peer gives them. Empty with only a
-   * charter.
+   * Fetches the members' keys and the founders' names from a peer. The result is empty if only a
+   * charter was given.
    */
   private JsonNode roster() throws IOException {
     if (keysFile != null) {

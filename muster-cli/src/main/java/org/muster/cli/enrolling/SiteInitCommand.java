@@ -126,7 +126,7 @@ final class SiteInitCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  @SuppressWarnings("SystemConsoleNull") // From Java 25 it is null again when there is no terminal.
+  @SuppressWarnings("SystemConsoleNull") // System.console() can be null again since JDK 25.
   private List<IpNetwork> ownNetworks() {
     Console console = System.console();
     if (!networks.isEmpty() || console == null || !console.isTerminal()) {

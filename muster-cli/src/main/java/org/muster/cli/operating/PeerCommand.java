@@ -19,7 +19,10 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "peer", description = "Run a site in the foreground. SIGTERM is a graceful leave.")
 public class PeerCommand implements Callable<Integer> {
-  /** All that was acknowledged is on disk already, so leaving can be cut short. */
+  /**
+   * The longest that leaving may take. Everything that was acknowledged is on disk already, so it
+   * is safe to cut it short.
+   */
   private static final Duration LONGEST_LEAVE = Duration.ofSeconds(8);
 
   @Parameters(
@@ -55,7 +58,7 @@ public class PeerCommand implements Callable<Integer> {
   }
 
   private static void leave(PeerProcess process) {
-    // A thread of its own, since any pool may be what is stuck.
+    // The watchdog has its own thread, because any pool may be what is stuck.
     Thread.ofPlatform()
         .name("halt")
         .daemon()

@@ -62,7 +62,10 @@ public final class PeerOptions {
     return new Profile(saved.url(), otherToken.orElse(saved.token()));
   }
 
-  /** Naming a profile on the command line overrides the environment. */
+  /**
+   * Reads an environment variable, unless a profile was named on the command line, which overrides
+   * the environment.
+   */
   private Optional<String> environment(String name) {
     return Optional.ofNullable(System.getenv("MUSTER_" + name)).filter(_ -> profile == null);
   }

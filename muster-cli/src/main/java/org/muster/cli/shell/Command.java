@@ -6,7 +6,7 @@ import java.util.Locale;
 import java.util.Optional;
 import org.muster.client.display.TextTable;
 
-/** What the shell itself understands. Where psql has a spelling, that works too. */
+/** The shell's own commands. Where psql has a spelling for one, that works too. */
 enum Command {
   TABLES("\\d", "[TABLE]", "the tables and their columns"),
   SITES("\\sites", "", "the members of the pact"),
@@ -30,7 +30,9 @@ enum Command {
     this.purpose = purpose;
   }
 
-  /** Whether the line is meant for the shell, known or not. */
+  /**
+   * Returns whether the line is a shell command rather than SQL, even if the command is unknown.
+   */
   static boolean isOne(String line) {
     return line.strip().startsWith("\\") || find(line).isPresent();
   }

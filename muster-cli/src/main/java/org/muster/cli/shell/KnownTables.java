@@ -45,7 +45,7 @@ final class KnownTables implements Completer {
     tables = reply.path("tables").valueStream().toList();
   }
 
-  /** One table, or all if the name is empty. */
+  /** Describes one table, or all of them if the name is empty. */
   String describe(String wanted) {
     List<List<String>> rows = new ArrayList<>();
     for (JsonNode table : tables) {
@@ -85,7 +85,7 @@ final class KnownTables implements Completer {
     }
   }
 
-  /** Of the tables that the text names; of all, until it names one. */
+  /** Returns the columns of the tables that the text names, or of all tables if it names none. */
   private List<String> columnsFor(String sql) {
     List<JsonNode> named =
         tables.stream()

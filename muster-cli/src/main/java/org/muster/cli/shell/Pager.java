@@ -19,7 +19,7 @@ record Pager(Terminal terminal) {
     return !terminal.getType().startsWith(Terminal.TYPE_DUMB);
   }
 
-  /** The caption is above the text while it is paged, and below it afterwards. */
+  /** Shows the text. The caption is above it while it is paged, and below it afterwards. */
   void show(String text, String caption) throws IOException {
     if (isScreen() && text.lines().count() > terminal.getHeight() - LINES_KEPT_FREE) {
       page(caption + text);
@@ -38,7 +38,7 @@ record Pager(Terminal terminal) {
     try {
       less.run(new ArrayList<>(List.of(source)));
     } catch (InterruptedException controlC) {
-      // It means the same as q.
+      // An interrupt closes the pager, as q does.
     }
   }
 }

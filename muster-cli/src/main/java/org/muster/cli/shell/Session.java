@@ -20,7 +20,7 @@ import org.muster.client.display.Format;
 import org.muster.client.display.ProgressLine;
 import org.muster.client.display.TextTable;
 
-/** One analyst's settings and last answer. A mistake is an IllegalArgumentException. */
+/** One analyst's settings and last answer. A user's mistake throws an IllegalArgumentException. */
 final class Session {
   private final MusterClient client;
   private final KnownTables catalogue;

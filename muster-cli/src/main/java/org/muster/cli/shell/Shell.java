@@ -15,7 +15,10 @@ import org.muster.client.Profiles;
 import org.muster.client.Question;
 import org.muster.client.display.TextTable;
 
-/** Reads an analyst's lines until they leave. No error but a lost terminal ends it. */
+/**
+ * Reads and runs an analyst's lines until they leave. The only error that ends it is a lost
+ * terminal.
+ */
 public final class Shell {
   private final Terminal terminal;
   private final LineReader reader;
@@ -66,7 +69,7 @@ public final class Shell {
       try {
         goOn = perform(reader.readLine(prompt).strip());
       } catch (UserInterruptException lineDropped) {
-        // The next prompt is all the reply it needs.
+        // Ctrl-C drops the line, and the next prompt shows that.
       } catch (EndOfFileException end) {
         goOn = false;
       } catch (IOException | IllegalArgumentException trouble) {
@@ -81,7 +84,7 @@ public final class Shell {
     return _ -> thread.interrupt();
   }
 
-  /** False to leave. */
+  /** Runs one line, and returns false if the user wants to leave. */
   private boolean perform(String line) throws IOException {
     if (!Command.isOne(line)) {
       for (String sql : TypedStatements.of(line + "\n;").complete()) {

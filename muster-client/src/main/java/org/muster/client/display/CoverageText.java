@@ -39,7 +39,7 @@ public final class CoverageText {
             .collect(joining());
   }
 
-  /** Rounded down, so that only the whole reads as 100%. */
+  /** Formats a percentage. It rounds down, so that only full coverage reads as 100%. */
   public static String share(int sites, int members) {
     long thousandths = members == 0 ? 0 : 1000L * sites / members;
     return String.format(
@@ -61,7 +61,7 @@ public final class CoverageText {
     return text.toString();
   }
 
-  /** Every member, the missing first. */
+  /** Lists every member, with the missing ones first. */
   public static String manifest(Manifest manifest) {
     List<List<String>> rows = new ArrayList<>();
     for (Missing site : manifest.missing()) {

@@ -21,7 +21,10 @@ public enum Format {
   /** The whole answer, exactly as the peer gave it. */
   JSON;
 
-  /** Whether programs read it, so that nothing else may go to the same stream. */
+  /**
+   * Returns whether programs read this format, in which case nothing else may go to the same
+   * stream.
+   */
   public boolean isForPrograms() {
     return this == CSV || this == JSON;
   }

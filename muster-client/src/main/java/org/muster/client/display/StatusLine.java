@@ -23,13 +23,13 @@ public final class StatusLine implements AutoCloseable {
     this.terminal = terminal;
   }
 
-  @SuppressWarnings("SystemConsoleNull") // It can be null again since JDK 25.
+  @SuppressWarnings("SystemConsoleNull") // System.console() can be null again since JDK 25.
   public static boolean isTerminal() {
     Console console = System.console();
     return console != null && console.isTerminal();
   }
 
-  /** The text is asked for on another thread. */
+  /** Keeps showing the supplier's text. The supplier is called on another thread. */
   public void follow(Supplier<String> text) {
     long periodMillis = terminal ? 100 : 1000;
     var _ =

@@ -43,7 +43,7 @@ public final class TextTable {
     return toTheRight ? padding + text : text + padding;
   }
 
-  /** Spells out the characters that a terminal would obey rather than show. */
+  /** Escapes the control characters that a terminal would obey rather than show. */
   public static String harmless(String text) {
     StringBuilder shown = new StringBuilder(text.length());
     text.codePoints()

@@ -2,7 +2,10 @@ package org.muster.core.attestation;
 
 import org.muster.core.query.Query;
 
-/** A question, as far as its answer shows it. Every signature is bound to this. */
+/**
+ * The fields that identify a question in its answer. Every signature covers them, so that it cannot
+ * be reused for another question.
+ */
 public record Subject(long key, String askingSite, long asOfMillis, String sql) {
   public static Subject of(Query query) {
     return new Subject(

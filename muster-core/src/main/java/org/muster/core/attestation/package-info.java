@@ -1,5 +1,5 @@
 /**
- * Who vouches for what in an answer, so that a false line of a manifest can be traced to its
+ * The signed statements behind an answer. They let a false line of a manifest be traced to its
  * signer.
  *
  * <p>A site signs its contribution, and its aggregator checks and keeps that signature. An

@@ -5,13 +5,16 @@ import java.util.function.UnaryOperator;
 
 /** One implementation of Ed25519. All give the same signatures. Thread-safe. */
 interface Ed25519Library {
-  /** From a message to its signature. */
+  /** Returns a function that signs messages with the key. */
   UnaryOperator<byte[]> signer(SigningKey key);
 
-  /** The key is in X.509 encoding, and it and the signature have the right lengths. */
+  /**
+   * Checks a signature. The key must be in X.509 encoding, and the key and the signature must have
+   * the right lengths.
+   */
   boolean verify(ByteString publicKey, byte[] message, byte[] signature);
 
-  /** As {@link #verify}, but keeps nothing about the key in memory. */
+  /** Works like {@link #verify}, but does not cache the parsed key. */
   default boolean verifyOnce(ByteString publicKey, byte[] message, byte[] signature) {
     return verify(publicKey, message, signature);
   }

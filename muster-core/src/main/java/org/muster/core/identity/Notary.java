@@ -7,9 +7,12 @@ import com.google.protobuf.ByteString;
  * loop.
  */
 public interface Notary {
-  /** The purpose is signed too, so that a signature made for one use is worthless for another. */
+  /**
+   * Signs the content. The purpose is signed too, so that a signature made for one use is worthless
+   * for another.
+   */
   ByteString sign(String purpose, ByteString content);
 
-  /** False for a malformed key or signature too. */
+  /** Returns whether the signature is valid. A malformed key or signature gives false. */
   boolean verify(ByteString publicKey, String purpose, ByteString content, ByteString signature);
 }

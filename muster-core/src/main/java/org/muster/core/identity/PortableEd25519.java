@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.function.UnaryOperator;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
-/** Bouncy Castle's plain Java, for platforms where the native library does not load. */
+/** Ed25519 in Bouncy Castle's plain Java, for platforms where the native library does not load. */
 final class PortableEd25519 implements Ed25519Library {
   @Override
   public UnaryOperator<byte[]> signer(SigningKey key) {

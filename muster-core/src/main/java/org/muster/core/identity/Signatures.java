@@ -29,22 +29,22 @@ public final class Signatures {
 
   private Signatures() {}
 
-  /** Empty on platforms that the native library was not built for. */
+  /** Returns the native provider, or empty on a platform that the library was not built for. */
   static Optional<Provider> nativeProvider() {
     AmazonCorrettoCryptoProvider provider = AmazonCorrettoCryptoProvider.INSTANCE;
     return provider.getLoadingError() == null ? Optional.of(provider) : Optional.empty();
   }
 
   /**
-   * Has the whole process hash and encrypt with the native library too, where it loads. The JDK's
-   * own SHA-256 and AES are quick only once its optimising compiler has seen them. Call it before
-   * anything is hashed.
+   * Installs the native library for all hashing and encryption in this process, if it loads. The
+   * JDK's own SHA-256 and AES are quick only once its optimising compiler has seen them. Call it
+   * before anything is hashed.
    */
   public static void preferNativeProvider() {
     nativeProvider().ifPresent(provider -> Security.insertProviderAt(provider, 1));
   }
 
-  /** False for a malformed key or signature too. */
+  /** Returns whether the signature is valid. A malformed key or signature gives false. */
   public static boolean verify(
       ByteString publicKey, String purpose, ByteString content, ByteString signature) {
     return isPublicKey(publicKey)
@@ -52,7 +52,10 @@ public final class Signatures {
         && LIBRARY.get().verify(publicKey, message(purpose, content), signature.toByteArray());
   }
 
-  /** As {@link #verify}, for a key that signs only once and so must not displace cached ones. */
+  /**
+   * Works like {@link #verify}, but does not cache the key. Use it for a key that signs only once,
+   * which would displace useful keys from the cache.
+   */
   public static boolean verifyOnce(
       ByteString publicKey, String purpose, ByteString content, ByteString signature) {
     return isPublicKey(publicKey)
@@ -64,7 +67,9 @@ public final class Signatures {
     return encoded.size() == KEY_BYTES && encoded.startsWith(KEY_PREFIX);
   }
 
-  /** Short enough for two people to compare over the telephone. */
+  /**
+   * Returns a hash of the bytes that is short enough for two people to compare over the telephone.
+   */
   public static String fingerprint(ByteString bytes) {
     String digits = Hashing.sha256().hashBytes(bytes.toByteArray()).toString();
     return digits.substring(0, 32).replaceAll("(.{4})(?!$)", "$1-");
@@ -90,7 +95,10 @@ public final class Signatures {
     };
   }
 
-  /** The prefix keeps these apart from what the same key signs in a TLS handshake. */
+  /**
+   * Returns the bytes that are actually signed. Their prefix keeps them distinct from anything that
+   * the same key signs in a TLS handshake.
+   */
   private static byte[] message(String purpose, ByteString content) {
     return ByteString.copyFrom("muster\0" + purpose + "\0", UTF_8).concat(content).toByteArray();
   }

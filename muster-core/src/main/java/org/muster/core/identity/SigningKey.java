@@ -43,7 +43,10 @@ public final class SigningKey {
     return new SigningKey(secret);
   }
 
-  /** Whoever knows the seed has the key, so a real site or steward must not get its key thus. */
+  /**
+   * Derives a key from a seed. Anyone who knows the seed has the key, so a real site or steward
+   * must not get its key this way.
+   */
   public static SigningKey fromSeed(String seed, String name) {
     return new SigningKey(Hashing.sha256().hashString(seed + "\0" + name, UTF_8).asBytes());
   }
@@ -65,7 +68,7 @@ public final class SigningKey {
     }
   }
 
-  /** Only the owner can read the file. An existing one is never replaced. */
+  /** Writes the key to a file that only its owner can read. An existing file is never replaced. */
   public void write(Path file) throws IOException {
     Files.createFile(
         file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
@@ -75,17 +78,20 @@ public final class SigningKey {
     }
   }
 
-  /** In X.509 encoding, as certificates and the roster hold it. */
+  /** Returns the public key in X.509 encoding, as certificates and the roster hold it. */
   public ByteString publicKey() {
     return publicKey;
   }
 
-  /** A secret for another purpose, which lasts as long as this key and does not reveal it. */
+  /**
+   * Derives a secret for another purpose. It lasts as long as this key does, and does not reveal
+   * the key.
+   */
   public byte[] derivedSecret(String purpose) {
     return Hashing.hmacSha256(secret).hashString(purpose, UTF_8).asBytes();
   }
 
-  /** For TLS. */
+  /** Returns the key in the form that Java's security classes take. */
   KeyPair keyPair() {
     try {
       KeyFactory factory = KeyFactory.getInstance("Ed25519");

@@ -26,9 +26,12 @@ final class AddressesInText {
 
   private AddressesInText() {}
 
-  /** The text, with each address for which the function gives another one replaced by that. */
+  /**
+   * Returns the text with its addresses replaced. An address stays if the function gives no
+   * replacement for it.
+   */
   static String replace(String text, Function<IpAddress, Optional<IpAddress>> replacement) {
-    // IPv6 first, since one of its forms ends in an IPv4 address.
+    // IPv6 goes first, because one of its forms ends in an IPv4 address.
     String partly = replace(text, IPV6_CANDIDATE, match -> ipv6(match, replacement));
     return replace(partly, IPV4, match -> ipv4(match, replacement));
   }
@@ -61,7 +64,7 @@ final class AddressesInText {
     return replacement.apply(IpAddress.ipv4(bits)).map(other -> new Found(other, match.end()));
   }
 
-  /** The longest beginning of the candidate that is an address. A port may follow it. */
+  /** Returns the longest prefix of the match that is an address. The rest may be a port. */
   private static Optional<Found> ipv6(
       Matcher match, Function<IpAddress, Optional<IpAddress>> replacement) {
     String candidate = match.group();

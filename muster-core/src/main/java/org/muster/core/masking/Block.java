@@ -12,7 +12,7 @@ import org.muster.core.schema.IpNetwork;
  * never share a pseudonym, a pseudonym can be turned back, and neighbours do not stay neighbours.
  */
 record Block(IpNetwork own, IpNetwork shown, HashFunction roundFunction) {
-  /** As many as the format-preserving cipher FF1 has. */
+  /** The number of Feistel rounds, which is that of the format-preserving cipher FF1. */
   private static final int ROUNDS = 10;
 
   IpAddress pseudonymOf(IpAddress host) {

@@ -29,13 +29,16 @@ import org.muster.core.schema.SiteNetworks;
  * <p>Thread-safe.
  */
 public final class Pseudonyms {
-  /** Reserved by the IETF, so no real host has an address in it. */
+  /** The network that holds all pseudonyms. The IETF has reserved it, so no real host is in it. */
   public static final IpNetwork RANGE = IpNetwork.parse("e000::/4");
 
-  /** Shows everything as it is. */
+  /** The pseudonyms of a site that masks nothing. */
   public static final Pseudonyms NONE = new Pseudonyms(new byte[1], List.of());
 
-  /** As large as {@code fc00::/7}, the largest network that a site could call its own. */
+  /**
+   * The most host bits that a block may have. It is enough for {@code fc00::/7}, the largest
+   * network that a site could call its own.
+   */
   private static final int MOST_HOST_BITS = 121;
 
   private static final int MOST_PLACEMENT_ATTEMPTS = 1_000;
@@ -50,12 +53,12 @@ public final class Pseudonyms {
   private final HashFunction keyed;
   private final IpNetwork opaque;
 
-  /** In the order of their own networks, which do not overlap. */
+  /** The blocks, sorted by the own networks that they stand for. Those networks do not overlap. */
   private final Block[] blocks;
 
   /**
-   * The latest host in each slot. A permutation takes a microsecond, and a site's logs name the
-   * same hosts again and again. Threads may race here, since an entry is immutable.
+   * A direct-mapped cache of recent pseudonyms. A permutation takes a microsecond, and a site's
+   * logs name the same hosts again and again. Threads may race here, since an entry is immutable.
    */
   private final @Nullable Cached[] cache;
 
@@ -85,14 +88,14 @@ public final class Pseudonyms {
     };
   }
 
-  /** False for a site that shows everything as it is. */
+  /** Returns whether the site masks any address at all. */
   public boolean masks() {
     return blocks.length > 0;
   }
 
   /**
-   * What is shown in place of an address, given as the parts of an {@link IpAddress}. Null if it is
-   * shown as it is. This is called for every row, so in the usual cases it makes no object.
+   * Returns what is shown in place of the address with these parts, or null if it is shown as it
+   * is. This is called for every row, so in the usual cases it makes no object.
    */
   public @Nullable IpAddress replacement(int family, long high, long low) {
     Block block = blockOf(family, high, low);
@@ -112,10 +115,10 @@ public final class Pseudonyms {
   }
 
   /**
-   * How a network is shown. One own host becomes its pseudonym, and a whole own network its block.
-   * Any other part of an own network is scattered by the permutation, so it becomes an opaque
-   * address that matches no host. A network that is wider than an own one tells nothing of a host,
-   * and stays as it is.
+   * Returns how a network is shown. A single host of this site becomes its pseudonym, and a whole
+   * network of this site becomes its block. Any other part of an own network is scattered by the
+   * permutation, so it becomes an opaque address that matches no host. A network that is wider than
+   * an own one tells nothing of a host, and stays as it is.
    */
   public IpNetwork show(IpNetwork network) {
     IpAddress first = network.address();
@@ -138,13 +141,13 @@ public final class Pseudonyms {
     return AddressesInText.replace(text, this::pseudonymOf);
   }
 
-  /** Empty unless the address is one of the site's own. */
+  /** Returns the address's pseudonym, or empty if the address is not one of the site's own. */
   public Optional<IpAddress> pseudonymOf(IpAddress address) {
     return Optional.ofNullable(blockOf(address.family(), address.high(), address.low()))
         .map(block -> block.pseudonymOf(address));
   }
 
-  /** Empty unless the address is the pseudonym of one of this site's hosts. */
+  /** Returns the host behind a pseudonym, or empty if this site did not make that pseudonym. */
   public Optional<IpAddress> hostOf(IpAddress pseudonym) {
     for (Block block : blocks) {
       if (block.shown().contains(pseudonym)) {
@@ -154,7 +157,9 @@ public final class Pseudonyms {
     return Optional.empty();
   }
 
-  /** Whether this address stands for something that cannot be worked out from it. */
+  /**
+   * Returns whether the address is in the opaque block, so that its original cannot be recovered.
+   */
   public boolean isOpaque(IpAddress shown) {
     return masks() && opaque.contains(shown);
   }
@@ -226,7 +231,10 @@ public final class Pseudonyms {
     throw new IllegalArgumentException("the networks together are too large to be masked");
   }
 
-  /** Some sensors log an IPv4 host in its IPv6-mapped form, which gives it away just as well. */
+  /**
+   * Adds the IPv6-mapped form of each IPv4 network. Some sensors log a host in that form, which
+   * would identify it just as well.
+   */
   private static List<IpNetwork> withMappedForms(List<IpNetwork> networks) {
     List<IpNetwork> all = new ArrayList<>(networks);
     for (IpNetwork network : networks) {

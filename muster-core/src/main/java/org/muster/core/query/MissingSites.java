@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 public final class MissingSites {
   private MissingSites() {}
 
-  /** The explanation comes from another member, so only its known fields are kept. */
+  /**
+   * Makes an entry. The explanation comes from another member, so only its known fields are copied.
+   */
   public static MissingSite of(String site, MissingSite.Reason reason, @Nullable Decline decline) {
     MissingSite.Builder entry = MissingSite.newBuilder().setSite(site).setReason(reason);
     if (reason == MissingSite.Reason.DECLINED
@@ -40,7 +42,7 @@ public final class MissingSites {
     return fields;
   }
 
-  /** A reason or a rule, as clients and configuration files spell it. */
+  /** Returns the name of a reason or a rule, as clients and configuration files spell it. */
   public static String nameOf(Enum<?> constant) {
     return Ascii.toLowerCase(constant.name());
   }

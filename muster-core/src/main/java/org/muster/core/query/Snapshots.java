@@ -9,8 +9,8 @@ public final class Snapshots {
   private Snapshots() {}
 
   /**
-   * Whether it breaks the query's limit on lag. A site with no record cannot show that it is
-   * current.
+   * Returns whether the snapshot is older than the query's limit on lag allows. A snapshot with no
+   * record counts as stale, because it cannot show that it is current.
    */
   public static boolean isStale(CoveredSite snapshot, Query query) {
     return query.getTerms().hasMaxLagMillis()
@@ -19,7 +19,10 @@ public final class Snapshots {
                 > query.getTerms().getMaxLagMillis());
   }
 
-  /** Whether it meets the query's terms, and can be written into an answer and read back. */
+  /**
+   * Returns whether the snapshot meets the query's terms, and can be written into an answer and
+   * read back.
+   */
   public static boolean isAcceptable(CoveredSite snapshot, Query query) {
     return snapshot.getSnapshot().size() <= LONGEST_ID_BYTES
         && isTimestamp(snapshot.getNewestRecordMillis())

@@ -54,7 +54,7 @@ public final class Bucket {
     return (int) (id >>> (Long.SIZE - BITS));
   }
 
-  /** The place, among a roster's buckets, of the one that would hold the site. */
+  /** Returns the index of the bucket that would hold the site. */
   public static int indexOf(String site) {
     return indexOf(Member.idOf(site));
   }
@@ -64,12 +64,12 @@ public final class Bucket {
     return compare(Member.idOf(site), site, Member.idOf(other), other);
   }
 
-  /** Stands for the records. Zero without any. */
+  /** Returns a hash of the bucket's records, or zero if it has none. */
   public long digest() {
     return digest;
   }
 
-  /** One for each site that has records. */
+  /** Returns a hash of each site's records. */
   public List<Long> fingerprints() {
     return fingerprints.get();
   }
@@ -82,7 +82,7 @@ public final class Bucket {
         .toList();
   }
 
-  /** All the records, as a RecordSet. */
+  /** Returns all the records, encoded as a {@code RecordSet}. */
   public ByteString encoded() {
     return encoded.get();
   }
@@ -112,7 +112,10 @@ public final class Bucket {
     return position < 0 ? null : entries[position];
   }
 
-  /** This very bucket if the entry holds no news. */
+  /**
+   * Returns a bucket that includes the entry. It is this same object if the entry holds nothing
+   * new.
+   */
   Bucket with(RosterEntry news) {
     int position = search(news.id, news.site);
     if (position < 0) {
@@ -139,7 +142,10 @@ public final class Bucket {
     return Arrays.stream(entries).filter(RosterEntry::hasRecords);
   }
 
-  /** Answers as Arrays.binarySearch does, which would need a whole entry as its key. */
+  /**
+   * Searches for a site, with the same result as {@code Arrays.binarySearch}. That method would
+   * need a whole entry as its key.
+   */
   private int search(long id, String site) {
     int low = 0;
     int high = entries.length - 1;

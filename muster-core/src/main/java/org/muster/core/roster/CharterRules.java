@@ -9,7 +9,10 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.muster.core.identity.Signatures;
 
-/** What a charter and a site's details must look like. Breaches are InvalidRecordExceptions. */
+/**
+ * Checks the form of a charter and of a site's details. A breach throws {@link
+ * InvalidRecordException}.
+ */
 public final class CharterRules {
   private static final ImmutableList<String> KINDS =
       ImmutableList.of("university", "hospital", "isp");
@@ -17,7 +20,7 @@ public final class CharterRules {
   private static final Pattern ADDRESS = Pattern.compile("[A-Za-z0-9._:\\[\\]-]{3,260}");
   private static final int MAX_STEWARDS = 64;
 
-  /** Of the charter, and so of every record that names it. */
+  /** The version of the charter's format, and so of every record that names the charter. */
   public static final int VERSION = 1;
 
   private CharterRules() {}

@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
-/** One peer's newest roster, which only ever learns more. Thread-safe. */
+/** Holds one peer's newest roster. Records are only ever added to it. Thread-safe. */
 public final class Directory implements Supplier<Roster> {
   private final String site;
   private final AtomicReference<Roster> roster;
@@ -31,13 +31,13 @@ public final class Directory implements Supplier<Roster> {
     return requireNonNull(roster.get());
   }
 
-  /** The listener runs on whichever thread brought the news. */
+  /** Adds a listener for changes of the roster. It runs on whichever thread made the change. */
   public void onChange(Runnable listener) {
     listeners.add(listener);
   }
 
   /**
-   * Takes in records from anywhere.
+   * Checks records from any source, and adds them.
    *
    * @throws InvalidRecordException if any of them is forged or malformed; none is taken then
    */
@@ -45,12 +45,15 @@ public final class Directory implements Supplier<Roster> {
     update(current -> current.with(records));
   }
 
-  /** Takes in records from this peer's own disk. */
+  /** Adds records from this peer's own disk, without checking their signatures again. */
   public void recall(List<SiteRecords> records) {
     update(current -> current.withStored(records));
   }
 
-  /** This site's own records, which open a link to a peer that has not heard of it yet. */
+  /**
+   * Returns this site's own records. It shows them when it connects to a peer that may not have
+   * heard of it.
+   */
   public ByteString introduction() {
     return get().recordsOf(site).map(SiteRecords::toByteString).orElse(ByteString.EMPTY);
   }

@@ -14,8 +14,8 @@ import org.muster.core.roster.RosterEntry.Entry;
 import org.muster.core.roster.Statement.KindCase;
 
 /**
- * Holds one site's records against the charter. The verdict depends on nothing else, so every peer
- * reaches the same one, and peers in one process reach it once. Thread-safe.
+ * Checks one site's records against the charter. The result depends on nothing else, so every peer
+ * gets the same one, and the peers of one process share it. Thread-safe.
  */
 final class RecordValidator {
   private static final int MAX_RECORDS_BYTES = 20_000;
@@ -33,12 +33,18 @@ final class RecordValidator {
     this.founders = Maps.uniqueIndex(charter.getFoundersList(), SiteDetails::getSite);
   }
 
-  /** Throws InvalidRecordException unless every record is in order. */
+  /**
+   * Checks the records and returns their entry. Throws {@link InvalidRecordException} if any is
+   * invalid.
+   */
   RosterEntry examine(SiteRecords records) {
     return entry(records, true);
   }
 
-  /** For records that this peer examined before it stored them: signatures are not checked. */
+  /**
+   * Returns the entry for records that this peer checked before it stored them. Signatures are not
+   * checked again.
+   */
   RosterEntry recall(SiteRecords records) {
     return entry(records, false);
   }

@@ -32,7 +32,7 @@ public final class Records {
     return sign(unsigned(about(site).setResignation(resignation)), siteKey);
   }
 
-  /** It holds once stewards sign. */
+  /** Returns an unsigned expulsion, which takes effect once enough stewards have signed it. */
   public SignedRecord expulsion(String site, String reason) {
     return unsigned(about(site).setExpulsion(Statement.Expulsion.newBuilder().setReason(reason)));
   }
@@ -77,7 +77,10 @@ public final class Records {
     }
   }
 
-  /** A record that stands alone: an admission, an expulsion, or anything about a founder. */
+  /**
+   * Wraps a record that is valid without any other: an admission, an expulsion, or any record about
+   * a founder.
+   */
   public static SiteRecords alone(SignedRecord record) {
     return SiteRecords.newBuilder()
         .setSite(statementOf(record).getSite())

@@ -21,8 +21,8 @@ import java.util.stream.IntStream;
  * <p>It says nothing of who is alive. It is the denominator of coverage, so a site that is down or
  * cut off stays in it.
  *
- * <p>A change copies one bucket of 64. Rosters that grew from one {@link #founding} and hold the
- * same records are one object, so a thousand peers in a process cost little more than one.
+ * <p>A change copies only one of its 64 buckets. Rosters that grew from one {@link #founding} and
+ * hold the same records are one object, so a thousand peers in a process cost little more than one.
  */
 public final class Roster {
   /** What all the rosters of one founding share. */
@@ -45,7 +45,7 @@ public final class Roster {
   }
 
   /**
-   * The founders alone. Make it once in a process, and share it.
+   * Returns the roster that holds only the founders. Make it once in a process, and share it.
    *
    * @throws InvalidRecordException if the charter breaks the rules
    */
@@ -69,7 +69,10 @@ public final class Roster {
     return lineage.charter();
   }
 
-  /** Without the resigned and expelled, in unsigned order of ID. */
+  /**
+   * Returns the present members, in unsigned order of ID. Sites that resigned or were expelled are
+   * left out.
+   */
   public List<Member> members() {
     return members.get();
   }
@@ -88,7 +91,10 @@ public final class Roster {
     return entry(site).isPresent();
   }
 
-  /** The sites whose last known address this is, departed ones too. It looks at every site. */
+  /**
+   * Returns the sites whose last known address this is, including departed ones. It scans the whole
+   * roster.
+   */
   public List<String> sitesAt(String address) {
     return buckets.stream().flatMap(bucket -> bucket.sitesAt(address)).toList();
   }
@@ -104,14 +110,18 @@ public final class Roster {
     return entry(site).map(entry -> entry.details).map(SiteDetails::getPublicKey);
   }
 
-  /** A few hundred bytes that stand for the members' names. Cheap: computed once. */
+  /**
+   * Returns a summary of the members' names in a few hundred bytes, for {@link #namesBeyond}. It is
+   * computed only once.
+   */
   public List<Long> summary() {
     return summary.get();
   }
 
   /**
-   * Includes every member that the roster with that summary lacks, and may include others, but no
-   * founder who is as the charter says. Empty, and quick, when the two have the same members.
+   * Returns the members that the roster with this summary may lack. The list includes all that it
+   * does lack, and may include others, but never a founder whose details are still those of the
+   * charter. If both rosters have the same members, an empty list is returned at once.
    */
   public List<String> namesBeyond(List<Long> summary) {
     ImmutableList.Builder<Member> beyond = ImmutableList.builder();
@@ -124,7 +134,7 @@ public final class Roster {
     return beyond.build().stream().map(Member::site).toList();
   }
 
-  /** Stands for all the records: rosters of one pact with the same digest are the same. */
+  /** Returns a hash of all the records. Two rosters of one pact are equal if their digests are. */
   public long digest() {
     return digest;
   }
@@ -133,12 +143,18 @@ public final class Roster {
     return buckets;
   }
 
-  /** Empty for a stranger, and for a founder about whom nothing has changed. */
+  /**
+   * Returns the site's records, or empty for an unknown site and for a founder about which nothing
+   * has changed.
+   */
   public Optional<SiteRecords> recordsOf(String site) {
     return entry(site).filter(RosterEntry::hasRecords).map(RosterEntry::records);
   }
 
-  /** Counts the site's admissions; 0 while it has the key that the charter names. */
+  /**
+   * Returns the generation of the site's admission, which rises with each new key. A founder starts
+   * at 0.
+   */
   public long generationOf(String site) {
     return entry(site).map(RosterEntry::generation).orElse(0L);
   }
@@ -156,7 +172,7 @@ public final class Roster {
   }
 
   /**
-   * This very roster if the records hold no news.
+   * Returns a roster that includes the records. It is this same object if they hold nothing new.
    *
    * @throws InvalidRecordException if any of them is forged or malformed
    */

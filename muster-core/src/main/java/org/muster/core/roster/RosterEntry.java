@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class RosterEntry {
   /** A record and what it says. */
   record Entry(SignedRecord signed, Statement statement) {
-    /** Only one of the two is set, and neither for the kinds that have no order. */
+    /**
+     * Returns the generation of an admission or the sequence of a move, and 0 for records that have
+     * no order.
+     */
     long rank() {
       return statement.getAdmission().getGeneration() + statement.getMove().getSequence();
     }
@@ -39,16 +42,19 @@ final class RosterEntry {
   final String site;
   final long id;
 
-  /** Equal for entries that say the same, whichever stewards signed. Zero without records. */
+  /**
+   * A hash of what the records say, whichever stewards signed them. It is zero if there are no
+   * records.
+   */
   final long fingerprint;
 
-  /** Null once the site has departed. */
+  /** The site as a member, or null once it has departed. */
   final @Nullable Member member;
 
-  /** Null where all that is known of the site is its expulsion. */
+  /** The site's details, or null if only its expulsion is known. */
   final @Nullable SiteDetails details;
 
-  /** Null for a founder that has its first key. */
+  /** The site's admission, or null for a founder that still has its first key. */
   private final @Nullable Entry admission;
 
   private final @Nullable Entry move;
@@ -78,14 +84,17 @@ final class RosterEntry {
     return new RosterEntry(details.getSite(), details, null, null, null, null);
   }
 
-  /** Gives one of the two themselves where it can, so that peers in one process share them. */
+  /**
+   * Merges two entries of one site. It returns one of the two where it can, so that the peers of a
+   * process share objects.
+   */
   RosterEntry merge(RosterEntry other) {
     if (other.fingerprint == fingerprint) {
       return this;
     }
     int order = PRECEDENCE.compare(admission, other.admission);
     RosterEntry newer = order >= 0 ? this : other;
-    // What an earlier key signed counts no longer: that key may have been stolen.
+    // Records that an earlier key signed no longer count, because that key may have been stolen.
     RosterEntry rival = order == 0 ? other : newer;
     RosterEntry merged =
         new RosterEntry(

@@ -1,9 +1,9 @@
 package org.muster.core.runtime;
 
-/** Something under way whose callback will not run once it is cancelled. */
+/** A handle on work in progress. Once it is cancelled, the work's callback will not run. */
 public interface Cancellable {
   Cancellable NOTHING = () -> {};
 
-  /** Harmless when repeated, or when the thing has ended. */
+  /** Cancels the work. It is harmless to call this twice, or after the work has ended. */
   void cancel();
 }

@@ -10,7 +10,10 @@ import java.util.function.Consumer;
 
 /** A folder of small, whole files. Every method blocks: call it at start or through offload. */
 public interface Disk {
-  /** On return the file survives a loss of power. A crash leaves the old content or the new. */
+  /**
+   * Replaces a file atomically and durably. After a crash the file has either its old content or
+   * the new.
+   */
   void write(String name, ByteString content) throws IOException;
 
   Optional<ByteString> read(String name) throws IOException;
@@ -20,16 +23,22 @@ public interface Disk {
   /** The file's length in bytes, or 0 if it is not there. */
   long size(String name);
 
-  /** Says whether the file was there. It may be there again after a loss of power. */
+  /**
+   * Deletes a file, and returns whether it existed. The deletion is not synced, so a loss of power
+   * may undo it.
+   */
   boolean delete(String name) throws IOException;
 
   /** The free space on the device that holds the folder. */
   long freeBytes();
 
-  /** In no order, and without holding them all in memory. */
+  /**
+   * Passes each file name with this prefix to the action, in no particular order and without
+   * holding them all in memory.
+   */
   void forEachName(String prefix, Consumer<String> action) throws IOException;
 
-  /** Sorted. */
+  /** Returns the names of all files, sorted. */
   default List<String> names() throws IOException {
     List<String> names = new ArrayList<>();
     forEachName("", names::add);

@@ -5,15 +5,16 @@ import java.util.List;
 import java.util.function.BiConsumer;
 
 /**
- * Does one piece of work for all who are waiting. Whoever comes during a round waits for the next,
- * so each is served by work that began after it asked.
+ * Lets one run of some work, such as a synced write, serve every caller that is waiting. A caller
+ * that arrives during a run waits for the next, so each is served by work that began after it
+ * asked.
  */
 public final class GroupCommit<W> {
   private final BiConsumer<List<W>, Runnable> work;
   private List<W> waiting = new ArrayList<>();
   private boolean running;
 
-  /** The work gets the waiters, and something to run when it has served them. */
+  /** Takes the work, which is given the waiters and a callback to run when it has served them. */
   public GroupCommit(BiConsumer<List<W>, Runnable> work) {
     this.work = work;
   }

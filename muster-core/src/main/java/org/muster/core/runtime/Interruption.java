@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
 public final class Interruption {
   private static final ScopedValue<Interruption> CURRENT = ScopedValue.newInstance();
 
-  /** Stands in for the interruption of work that nothing can stop. */
+  /** The interruption of work that nothing can stop. */
   private static final Interruption NEVER = new Interruption();
 
-  /** Ends what {@link #watch} began. */
+  /** A registration made by {@link #watch}. Closing it removes the registration. */
   public interface Watch extends AutoCloseable {
     @Override
     void close();
@@ -30,7 +30,7 @@ public final class Interruption {
     ScopedValue.where(CURRENT, this).run(work);
   }
 
-  /** The same for work that has a result. */
+  /** Works like {@link #run}, for work that has a result. */
   public <T, X extends Throwable> T call(ScopedValue.CallableOp<T, X> work) throws X {
     return ScopedValue.where(CURRENT, this).call(work);
   }

@@ -11,13 +11,21 @@ import java.util.random.RandomGenerator;
  * and must never block. A simulator can then run the same code from a seed.
  */
 public interface Loop {
-  /** Milliseconds from an arbitrary start; never goes back. For every timeout. */
+  /**
+   * Returns milliseconds from an arbitrary start. This clock never goes back, so all timeouts use
+   * it.
+   */
   long now();
 
-  /** Milliseconds since 1970 by this peer's clock, which may be wrong. Never for safety. */
+  /**
+   * Returns milliseconds since 1970 by this peer's clock. The clock may be wrong, so safety must
+   * never depend on it.
+   */
   long wallClock();
 
-  /** Fit for keys and salts outside simulation. */
+  /**
+   * Returns the source of randomness. Outside a simulation it is secure enough for keys and salts.
+   */
   RandomGenerator random();
 
   /** Runs the task on the loop, after the present callback. May be called from any thread. */

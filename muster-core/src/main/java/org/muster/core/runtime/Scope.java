@@ -3,7 +3,10 @@ package org.muster.core.runtime;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Timers, calls and work that end together. What is added after the end is cancelled at once. */
+/**
+ * A group of timers, calls and other work that are cancelled together. Anything that is added after
+ * that is cancelled at once.
+ */
 public final class Scope implements Cancellable {
   private final List<Cancellable> members = new ArrayList<>();
   private boolean cancelled;

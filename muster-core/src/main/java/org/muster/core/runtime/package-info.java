@@ -1,5 +1,6 @@
 /**
- * The seams through which the protocol gets time, randomness, threads and files. The subpackages
- * implement them for a real peer; the simulator implements them from a seed.
+ * The interfaces through which the protocol gets time, randomness, threads and files. The module
+ * {@code muster-runtime} implements them for a real peer, and {@code muster-testkit} for the
+ * simulator.
  */
 package org.muster.core.runtime;

@@ -69,14 +69,17 @@ public record Flow(
         null);
   }
 
-  /** NULL for a flow that ends before it starts, or lasts longer than the column can say. */
+  /**
+   * Returns the value for the column {@code duration_ms}. It is NULL for a flow that ends before it
+   * starts, or that lasts too long for the column.
+   */
   public static @Nullable Integer duration(long millis) {
     return millis < 0 || millis > Integer.MAX_VALUE ? null : (int) millis;
   }
 
   /**
-   * The rows for a record of both directions. An unanswered connection has no second row, or the
-   * victims of a scan would look like sources.
+   * Returns the rows for a record that describes both directions. An unanswered connection gets no
+   * second row, because the victims of a scan would then look like sources.
    */
   @SuppressWarnings("ArgumentSelectionDefectChecker") // The reply goes the other way.
   public List<Flow> withReply(long packetsBack, long bytesBack, @Nullable Integer flagsBack) {

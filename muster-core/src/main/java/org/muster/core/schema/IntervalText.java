@@ -13,8 +13,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Reads the intervals in a query, whether they are literals or computed, as microseconds. It takes
- * less than PostgreSQL does, and throws {@link DateTimeException} for the rest.
+ * Reads the intervals in a query, whether they are literals or computed, as microseconds. It
+ * accepts a subset of what PostgreSQL does, and throws {@link DateTimeException} for the rest.
  */
 public final class IntervalText {
   public static final long SECOND = 1_000_000;
@@ -27,7 +27,10 @@ public final class IntervalText {
   private static final Pattern ISO_8601 = Pattern.compile("P[-0-9.DTHMS]+");
   private static final Pattern AGO = Pattern.compile("\\sago\\s*$");
 
-  /** Parts stand apart, but for those like 1h30m. To PostgreSQL, 1-2 is a year and two months. */
+  /**
+   * One part of an interval. Spaces must separate the parts, except in forms like 1h30m, because
+   * PostgreSQL reads 1-2 as a year and two months.
+   */
   private static final Pattern PART =
       Pattern.compile(
           "\\G(?:^|\\s+|(?<=\\d[a-z]{1,12})(?=\\d+[a-z]))"
@@ -50,7 +53,10 @@ public final class IntervalText {
     return new IntervalText(text).read();
   }
 
-  /** The days that PostgreSQL keeps apart from the hours: '36 hours' has none, '1.5 days' one. */
+  /**
+   * Returns the whole days that PostgreSQL stores apart from the hours. '36 hours' has none, and
+   * '1.5 days' has one.
+   */
   public static long days(String text) {
     IntervalText reader = new IntervalText(text);
     reader.read();
@@ -125,7 +131,10 @@ public final class IntervalText {
     return part.group("sign").equals("-") ? -length : length;
   }
 
-  /** A number without a unit is seconds at the very end, and days before hours. */
+  /**
+   * Returns the unit of a part. A bare number means seconds at the very end of the text, and days
+   * if a time follows it.
+   */
   private long unitOf(Matcher part, String rest, boolean isAgo) {
     if (part.group("unit") != null) {
       return unit(part.group("unit"));
@@ -152,13 +161,13 @@ public final class IntervalText {
     BigDecimal exact = amount.multiply(BigDecimal.valueOf(unit));
     long rounded = exact.setScale(0, RoundingMode.HALF_DOWN).longValueExact();
     if (rounded != exact.setScale(0, RoundingMode.HALF_UP).longValueExact()) {
-      // PostgreSQL works in doubles, whose noise decides which way such a half goes.
+      // PostgreSQL computes in doubles, so rounding noise would decide which way the half goes.
       throw new DateTimeException("an interval cannot have half a microsecond");
     }
     return rounded;
   }
 
-  /** No unit may be given twice. */
+  /** Notes that these units have been used, and fails if one was used before. */
   private void use(long... units) {
     for (long unit : units) {
       require(unitsUsed.add(unit));

@@ -35,14 +35,17 @@ public record IpAddress(int family, long high, long low) implements Comparable<I
     return new IpAddress(6, high, low);
   }
 
-  /** From 4 or 16 bytes in network order. */
+  /** Makes an address from 4 or 16 bytes in network order. */
   public static IpAddress of(byte[] bytes) {
     checkArgument(bytes.length == 4 || bytes.length == 16, "an address has 4 or 16 bytes");
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     return bytes.length == 4 ? ipv4(buffer.getInt()) : ipv6(buffer.getLong(), buffer.getLong());
   }
 
-  /** Never asks a name server. Throws {@link IllegalArgumentException} for anything else. */
+  /**
+   * Parses a literal address, and never asks a name server. Throws {@link IllegalArgumentException}
+   * for any other text.
+   */
   public static IpAddress parse(String text) {
     IpAddress address;
     try {
@@ -56,7 +59,7 @@ public record IpAddress(int family, long high, long low) implements Comparable<I
     return unmappedByJava ? ipv6(0, MAPPED_PREFIX | address.low) : address;
   }
 
-  /** 32 or 128. */
+  /** Returns the number of bits in the address: 32 or 128. */
   public int width() {
     return family == 4 ? 32 : 128;
   }
@@ -74,7 +77,7 @@ public record IpAddress(int family, long high, long low) implements Comparable<I
         : ByteBuffer.allocate(16).putLong(high).putLong(low).array();
   }
 
-  /** IPv4 sorts first. */
+  /** Compares two addresses. IPv4 sorts before IPv6. */
   @Override
   public int compareTo(IpAddress other) {
     return ComparisonChain.start()
@@ -84,7 +87,10 @@ public record IpAddress(int family, long high, long low) implements Comparable<I
         .result();
   }
 
-  /** RFC 5952, with a dotted tail in the two cases where PostgreSQL prints one. */
+  /**
+   * Prints the address as RFC 5952 says, with a dotted IPv4 tail in the two cases where PostgreSQL
+   * prints one.
+   */
   @Override
   public String toString() {
     if (family == 4) {

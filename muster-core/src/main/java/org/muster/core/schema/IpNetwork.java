@@ -19,7 +19,10 @@ public record IpNetwork(IpAddress address, int bits) implements Comparable<IpNet
     return new IpNetwork(address.mask(bits), bits);
   }
 
-  /** An address without a length is a network of one. Throws {@link IllegalArgumentException}. */
+  /**
+   * Parses a network. An address without a prefix length is a network of one host. Throws {@link
+   * IllegalArgumentException} for any other text.
+   */
   public static IpNetwork parse(String text) {
     IpAddress address = addressOf(text);
     return new IpNetwork(address, bitsOf(text, address));

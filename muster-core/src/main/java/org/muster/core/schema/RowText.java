@@ -150,7 +150,7 @@ public final class RowText {
     return value;
   }
 
-  /** Also takes the spellings that PostgreSQL, Python and MySQL write to CSV. */
+  /** Parses a boolean, in any of the spellings that PostgreSQL, Python and MySQL write to CSV. */
   private static Boolean bool(String text) {
     return switch (Ascii.toLowerCase(text)) {
       case "true", "t", "1" -> true;

@@ -56,7 +56,7 @@ public final class Schema {
 
   private Schema() {}
 
-  /** The first is always {@code site}. */
+  /** Returns a table's columns. The first is always {@code site}. */
   public static ImmutableList<Column> columns(Table table) {
     return switch (table) {
       case FLOWS -> FLOWS;
@@ -67,7 +67,10 @@ public final class Schema {
     };
   }
 
-  /** Without {@code site}, which a site sets from its own identity. */
+  /**
+   * Returns the columns that a batch supplies. They exclude {@code site}, which a site sets from
+   * its own identity.
+   */
   public static ImmutableList<Column> ingestedColumns(Table table) {
     ImmutableList<Column> all = columns(table);
     return all.subList(1, all.size());

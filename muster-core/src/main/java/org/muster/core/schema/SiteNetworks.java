@@ -9,7 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The networks that a site calls its own. Immutable. */
 public final class SiteNetworks {
-  /** By first address. A network that lies within another is left out, so no two overlap. */
+  /**
+   * The networks, keyed by their first address. One that lies within another is left out, so no two
+   * overlap.
+   */
   private final NavigableMap<IpAddress, IpNetwork> outermost = new TreeMap<>();
 
   public SiteNetworks(Collection<IpNetwork> networks) {
@@ -25,7 +28,10 @@ public final class SiteNetworks {
     return List.copyOf(outermost.values());
   }
 
-  /** Null if the site has named no networks. */
+  /**
+   * Returns the direction of traffic between two addresses, or null if the site has named no
+   * networks.
+   */
   public @Nullable Direction direction(IpAddress source, IpAddress destination) {
     return outermost.isEmpty() ? null : Direction.between(contains(source), contains(destination));
   }

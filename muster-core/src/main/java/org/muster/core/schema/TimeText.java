@@ -12,8 +12,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Reads the dates and timestamps in a query, whether they are literals or computed. It takes less
- * than PostgreSQL does, and throws {@link DateTimeException} for the rest.
+ * Reads the dates and timestamps in a query, whether they are literals or computed. It accepts a
+ * subset of what PostgreSQL does, and throws {@link DateTimeException} for the rest.
  */
 public final class TimeText {
   private static final Pattern SYNTAX =
@@ -31,12 +31,15 @@ public final class TimeText {
 
   private TimeText() {}
 
-  /** In days from 1970. As in PostgreSQL, a time of day and a zone change nothing. */
+  /** Parses a date into days since 1970. As in PostgreSQL, a time of day and a zone are ignored. */
   public static long date(String text) {
     return parts(text, "date").days();
   }
 
-  /** PostgreSQL drops a zone from a timestamp unseen, which is never what an analyst meant. */
+  /**
+   * Parses a timestamp, and rejects one with a zone other than UTC. PostgreSQL silently drops the
+   * zone, which is never what an analyst meant.
+   */
   public static long timestamp(String text) {
     Parts parts = parts(text, "timestamp");
     if (!parts.zone().equals(ZoneOffset.UTC)) {
@@ -48,7 +51,7 @@ public final class TimeText {
     return parts.instant();
   }
 
-  /** In microseconds from 1970. */
+  /** Parses a timestamp that may have a zone, into microseconds since 1970. */
   public static long zonedTimestamp(String text) {
     return parts(text, "timestamp").instant();
   }

@@ -64,7 +64,7 @@ public final class Timestamps {
     }
   }
 
-  /** As in 2027-01-04T13:00:00.000Z. */
+  /** Formats a time in the form 2027-01-04T13:00:00.000Z. */
   public static String format(long millis) {
     return WRITER.format(Instant.ofEpochMilli(millis));
   }
@@ -78,7 +78,10 @@ public final class Timestamps {
     return fits;
   }
 
-  /** The general parser took half of all the time that a batch of CSV needs. */
+  /**
+   * A fast path for the usual form. The general parser took half of the time that a batch of CSV
+   * needs.
+   */
   private static long parseUsualShape(String text) {
     LocalDate date = LocalDate.of(digits(text, 0, 4), digits(text, 5, 7), digits(text, 8, 10));
     LocalTime time = LocalTime.of(digits(text, 11, 13), digits(text, 14, 16), digits(text, 17, 19));

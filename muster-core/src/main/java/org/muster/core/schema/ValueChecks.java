@@ -3,7 +3,7 @@ package org.muster.core.schema;
 import com.google.common.base.Ascii;
 import org.jspecify.annotations.Nullable;
 
-/** Checks of single values, with messages for whoever sent them. NULL passes every check. */
+/** Checks single values, and words its messages for whoever sent them. NULL passes every check. */
 final class ValueChecks {
   private static final int MAX_TEXT_LENGTH = 65_535;
 

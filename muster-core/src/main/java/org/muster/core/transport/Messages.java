@@ -33,7 +33,7 @@ public final class Messages {
     return parser.parseFrom(bytes);
   }
 
-  /** For a caller that parses in a way of its own. */
+  /** Applies the limit on fields without parsing, for a caller that parses the bytes itself. */
   public static void checkFields(Descriptor type, ByteString bytes)
       throws InvalidProtocolBufferException {
     try {

@@ -11,7 +11,7 @@ import org.muster.core.runtime.Cancellable;
  * which they left, but only speed depends on it.
  */
 public interface Transport {
-  /** The order of frames that must never wait behind rows. */
+  /** The priority of control frames, which must never wait behind rows. */
   long URGENT = Long.MIN_VALUE;
 
   int MAX_FRAME_BYTES = 64 << 20;
@@ -19,11 +19,12 @@ public interface Transport {
   void start(Receiver receiver);
 
   /**
-   * Queues a frame, and dials if there is no link. Lower orders leave first, also past a large
-   * frame that is half sent; equal ones in turn.
+   * Queues a frame, and dials if there is no link. Frames with a lower order leave first, even
+   * ahead of a large frame that is half sent. Those of equal order leave in the order in which they
+   * were queued.
    *
    * @param left runs exactly once, when the last byte is on its way or the frame has been dropped
-   * @return drops the frame, unless it has begun to leave
+   * @return a handle that drops the frame, unless it has begun to leave
    */
   Cancellable send(String site, Frame frame, long order, Runnable left);
 
@@ -41,31 +42,36 @@ public interface Transport {
 
   /**
    * Closes the link or gives up dialling, and drops what is queued. The next send dials anew,
-   * unless a handshake that the other machine has taken up is still under way.
+   * unless the other machine has accepted a connection whose handshake is still under way.
    */
   void disconnect(String site);
 
   /**
-   * Whether there is a link whose other machine has acknowledged all that was sent, whatever its
-   * peer is doing. False where that cannot be told.
+   * Returns whether the other machine's TCP has acknowledged everything that was sent on the link,
+   * even if its peer is stalled. Returns false if that cannot be determined.
    */
   default boolean isAcknowledged(String site) {
     return false;
   }
 
   /**
-   * Whether there is a link on which TCP has had to send again, and is still waiting. False where
-   * that cannot be told.
+   * Returns whether TCP has retransmitted on the link and is still waiting for an acknowledgement.
+   * Returns false if that cannot be determined.
    */
   default boolean isBackingOff(String site) {
     return false;
   }
 
-  /** Hears from the links. A site's name has been proved by its key. */
+  /**
+   * Receives the events of all links. The site that an event names has proved that name with its
+   * key.
+   */
   interface Receiver {
     void received(String site, Frame frame);
 
-    /** A sign of life short of a frame: a new link, or part of a large frame. */
+    /**
+     * Reports a sign of life other than a whole frame, such as a new link or part of a large frame.
+     */
     void heard(String site);
 
     /**

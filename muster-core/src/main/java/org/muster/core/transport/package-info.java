@@ -1,5 +1,5 @@
 /**
- * The seam through which the protocol sends frames to other members by name. The subpackage {@code
- * netty} implements it on real sockets; the simulator implements it from a seed.
+ * The interface through which the protocol sends frames to other members by name. The module {@code
+ * muster-runtime} implements it on real sockets, and {@code muster-testkit} for the simulator.
  */
 package org.muster.core.transport;

@@ -14,17 +14,21 @@ import org.apache.commons.compress.compressors.CompressorException;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
 
 /**
- * Undoes gzip, bzip2, xz and zstd, which it knows by their first bytes and not by a file's name.
+ * Decompresses gzip, bzip2, xz and zstd. It recognises them by their first bytes, and not by a
+ * file's name.
  */
 public final class Compression {
-  /** The library knows more, but their signatures are so short that plain text can match them. */
+  /**
+   * The formats that are detected. The library knows more, but their signatures are so short that
+   * plain text can match them.
+   */
   private static final Set<String> KINDS = Set.of(GZIP, BZIP2, XZ, ZSTANDARD);
 
   private static final int MEMORY_LIMIT_KILOBYTES = 128 << 10;
 
   private Compression() {}
 
-  /** Any other stream is passed through. */
+  /** Returns the decompressed stream. A stream that is not compressed is passed through. */
   public static InputStream undo(InputStream raw) throws IOException {
     BufferedInputStream in = new BufferedInputStream(raw, 1 << 16);
     Optional<String> kind = detect(in);

@@ -43,12 +43,15 @@ public final class Importer implements RecordSink {
     reader = new LogFiles(format, this);
   }
 
-  /** May be read while the import runs. */
+  /** Returns the counts so far. They may be read while the import runs. */
   public RecordTally tally() {
     return tally;
   }
 
-  /** Of the files as they are on disk, roughly. May be called while the import runs. */
+  /**
+   * Returns roughly how many bytes of the files have been read, before decompression. It may be
+   * called while the import runs.
+   */
   public long bytesRead() {
     return bytesOfEarlierFiles + file.getCount();
   }
@@ -102,7 +105,10 @@ public final class Importer implements RecordSink {
     }
   }
 
-  /** The unsent rows of a broken file are held back, so a mended copy gives the same batches. */
+  /**
+   * Reads one file. The unsent rows of a broken file are held back, so that a mended copy gives the
+   * same batches.
+   */
   private void readOpen(Path path, LineOptions options) throws IOException {
     try {
       reader.read(path, file, options);

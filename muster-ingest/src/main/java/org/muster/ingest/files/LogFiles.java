@@ -32,7 +32,7 @@ public final class LogFiles {
     netflow = new NetflowDecoder(sink);
   }
 
-  /** Reads the stream to its end. The file's name gives problems their place. */
+  /** Reads the stream to its end. The file's name is used to say where a problem is. */
   public void read(Path file, InputStream raw, LineOptions options) throws IOException {
     name = file.toString();
     try (InputStream in = Compression.undo(raw)) {

@@ -10,7 +10,7 @@ import org.muster.ingest.lines.PfParser;
 import org.muster.ingest.lines.SuricataParser;
 import org.muster.ingest.lines.ZeekParser;
 
-/** What a site can feed in. */
+/** The formats of logs that a site can feed in. */
 public enum LogFormat {
   ZEEK,
   SURICATA,
@@ -23,7 +23,7 @@ public enum LogFormat {
   CSV,
   PARQUET;
 
-  /** Also takes the other names that people know a format by. */
+  /** Returns the format with this name, or with another name that it is commonly known by. */
   public static LogFormat named(String name) {
     return switch (Ascii.toLowerCase(name)) {
       case "zeek" -> ZEEK;

@@ -15,8 +15,8 @@ final class Parquet {
   private Parquet() {}
 
   /**
-   * Goes through files, because a streamed DuckDB result that fails halfway just ends, and the rest
-   * of the rows would be lost without a word.
+   * Converts a Parquet stream. It works through temporary files, because a streamed DuckDB result
+   * that fails halfway just ends, and the rest of the rows would be lost silently.
    *
    * @return a compressed CSV file in the given folder
    */

@@ -59,8 +59,9 @@ final class Upload {
   }
 
   /**
-   * A key stands for all of the file up to its batch's end, so an import that was cut short can
-   * simply be run again. A blocklist's is random: going back to an earlier list is a change too.
+   * Sends one batch. Its idempotency key is a hash of the file up to the batch's end, so an import
+   * that was cut short can simply be run again. A blocklist's key is random, because going back to
+   * an earlier list is a change too.
    */
   private void send() throws IOException {
     writer.close();

@@ -14,7 +14,7 @@ public final class BlocklistParser extends LineParser {
 
   private final String listName;
 
-  /** The list's name is the reason for every entry that gives none. */
+  /** Makes a parser. The list's name becomes the reason of every entry that gives none. */
   public BlocklistParser(String listName) {
     this.listName = listName;
   }

@@ -14,7 +14,10 @@ import org.muster.ingest.Protocols;
 
 /** One record's values by name, whatever their syntax was. */
 interface Fields {
-  /** Decimals keep their digits: as a double, a time can fall into the millisecond before. */
+  /**
+   * A reader that keeps all the digits of decimals. As a double, a time could be rounded into the
+   * previous millisecond.
+   */
   ObjectReader JSON =
       new ObjectMapper()
           .reader()

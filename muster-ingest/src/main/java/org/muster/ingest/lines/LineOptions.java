@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.FirewallEvent;
 
 /**
- * What firewall lines leave unsaid.
+ * The facts that firewall lines leave out, and that the operator supplies.
  *
  * @param clock traditional syslog has no zone and no year. This gives the zone, and a time that no
  *     line is much later than

@@ -29,6 +29,9 @@ public abstract class LineParser {
     return Optional.empty();
   }
 
-  /** Must build all of a line's rows before it gives any, so that a line counts whole. */
+  /**
+   * Parses one line. It must build all of the line's rows before it passes any on, so that a line
+   * counts whole or not at all.
+   */
   abstract void parse(String line, RecordSink sink);
 }

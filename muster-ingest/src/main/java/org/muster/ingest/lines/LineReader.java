@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  * back a line that is half written, knows its offset in bytes, and keeps little of an endless line.
  */
 public final class LineReader {
-  /** A longer line is cut to one byte more than this, which {@link LineParser} refuses. */
+  /**
+   * The longest line. A longer one is cut to one byte more than this, and {@link LineParser} then
+   * rejects it.
+   */
   public static final int MAX_LINE_BYTES = 1 << 20;
 
   private final InputStream in;
@@ -43,7 +46,7 @@ public final class LineReader {
         return take();
       }
       position = 0;
-      // Emptied first, in case the read throws.
+      // The buffer is emptied first, in case the read throws.
       limit = 0;
       limit = Math.max(0, in.read(buffer));
       if (limit == 0) {

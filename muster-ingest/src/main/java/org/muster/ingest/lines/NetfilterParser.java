@@ -54,7 +54,10 @@ public final class NetfilterParser extends LineParser {
             Strings.emptyToNull(prefix.rule())));
   }
 
-  /** The first of each name: an ICMP error goes on to quote the packet that caused it. */
+  /**
+   * Reads the key=value pairs. The first of each name counts, because an ICMP error goes on to
+   * quote the packet that caused it.
+   */
   private static Fields pairs(String text) {
     Map<String, String> values = new HashMap<>();
     for (String word : Splitter.on(' ').split(text)) {

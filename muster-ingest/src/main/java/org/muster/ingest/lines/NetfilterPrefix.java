@@ -44,7 +44,7 @@ record NetfilterPrefix(String rule) {
           "allow", ImmutableSet.of("accept", "accepted", "allow", "allowed"));
   private static final ImmutableSet<String> NEGATIONS = ImmutableSet.of("no", "not", "would");
 
-  /** From the part of a line that precedes {@code IN=}. */
+  /** Finds the prefix in the part of a line that precedes {@code IN=}. */
   static NetfilterPrefix of(String lineStart) {
     // UniFi adds the rule's description, which is free text and says nothing of the verdict.
     int description = lineStart.indexOf("DESCR=\"");
@@ -61,12 +61,18 @@ record NetfilterPrefix(String rule) {
     return new NetfilterPrefix(CharMatcher.anyOf(" []:").trimFrom(prefix));
   }
 
-  /** Ufw logs a packet like this before it decides, and logs the decision in another line. */
+  /**
+   * Returns whether ufw logged this line before it decided about the packet. It logs the decision
+   * in another line.
+   */
   boolean precedesTheDecision() {
     return rule.startsWith("UFW AUDIT");
   }
 
-  /** Empty if the prefix names no verdict, negates one, or both allows and refuses. */
+  /**
+   * Returns the verdict, or empty if the prefix names none, negates one, or both allows and
+   * refuses.
+   */
   Optional<String> verdict() {
     Matcher mark = MARK.matcher(rule);
     if (mark.matches()) {

@@ -24,7 +24,7 @@ final class SyslogTime {
   private static final List<String> MONTHS =
       List.of("Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec");
 
-  /** Far enough back to find any 29 February. */
+  /** How many years are searched for a date. It is enough to find any 29 February. */
   private static final int YEARS_BACK = 8;
 
   private SyslogTime() {}
@@ -52,7 +52,10 @@ final class SyslogTime {
     }
   }
 
-  /** A day of slack keeps a sender whose clock or zone is ahead out of last year. */
+  /**
+   * Places a time without a year in the latest year that fits. A day of slack keeps a sender whose
+   * clock or zone is ahead from landing in last year.
+   */
   private static long inLatestYear(MonthDay day, LocalTime time, Clock clock) {
     LocalDateTime latest = LocalDateTime.now(clock).plusDays(1);
     for (int year = latest.getYear(); year >= latest.getYear() - YEARS_BACK; year--) {

@@ -14,7 +14,10 @@ record ZeekHistory(String letters) {
   private static final int RST = 4;
   private static final int ACK = 16;
 
-  /** Null if the log has neither a history nor a {@code conn_state} that implies one. */
+  /**
+   * Reads a connection's flags. Returns null if the log has neither a history nor a {@code
+   * conn_state} that implies one.
+   */
   static @Nullable ZeekHistory of(Fields fields) {
     String letters = fields.find("history");
     if (letters == null) {

@@ -20,7 +20,10 @@ final class CheckedReads {
     return (int) unsigned(from, 2);
   }
 
-  /** Of up to eight bytes, since exporters may send a counter in fewer than its type has. */
+  /**
+   * Reads an unsigned number of up to eight bytes. Exporters may send a counter in fewer bytes than
+   * its type has.
+   */
   static long unsigned(ByteBuffer from, int length) {
     need(from, length);
     long value = 0;

@@ -39,7 +39,10 @@ final class DataRecord {
     present = 0;
   }
 
-  /** A template may name an element twice, as for a tunnel. The first that is set counts. */
+  /**
+   * Sets an element's value. A template may name an element twice, as for a tunnel, and then the
+   * first value that is set counts.
+   */
   void set(Element element, long value) {
     if (get(element) == 0) {
       values[element.ordinal()] = value;
@@ -58,12 +61,15 @@ final class DataRecord {
     return (present & 1L << element.ordinal()) != 0;
   }
 
-  /** Zero if absent. */
+  /** Returns an element's value, or zero if it is absent. */
   long get(Element element) {
     return has(element) ? values[element.ordinal()] : 0;
   }
 
-  /** Throws {@link IllegalArgumentException} if a value is out of range. */
+  /**
+   * Passes the record's rows to the sink. Throws {@link IllegalArgumentException} if a value is out
+   * of range.
+   */
   void emit(
       Exporter exporter,
       FlowTimes times,
@@ -127,9 +133,10 @@ final class DataRecord {
   }
 
   /**
-   * A firewall such as Cisco's ASA reports a connection when it is created, now and then while it
-   * lasts, and when it is deleted. The last report has the whole volume, so only that one counts.
-   * Firewalls that use the ordinary delta counters report each byte once, in whichever event.
+   * Returns whether a later report will repeat this one's volume. A firewall such as Cisco's ASA
+   * reports a connection when it is created, now and then while it lasts, and when it is deleted.
+   * The last report has the whole volume, so only that one counts. Firewalls that use the ordinary
+   * delta counters report each byte once, in whichever event.
    */
   private boolean isRepeatedAtTeardown() {
     long event = get(Element.FIREWALL_EVENT);
@@ -169,8 +176,9 @@ final class DataRecord {
   }
 
   /**
-   * A record of both directions has the initiator as its source, unless it says otherwise (RFC
-   * 5103). In a record of one direction, only a SYN without any ACK shows who began.
+   * Returns whether the source is the side that answered, or null if that is unknown. A record of
+   * both directions has the initiator as its source, unless it says otherwise (RFC 5103). In a
+   * record of one direction, only a SYN without any ACK shows who began.
    */
   private @Nullable Boolean isReply(@Nullable Integer flags) {
     boolean twoWay =
@@ -184,7 +192,10 @@ final class DataRecord {
     return onlySyn ? Boolean.FALSE : null;
   }
 
-  /** Totals repeat earlier records of the same flow, so they serve only where no delta is sent. */
+  /**
+   * Returns a count of packets or bytes. Totals repeat earlier records of the same flow, so they
+   * are used only if no delta is sent.
+   */
   private long counter(Element in, Element out, Element total) {
     if (!has(in) && !has(out)) {
       return get(total);

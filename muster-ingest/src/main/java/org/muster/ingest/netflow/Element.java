@@ -52,7 +52,10 @@ enum Element {
   /** RFC 5103: under this enterprise number, an element describes the opposite direction. */
   private static final long REVERSE_ENTERPRISE = 29_305;
 
-  /** Null for an element that is of no use here, or whose length is impossible for it. */
+  /**
+   * Looks up an element. Returns null if Muster does not use it, or if the length is impossible for
+   * it.
+   */
   static @Nullable Element find(long enterprise, int number, int length) {
     Element element =
         enterprise == 0

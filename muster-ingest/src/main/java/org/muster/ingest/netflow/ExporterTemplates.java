@@ -4,7 +4,10 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import org.jspecify.annotations.Nullable;
 
-/** What exporters have said about themselves. Past a bound, the longest unused is forgotten. */
+/**
+ * Remembers what exporters have said about themselves, such as their templates. Beyond a limit, the
+ * least recently used is forgotten.
+ */
 final class ExporterTemplates {
   private static final int MOST_TEMPLATE_BYTES = 1 << 20;
   private static final int OVERHEAD_BYTES = 32;

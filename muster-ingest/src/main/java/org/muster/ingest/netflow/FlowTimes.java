@@ -50,7 +50,10 @@ record FlowTimes(long startMillis, @Nullable Integer durationMillis) {
         + record.get(Element.START_UPTIME);
   }
 
-  /** An IPFIX exporter that never says when it started is taken to export as a flow ends. */
+  /**
+   * Returns the exporter's uptime when it sent the message. If an IPFIX exporter never says when it
+   * started, it is assumed to export each flow as it ends.
+   */
   private static long uptimeAtExport(DataRecord record, Header header, long bootMillis) {
     if (!header.exporter().isIpfix()) {
       return header.uptimeMillis();
@@ -78,7 +81,10 @@ record FlowTimes(long startMillis, @Nullable Integer durationMillis) {
         : null;
   }
 
-  /** NTP's seconds wrap in 2036, so they too are read as a distance from the export time. */
+  /**
+   * Converts an NTP time. NTP's seconds wrap in 2036, so they are read as a distance from the
+   * export time.
+   */
   private static long fromNtp(long ntp, Header header) {
     long exportSeconds = header.exportMillis() / 1000;
     long seconds = exportSeconds + (int) ((ntp >>> 32) - NTP_SECONDS_AT_1970 - exportSeconds);

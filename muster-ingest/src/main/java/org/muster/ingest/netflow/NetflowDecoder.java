@@ -9,7 +9,9 @@ import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.netflow.WaitingSets.Waiting;
 
-/** Decodes the messages of any number of exporters. For one thread. No input makes it throw. */
+/**
+ * Decodes the messages of any number of exporters. It is not thread-safe. No input makes it throw.
+ */
 public final class NetflowDecoder {
   private static final int NETFLOW_V5 = 5;
   private static final int V5_MOST_RECORDS = 30;
@@ -76,7 +78,7 @@ public final class NetflowDecoder {
     waiting.giveUpBefore(beforeMillis);
   }
 
-  /** Rises whenever {@link #saveTemplates} would give something new. */
+  /** Returns a number that rises whenever {@link #saveTemplates} would give something new. */
   public long templateChanges() {
     return templates.changes() + rates.changes();
   }
@@ -134,7 +136,8 @@ public final class NetflowDecoder {
     boolean ipfix = header.exporter().isIpfix();
     int templateSet = ipfix ? 2 : 0;
     while (bytes.remaining() >= SET_HEADER_BYTES && !CheckedReads.onlyZerosRemain(bytes)) {
-      // Version 9 has no length, and exporters get its count wrong. No set has the number 9.
+      // A version 9 message has no length field, and exporters get its count wrong. No set has the
+      // number 9, so that value begins the next message.
       if (!ipfix && bytes.getShort(bytes.position()) == Exporter.NETFLOW_V9) {
         return;
       }

@@ -37,8 +37,8 @@ final class RunningTotals {
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MOST_FLOWS).build();
 
   /**
-   * What the totals add to the flow's last report. If any has fallen, the exporter has started
-   * counting again, and they all count in full.
+   * Returns what the totals add to the flow's last report. If any has fallen, the exporter has
+   * started counting again, and they all count in full.
    *
    * @param ended no further report will come, so the flow is forgotten
    */

@@ -7,8 +7,8 @@ import org.muster.ingest.netflow.SavedTemplates.Sampling.Scope;
 
 /**
  * The sampling rates that exporters have announced in options records: one packet in how many they
- * see. A rate applies to one sampler, one input interface, or the whole exporter. Past a bound, the
- * longest unused is forgotten.
+ * see. A rate applies to one sampler, one input interface, or the whole exporter. Beyond a limit,
+ * the least recently used rate is forgotten.
  */
 final class SamplingRates {
   private static final int MOST_RATES = 20_000;
@@ -33,7 +33,8 @@ final class SamplingRates {
   }
 
   /**
-   * The rate that the record states, or else the narrowest that applies to it. Null if none does.
+   * Returns the rate that the record states, or else the most specific one that applies to it, or
+   * null if none does.
    */
   @Nullable Integer of(Exporter exporter, DataRecord flow) {
     Integer rate = statedIn(flow);
@@ -73,7 +74,10 @@ final class SamplingRates {
     }
   }
 
-  /** NetFlow gives the rate itself. RFC 5477 gives it as one of two ratios, which is rounded. */
+  /**
+   * Returns the rate that a record states. NetFlow gives the rate itself, and RFC 5477 gives one of
+   * two ratios, which is rounded.
+   */
   private static @Nullable Integer statedIn(DataRecord record) {
     double rate = (double) record.get(Element.SAMPLING_INTERVAL);
     if (record.get(Element.PACKETS_SAMPLED) > 0 && record.has(Element.PACKETS_PASSED_OVER)) {

@@ -9,7 +9,8 @@ import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
 
 /**
- * Data that came before its template, which may be minutes behind. The oldest is given up first.
+ * Holds data sets that came before their template, which may be minutes behind. When there are too
+ * many, the oldest is dropped.
  */
 final class WaitingSets {
   private static final long MOST_BYTES = 8 << 20;

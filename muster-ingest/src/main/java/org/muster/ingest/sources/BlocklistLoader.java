@@ -65,7 +65,8 @@ final class BlocklistLoader {
       try (InputStream in = Files.newInputStream(file)) {
         reader.read(file, in, options);
       }
-      // A feed that is down tends to leave an error page in the list's place.
+      // A list with no valid line is rejected, because a feed that is down tends to leave an error
+      // page in its place.
       if (list.rows.size() == rowsBefore && status.tally().malformedInAll() > malformedBefore) {
         refused = version;
         refusal = file + " is no blocklist, so the last one stays in force";

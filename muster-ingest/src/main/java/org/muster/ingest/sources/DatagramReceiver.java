@@ -12,16 +12,19 @@ import org.muster.ingest.RecordSink;
 
 /** A UDP socket, and a thread that hands its datagrams on. */
 final class DatagramReceiver implements Closeable {
-  /** Exporters send in bursts. Linux grants no more than net.core.rmem_max. */
+  /**
+   * The receive buffer is large because exporters send in bursts. Linux grants no more than
+   * net.core.rmem_max.
+   */
   private static final int SOCKET_BUFFER_BYTES = 16 << 20;
 
   private static final Duration TICK = Duration.ofMillis(500);
 
-  /** Called on one thread. */
+  /** Handles the datagrams. It is always called on the same thread. */
   interface Handler {
     void received(InetSocketAddress sender, ByteBuffer datagram);
 
-    /** About twice a second, whether or not datagrams come. */
+    /** Runs about twice a second, whether or not datagrams come. */
     default void tick() {}
   }
 

@@ -79,7 +79,7 @@ final class FileFollower implements Closeable {
     }
   }
 
-  /** The next step goes on from the committed position. */
+  /** Closes the file that is being read. The next step continues from the committed position. */
   @Override
   public synchronized void close() throws IOException {
     Reading last = reading;
@@ -165,7 +165,10 @@ final class FileFollower implements Closeable {
     return !atEnd;
   }
 
-  /** The writer has moved on once it has written to the new file, and leaves this one alone. */
+  /**
+   * Returns whether the writer has moved on, which means that it has written to the new file and
+   * leaves this one alone.
+   */
   private boolean isLeftBehind(Reading current) throws IOException {
     boolean quiet = System.nanoTime() - current.busyAtNanos >= quietTime.toNanos();
     long idleMillis = System.currentTimeMillis() - current.log.modifiedMillis();

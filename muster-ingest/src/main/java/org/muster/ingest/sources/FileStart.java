@@ -8,7 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.muster.ingest.files.Compression;
 
-/** The first bytes of a log, by which it is known. Names and inode numbers are both reused. */
+/**
+ * The first bytes of a log, which identify it. File names and inode numbers cannot, because both
+ * are reused.
+ */
 record FileStart(ByteString bytes) {
   static final int LENGTH = 1024;
 
@@ -23,7 +26,10 @@ record FileStart(ByteString bytes) {
     return fingerprint(bytes.size());
   }
 
-  /** The fingerprint may be from a time when the file was shorter. */
+  /**
+   * Returns whether this is the file with that fingerprint, which may date from a time when the
+   * file was shorter.
+   */
   boolean matches(Fingerprint fingerprint) {
     int length = fingerprint.getLength();
     return length > 0 && length <= bytes.size() && fingerprint(length).equals(fingerprint);

@@ -15,7 +15,7 @@ import org.muster.ingest.RecordSink;
  * @param allowed the networks that may send; none means anyone
  */
 public record ListeningAddress(InetSocketAddress address, List<IpNetwork> allowed) {
-  /** Tells the sink of a sender that is turned away. */
+  /** Returns whether the sender is allowed, and reports it to the sink if not. */
   boolean admits(InetAddress sender, RecordSink sink) {
     IpAddress from = IpAddress.of(sender.getAddress());
     if (allowed.isEmpty() || allowed.stream().anyMatch(network -> network.contains(from))) {

@@ -18,7 +18,9 @@ import org.slf4j.LoggerFactory;
 final class NetflowCollector implements DatagramReceiver.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(NetflowCollector.class);
 
-  /** The longest that common routers go without repeating their templates. */
+  /**
+   * How long data waits for its template. Common routers repeat their templates within this time.
+   */
   private static final Duration TEMPLATE_PATIENCE = Duration.ofMinutes(31);
 
   private final NetflowDecoder decoder;
@@ -42,7 +44,10 @@ final class NetflowCollector implements DatagramReceiver.Handler {
     savedChanges = decoder.templateChanges();
   }
 
-  /** The port is left out of the sender's name, since an exporter's changes when it restarts. */
+  /**
+   * Decodes a datagram. The port is left out of the sender's name, because an exporter's port
+   * changes when it restarts.
+   */
   @Override
   public void received(InetSocketAddress sender, ByteBuffer datagram) {
     String address = sender.getAddress().getHostAddress();

@@ -88,7 +88,8 @@ final class OpenLog implements Closeable {
   }
 
   /**
-   * Whether it has been emptied, and perhaps filled again: what was just read cannot be trusted.
+   * Returns whether the file has been emptied, and perhaps filled again. If so, what was just read
+   * cannot be trusted.
    */
   boolean wasTruncated() throws IOException {
     if (compressed) {

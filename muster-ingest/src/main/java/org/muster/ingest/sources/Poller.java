@@ -37,7 +37,10 @@ final class Poller implements Closeable {
     } while (!Uninterruptibles.awaitUninterruptibly(stop, more ? Duration.ZERO : pause));
   }
 
-  /** Lets the step end by itself, since an interrupt would close any file that it is using. */
+  /**
+   * Stops the thread. It lets the step end by itself, because an interrupt would close any file
+   * that the step is using.
+   */
   @Override
   public void close() {
     stop.countDown();

@@ -15,7 +15,10 @@ import org.muster.store.SiteStore;
 record Positions(Path live, Rotations rotations, SiteStore store, SourceStatus status) {
   private static final int FINISHED_FILES_REMEMBERED = 8;
 
-  /** Files that are forgotten fall behind the horizon, so they are still never read again. */
+  /**
+   * Marks the current file as finished. Files that are dropped from the list fall behind the
+   * horizon, so they are still never read again.
+   */
   Position finished(Position position) throws IOException {
     List<Fingerprint> finished = new ArrayList<>(position.getFinishedList());
     finished.add(position.getFile());

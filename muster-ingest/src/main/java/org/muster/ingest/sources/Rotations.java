@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 
 /** The files that a log has been rotated into: conn.log.1, conn.log-20270104.gz, conn.2027.log. */
 final class Rotations {
-  /** A file that cannot be unpacked is taken to be still in the making for this long. */
+  /** A file that cannot be unpacked is assumed to be still under compression for this long. */
   private static final Duration TIME_TO_COMPRESS = Duration.ofMinutes(1);
 
   record Rotated(Path path, long modifiedMillis, FileStart start) {}
@@ -31,17 +31,23 @@ final class Rotations {
             name + "[-._](\\d.*|old|bak|gz)|" + stem + "[-.]\\d{4}.*|" + stem + "\\.\\d\\d?[-:].*");
   }
 
-  /** Later than every rotated file that there is now. */
+  /** Returns a time that is later than that of every rotated file that exists now. */
   long horizonMillis() throws IOException {
     return list(0).stream().mapToLong(file -> file.modifiedMillis() + 1).max().orElse(0);
   }
 
-  /** Where a file has gone. While it is being compressed there are two, and the older is whole. */
+  /**
+   * Finds where a file has been rotated to. While it is being compressed there are two copies, and
+   * the older is complete.
+   */
   Optional<Rotated> find(Fingerprint file) throws IOException {
     return list(0).stream().filter(rotated -> rotated.start().matches(file)).findFirst();
   }
 
-  /** The oldest that has not been read. Not a copy of the live file, which is read in its place. */
+  /**
+   * Returns the oldest rotated file that has not been read. It skips a copy of the live file,
+   * because the live file is read instead.
+   */
   Optional<Rotated> nextUnread(Position position, Optional<FileStart> liveStart)
       throws IOException {
     return list(position.getHorizonMillis()).stream()

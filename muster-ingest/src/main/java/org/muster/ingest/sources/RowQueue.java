@@ -34,7 +34,10 @@ final class RowQueue implements RecordSink, Closeable {
   private final SourceStatus status;
   private final BlockingQueue<Row> queue = new ArrayBlockingQueue<>(CAPACITY);
 
-  /** Kept, with their keys, until the store has taken them. */
+  /**
+   * The batches that wait for the store. They keep their idempotency keys until the store has taken
+   * them.
+   */
   private final Deque<LogBatch> batches = new ArrayDeque<>();
 
   private final Poller committer;
@@ -64,7 +67,7 @@ final class RowQueue implements RecordSink, Closeable {
     status.malformed(place, problem);
   }
 
-  /** Senders that can wait should, while this is true. */
+  /** Returns whether the queue is filling up, so that senders which can wait should do so. */
   boolean isCrowded() {
     return queue.size() > CAPACITY / 2;
   }

@@ -11,7 +11,10 @@ import org.muster.ingest.RecordTally;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** How one source is doing. It logs what the operator should know, and does not repeat itself. */
+/**
+ * The counts and the health of one source. It logs what the operator should know, without repeating
+ * itself.
+ */
 public final class SourceStatus {
   private static final Logger LOG = LoggerFactory.getLogger(SourceStatus.class);
 
@@ -28,7 +31,7 @@ public final class SourceStatus {
   private long storedInPeriod;
   private long malformedBeforePeriod;
 
-  /** For a source that stores only now and then, as a blocklist's does. */
+  /** Makes the status of a source that stores rows only now and then, such as a blocklist. */
   SourceStatus(String name) {
     this(name, false, Ticker.systemTicker());
   }
@@ -48,12 +51,12 @@ public final class SourceStatus {
     return name;
   }
 
-  /** Since the peer started. */
+  /** Returns the counts since the peer started. */
   public RecordTally tally() {
     return tally;
   }
 
-  /** What keeps the source from working just now. It quotes no log line. */
+  /** Returns what keeps the source from working at present. It quotes no log line. */
   public Optional<String> trouble() {
     return Optional.ofNullable(trouble).or(() -> continuous ? lackOfRows() : Optional.empty());
   }
@@ -97,7 +100,7 @@ public final class SourceStatus {
   }
 
   void failing(Exception cause) {
-    // The file system's exceptions give only a path, and leave the rest to their names.
+    // The message of a file system's exception is only a path, so its class name is needed too.
     boolean clear = cause instanceof IOException && !(cause instanceof FileSystemException);
     String why = clear ? String.valueOf(cause.getMessage()) : cause.toString();
     if (trouble == null) {

@@ -31,7 +31,10 @@ public final class Sources implements Closeable {
     this.store = store;
   }
 
-  /** Starts at the file's first line, unless this site has followed it before. */
+  /**
+   * Follows a file from its first line, or from the saved position if this site has followed it
+   * before.
+   */
   public void follow(Path file, LogFormat format, LineOptions options) {
     SourceStatus status = add(format + " " + file, true);
     FileFollower follower =
@@ -45,7 +48,10 @@ public final class Sources implements Closeable {
     closer.register(new Poller(status, LOOK_EVERY, follower::step));
   }
 
-  /** A site has one blocklist, so all its files must be given in one call. */
+  /**
+   * Keeps the blocklist equal to these files. A site has one blocklist, so all its files must be
+   * given in one call.
+   */
   public void loadBlocklists(List<Path> files, LineOptions options) throws IOException {
     SourceStatus status = add("blocklist", false);
     closer.register(
@@ -70,7 +76,7 @@ public final class Sources implements Closeable {
             new SyslogServer(listener, name, () -> format.newParser(name, options), queue));
   }
 
-  /** Thread-safe. */
+  /** Returns the status of each source. Thread-safe. */
   public List<SourceStatus> statuses() {
     return List.copyOf(statuses);
   }

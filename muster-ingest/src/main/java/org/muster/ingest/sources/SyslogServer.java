@@ -28,7 +28,10 @@ final class SyslogServer implements Closeable {
   private static final Duration IDLE_TIMEOUT = Duration.ofHours(1);
   private static final Duration PAUSE = Duration.ofMillis(50);
 
-  /** Digits, a space and the priority's bracket, at most. */
+  /**
+   * The most bytes that are needed to recognise a counted frame: its digits, a space and the
+   * priority's bracket.
+   */
   private static final int COUNTED_FRAME_START = 9;
 
   private final ListeningAddress listener;

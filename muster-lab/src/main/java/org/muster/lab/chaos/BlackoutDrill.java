@@ -6,7 +6,7 @@ import java.util.List;
 import org.muster.lab.fleet.Fault;
 import org.muster.lab.fleet.LocalFleet;
 
-/** Kills every peer at once, in the midst of questions and batches, and starts them all again. */
+/** Kills every peer at once, in the middle of questions and batches, and starts them all again. */
 public record BlackoutDrill(Duration loadBefore, int analysts) implements Drill {
   private static final long DARK_MILLIS = 2_000;
 

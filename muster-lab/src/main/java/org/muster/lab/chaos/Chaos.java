@@ -39,8 +39,8 @@ public record Chaos(LogDesign scenario, Path folder, PrintWriter progress) {
   }
 
   /**
-   * Loads a pact on other machines while something else does the harm. By the end of the length,
-   * the survivors must have been started again and their links healed.
+   * Loads a pact on other machines while something else injects the faults. By the end of that
+   * time, the survivors must have been started again and their links healed.
    */
   public List<Finding> watch(Fleet fleet, BitSet survivors, Duration length, int analysts)
       throws IOException, InterruptedException {

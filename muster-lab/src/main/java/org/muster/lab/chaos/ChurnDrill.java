@@ -14,7 +14,10 @@ import org.muster.lab.fleet.LocalFleet;
 public record ChurnDrill(Churn churn, int analysts) implements Drill {
   static final long RESTART_MILLIS = 15_000;
 
-  /** Short absences of every kind, cuts too, so that a short run meets many. */
+  /**
+   * Makes a drill with short absences of every kind, including cuts, so that a short run meets
+   * many.
+   */
   public static ChurnDrill rough(double percentPerMinute, Duration length, int analysts) {
     List<Kind> kinds =
         List.of(
@@ -31,7 +34,10 @@ public record ChurnDrill(Churn churn, int analysts) implements Drill {
         analysts);
   }
 
-  /** The attack's own churn, which leaves holes in the spreading of a question. */
+  /**
+   * Makes a drill with the attack load's churn, which leaves holes in the dissemination of a
+   * question.
+   */
   public static ChurnDrill holes(double percentPerMinute, Duration length, int analysts) {
     return new ChurnDrill(
         new Churn(percentPerMinute, 60_000, Churn.USUAL_KINDS, length.toMillis(), -1), analysts);

@@ -28,7 +28,10 @@ import org.muster.testkit.synthetic.SyntheticQuestion;
 
 /** The clients of an empty pact. They ingest, ask and fetch, and write it all in a history. */
 final class Clients implements AutoCloseable {
-  /** Over a half, so that the two sides of a partition cannot both answer. */
+  /**
+   * The coverage that questions demand. It is over a half, so that the two sides of a partition
+   * cannot both answer.
+   */
   private static final double MIN_COVERAGE = 0.6;
 
   private static final Duration DEADLINE = Duration.ofSeconds(20);
@@ -80,7 +83,9 @@ final class Clients implements AutoCloseable {
     }
   }
 
-  /** Questions go to any founder, whatever is being done to it. */
+  /**
+   * Returns the patterns of asking. Questions go to any founder, even one that is under a fault.
+   */
   AskingPatterns traffic() {
     return new AskingPatterns(
         _ -> askAt(ThreadLocalRandom.current().nextInt(fleet.founders()), questions.get()));
@@ -112,7 +117,7 @@ final class Clients implements AutoCloseable {
         "After the faults, an answer covers every surviving site", false, sites.length, breaches);
   }
 
-  /** The promises that need no knowledge of the faults. */
+  /** Checks the promises that need no knowledge of the faults. */
   List<Finding> judge() {
     HistoryChecker promises = new HistoryChecker(history);
     return List.of(

@@ -4,9 +4,14 @@ import java.io.IOException;
 import java.util.List;
 import org.muster.lab.fleet.LocalFleet;
 
-/** One way of maltreating a pact on this machine. It undoes its faults before it returns. */
+/**
+ * One way of injecting faults into a pact on this machine. It undoes its faults before it returns.
+ */
 public interface Drill {
-  /** The findings are the drill's own. The promises that hold in every drill are checked later. */
+  /**
+   * Runs the drill, and returns its own findings. The promises that hold in every drill are checked
+   * later.
+   */
   List<Finding> run(LocalFleet pact, Clients clients) throws IOException, InterruptedException;
 
   /** What the peers' JVMs must be started with. */

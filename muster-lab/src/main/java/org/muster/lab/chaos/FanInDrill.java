@@ -31,7 +31,7 @@ public record FanInDrill(List<Blow> blows) implements Drill {
   private static final int TRIES = 12;
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
-  /** An aggregator is also a reducer once the manifest is chosen. */
+  /** The role of the peer that is struck. */
   public enum Role {
     ROOT,
     AGGREGATOR
@@ -89,7 +89,10 @@ public record FanInDrill(List<Blow> blows) implements Drill {
             unanswered));
   }
 
-  /** Empty if the question ended first, or its asking peer held the role itself. */
+  /**
+   * Asks one question and strikes its peer. The result is empty if the question ended first, or if
+   * the asking peer held the role itself.
+   */
   private static Optional<Inquiry> attempt(Blow blow, int number, LocalFleet pact, Clients clients)
       throws IOException, InterruptedException {
     Fleet fleet = pact.fleet();

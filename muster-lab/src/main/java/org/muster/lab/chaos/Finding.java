@@ -3,10 +3,10 @@ package org.muster.lab.chaos;
 import java.util.List;
 
 /**
- * How one promise fared.
+ * The result of checking one promise.
  *
  * @param timed whether a machine that is too slow for the load could break it
- * @param checked how many things were held against it. With none, it has not been shown to hold
+ * @param checked how many cases were checked. With none, it has not been shown to hold
  */
 public record Finding(String promise, boolean timed, long checked, List<String> breaches) {
   private static final int BREACHES_SHOWN = 5;

@@ -35,7 +35,7 @@ final class Footprints {
   private static final int PERIODS_PER_COLLECTION = 6;
   private static final Pattern HISTOGRAM_TOTAL = Pattern.compile("\nTotal +\\d+ +(\\d+)");
 
-  /** These are meant to gain files. */
+  /** The folders that are meant to gain files. */
   private static final List<String> ARCHIVES = List.of("answers", "audit");
 
   private final LocalFleet pact;
@@ -112,7 +112,7 @@ final class Footprints {
     return Long.parseLong(total.group(1));
   }
 
-  /** Files come and go meanwhile, which {@link Files#walk} would take for an error. */
+  /** Counts files. They come and go meanwhile, which {@link Files#walk} would take for an error. */
   private static long filesUnder(File folder) {
     return entries(folder.toPath()).stream()
         .filter(entry -> !ARCHIVES.contains(entry.getName()))

@@ -17,14 +17,18 @@ enum Gauge {
   DESCRIPTORS("Descriptors", 4, 0),
   FILES("Files, temporary ones too, but for answers and the audit log", 2, 0),
 
-  /** A peer remembers each question for an hour, and the name of each answer that it keeps. */
+  /** The live heap. It grows a little, because a peer remembers each question for an hour. */
   LIVE_HEAP("The heap after a full collection, in kB", 1_000, 0.4),
 
-  /** DuckDB's allocator swings by tens of megabytes, and its medians by a few. */
+  /**
+   * Resident memory. DuckDB's allocator makes it swing by tens of megabytes, and its medians by a
+   * few.
+   */
   RESIDENT("Resident memory but for the store's, in kB", 10_000, 0),
 
   /**
-   * New rows stay in memory until a checkpoint, so this is a sawtooth. It has a ceiling instead.
+   * The store's memory. New rows stay there until a checkpoint, so it is a sawtooth, and is held to
+   * a ceiling instead of a rise.
    */
   STORE("The store's memory, in kB", 0, 0);
 

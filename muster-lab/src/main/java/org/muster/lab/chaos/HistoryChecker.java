@@ -22,7 +22,7 @@ import org.muster.lab.load.Outcome;
 import org.muster.lab.load.Roll;
 import org.muster.testkit.synthetic.LogDesign;
 
-/** Holds a history against each promise. It reads only what clients saw. */
+/** Checks a history against each promise. It reads only what clients saw. */
 final class HistoryChecker {
   private static final Duration CHECKING_TIME = Duration.ofMinutes(10);
   private static final long REPLY_GRACE_MILLIS = 1_000;
@@ -155,7 +155,7 @@ final class HistoryChecker {
         breaches);
   }
 
-  /** Those that need to know which sites were healthy. */
+  /** Checks the promises that depend on which sites were healthy. */
   List<Finding> underFaults(Health health) {
     return List.of(repliesComeInTime(health), healthySitesAreCovered(health), faultsBite(health));
   }

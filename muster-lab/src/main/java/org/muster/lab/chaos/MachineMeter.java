@@ -23,7 +23,10 @@ import java.util.zip.Deflater;
 final class MachineMeter implements AutoCloseable {
   private static final long GAP_MILLIS = 250;
 
-  /** The fixed job compresses this. That is native code, which no compiler speeds up meanwhile. */
+  /**
+   * The input of a fixed compression job. Compression is native code, so the JIT compiler cannot
+   * change its speed during a run.
+   */
   private static final byte[] TEXT =
       Arrays.toString(new SplittableRandom(1).ints(1_500).toArray()).getBytes(US_ASCII);
 
@@ -34,7 +37,7 @@ final class MachineMeter implements AutoCloseable {
   private final List<Reading> readings = new CopyOnWriteArrayList<>();
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
 
-  /** The peers are the processes that this one has started. */
+  /** Starts measuring the processes that this one has started, which are the peers. */
   MachineMeter() {
     var _ = timer.scheduleAtFixedRate(this::read, 0, GAP_MILLIS, TimeUnit.MILLISECONDS);
   }

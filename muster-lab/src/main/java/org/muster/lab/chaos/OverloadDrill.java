@@ -20,7 +20,10 @@ public record OverloadDrill(Duration length, PrintWriter progress) implements Dr
   private static final int MOST_FLOODS = 4;
   private static final long PROMPT_MILLIS = 2_000;
 
-  /** Room for full queues of questions, over what the peers held at their best rate. */
+  /**
+   * How much the peers' memory may grow beyond what it was at their best rate. It leaves room for
+   * full queues of questions.
+   */
   private static final double MOST_MEMORY_GROWTH = 2;
 
   private static final String RESIDENT = "process_resident_bytes";
@@ -47,7 +50,8 @@ public record OverloadDrill(Duration length, PrintWriter progress) implements Dr
     double rate = best;
     int floods = 0;
     do {
-      // A pact that does better in the flood had not shown its best, and was not flooded threefold.
+      // If the pact does better in the flood, its best rate was underestimated, and the flood was
+      // less than threefold.
       best = Math.max(best, rate);
       start = System.currentTimeMillis();
       flood = clients.traffic().steady(3 * Math.max(1, best), length);

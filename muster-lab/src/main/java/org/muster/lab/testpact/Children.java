@@ -5,7 +5,7 @@ public final class Children {
   private Children() {}
 
   /**
-   * Waits through interruptions, as clearing up must.
+   * Waits for a child to exit, and ignores interruptions, as cleanup must.
    *
    * <p>{@link Process#onExit} will not do. For a child that has already ended, it watches whichever
    * process or thread has been given the same number since, until that one ends too.

@@ -46,7 +46,10 @@ public final class Founding {
   private final SeededPact pact;
   private final Supplier<Roster> firstRoster = Suppliers.memoize(this::admitFirstSites);
 
-  /** Both functions take a site's number, and {@code contacts} gives the numbers of others. */
+  /**
+   * Prepares to write a pact's files. Both functions take a site's number, and {@code contacts}
+   * gives the numbers of other sites.
+   */
   public Founding(
       PactDesign design, IntFunction<Endpoints> endpoints, IntFunction<List<Integer>> contacts) {
     this.contacts = contacts;
@@ -177,7 +180,10 @@ public final class Founding {
     return addresses.isEmpty() ? null : addresses;
   }
 
-  /** A machine's name need not lead to an address that it can bind. */
+  /**
+   * Returns the address to listen on. A machine's name need not resolve to an address that it can
+   * bind.
+   */
   private static HostAndPort listening(HostAndPort address) {
     return address.getHost().startsWith("127.")
         ? address

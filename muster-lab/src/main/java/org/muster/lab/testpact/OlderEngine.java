@@ -9,8 +9,8 @@ import org.muster.protocol.dataflow.engine.ContributionFilter;
 import org.muster.protocol.dataflow.engine.Engine;
 
 /**
- * Makes a peer of a test pact stand in for the previous release. It has that release's plan version
- * but still computes what this build computes, so it must never join a real pact.
+ * Makes a peer of a test pact act as the previous release. It has that release's plan version but
+ * still computes what this build computes, so it must never join a real pact.
  */
 public final class OlderEngine extends ContributionFilter {
   public OlderEngine(Engine engine) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.testkit.synthetic.LogDesign;
 
 /**
- * All that decides a test pact, but for its addresses.
+ * Everything that defines a test pact, except its addresses.
  *
  * @param seed gives every key and token
  * @param logs null for sites that start empty
@@ -120,7 +120,7 @@ public record PactDesign(
     return withLogs(scale, null);
   }
 
-  /** The same, with two-way traffic unless that is null. */
+  /** Adds the same logs, with two-way traffic unless {@code twoWay} is null. */
   public PactDesign withLogs(double scale, LogDesign.@Nullable TwoWay twoWay) {
     return withLogs(new LogDesign(1, scale, System.currentTimeMillis(), 30, twoWay));
   }
@@ -182,7 +182,7 @@ public record PactDesign(
     return olderEvery > 0 && siteNumber / sitesPerProcess % olderEvery == olderEvery - 1;
   }
 
-  /** 0 where the site's link has no limit. */
+  /** Returns the limit on a site's link, or 0 if it has none. */
   int limitMegabits(int siteNumber) {
     if (network == null || network.thinEvery() == 0) {
       return 0;

@@ -22,7 +22,10 @@ record PactFile(List<PactSite> sites, PactDesign design, List<Integer> portBlock
   private static final int SITES_PER_BLOCK = Ports.BLOCK_SIZE / PORTS_PER_SITE;
   private static final String LOOPBACK = "127.0.0.1";
 
-  /** One source address has some 28,000 ports to dial from, which a larger pact would use up. */
+  /**
+   * The most sites that share one address. A source address has some 28,000 ports to dial from,
+   * which a larger pact would use up.
+   */
   private static final int MAX_SITES_ON_ONE_ADDRESS = 150;
 
   static Path in(Path folder) {
@@ -37,7 +40,7 @@ record PactFile(List<PactSite> sites, PactDesign design, List<Integer> portBlock
     return JSON.readValue(in(folder).toFile(), PactFile.class);
   }
 
-  /** A reader sees the old content or the new. */
+  /** Writes the file atomically, so that a reader sees either the old content or the new. */
   void write(Path folder) throws IOException {
     Path next = folder.resolve("cluster.json.next");
     JSON.writerWithDefaultPrettyPrinter().writeValue(next.toFile(), this);

@@ -16,9 +16,9 @@ import java.util.concurrent.ThreadLocalRandom;
 /**
  * Leases blocks of ports, so that many pacts can share a machine.
  *
- * <p>That a port is free just now is not enough: a killed peer must get its own back. So the blocks
- * lie below the range from which the kernel picks ports for outgoing connections, and each lease is
- * a link to a file of the pact. It ends when that file is deleted.
+ * <p>It is not enough that a port is free at present, because a killed peer must get its own port
+ * back. So the blocks lie below the range from which the kernel picks ports for outgoing
+ * connections, and each lease is a link to a file of the pact. It ends when that file is deleted.
  */
 final class Ports {
   static final int BLOCK_SIZE = 60;
@@ -30,7 +30,7 @@ final class Ports {
   /** The first port of each block. The file {@code holder} is made if need be. */
   static synchronized List<Integer> lease(int count, Path holder) throws IOException {
     Files.write(holder, new byte[0]);
-    // Not java.io.tmpdir, which can differ between pacts that share the ports.
+    // This is not java.io.tmpdir, which can differ between pacts that share the ports.
     Path leases = Path.of("/tmp", "muster-ports-" + System.getProperty("user.name"));
     Files.createDirectories(leases);
     List<Integer> taken = new ArrayList<>();
@@ -56,7 +56,10 @@ final class Ports {
     return taken;
   }
 
-  /** Where the range starts too low to keep out of, a pact has to take its chances. */
+  /**
+   * Returns the first port that the kernel uses for outgoing connections. If that range starts too
+   * low to stay below, a pact risks a collision.
+   */
   private static int firstOutgoingPort() {
     int usual = 32_768;
     try {

@@ -18,12 +18,15 @@ public record SiteProcess(List<String> command, Path pidFile, Path logFile) {
   private static final Duration LEAVING_TIME = Duration.ofSeconds(12);
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
-  /** Returns at once. A signal to the caller's process group reaches this process too. */
+  /**
+   * Starts the process, and returns at once. A signal to the caller's process group reaches this
+   * process too.
+   */
   public Process start() throws IOException {
     return launch(command);
   }
 
-  /** In a session of its own, so that it outlives the caller's terminal. */
+  /** Starts the process in a session of its own, so that it outlives the caller's terminal. */
   Process startDetached() throws IOException {
     List<String> detached = new ArrayList<>(command);
     detached.addFirst(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
@@ -39,7 +42,10 @@ public record SiteProcess(List<String> command, Path pidFile, Path logFile) {
         .start();
   }
 
-  /** Empty too where the pid file is stale, and its number has passed to a stranger. */
+  /**
+   * Returns the running process. The result is also empty if the pid file is stale, and another
+   * process now has that number.
+   */
   public Optional<ProcessHandle> handle() {
     try {
       Instant written = Files.getLastModifiedTime(pidFile).toInstant();
@@ -53,14 +59,14 @@ public record SiteProcess(List<String> command, Path pidFile, Path logFile) {
     }
   }
 
-  /** SIGKILL. Returns when the process is gone. */
+  /** Sends SIGKILL, and returns when the process is gone. */
   public void kill() throws IOException {
     List<ProcessHandle> process = handle().stream().toList();
     process.forEach(ProcessHandle::destroyForcibly);
     awaitEnd(process);
   }
 
-  /** SIGTERM, a graceful leave. Returns when the process is gone. */
+  /** Sends SIGTERM for a graceful leave, and returns when the process is gone. */
   public void stop() throws IOException {
     stopAll(handle().stream().toList());
   }
@@ -79,7 +85,7 @@ public record SiteProcess(List<String> command, Path pidFile, Path logFile) {
     return String.join("\n", lines.subList(Math.max(0, lines.size() - 5), lines.size()));
   }
 
-  /** Wakes the paused, and kills any that will not leave. */
+  /** Stops the processes. It resumes those that are paused, and kills any that will not leave. */
   public static void stopAll(Collection<ProcessHandle> processes) throws IOException {
     processes.forEach(ProcessHandle::destroy);
     signal("CONT", processes);
@@ -104,7 +110,10 @@ public record SiteProcess(List<String> command, Path pidFile, Path logFile) {
     }
   }
 
-  /** Java counts a zombie as alive, and in a container there may be nobody to reap it. */
+  /**
+   * Returns whether a process runs. Java counts a zombie as alive, and in a container there may be
+   * nobody to reap it.
+   */
   private static boolean isRunning(ProcessHandle process) {
     try {
       String status = Files.readString(Path.of("/proc", Long.toString(process.pid()), "status"));

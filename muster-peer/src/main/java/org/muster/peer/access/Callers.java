@@ -13,8 +13,8 @@ import org.muster.peer.api.Caller;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells whose a token is. It looks at the token file each time, so a revocation holds from the next
- * request on, with no restart.
+ * Finds the caller that a token belongs to. It looks at the token file each time, so a revocation
+ * takes effect at the next request, without a restart.
  */
 public final class Callers implements Caller.Directory {
   private static final Caller OPERATOR =
@@ -30,7 +30,10 @@ public final class Callers implements Caller.Directory {
     this.file = file;
   }
 
-  /** Hashes are compared, so the time that it takes tells nothing about a token. */
+  /**
+   * Returns the token's holder. Only hashes are compared, so the time taken reveals nothing about a
+   * token.
+   */
   @Override
   public Optional<Caller> find(String token) {
     String hash = Tokens.sha256(token);

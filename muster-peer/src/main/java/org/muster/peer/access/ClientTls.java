@@ -18,7 +18,7 @@ public final class ClientTls {
   private ClientTls() {}
 
   /**
-   * Empty if the site has no certificate.
+   * Returns the TLS context for a server, or empty if the site has no certificate.
    *
    * @throws IOException if a server at this address would then take tokens in the clear
    */
@@ -48,7 +48,7 @@ public final class ClientTls {
     return Optional.empty();
   }
 
-  /** The same, for a server that is not built on Netty. */
+  /** Works like {@link #forServer}, for a server that is not built on Netty. */
   public static Optional<SSLContext> forPlainSockets(HostAndPort listen, SiteConfiguration.Api api)
       throws IOException {
     return forServer(listen, api).map(context -> ((JdkSslContext) context).context());

@@ -28,8 +28,9 @@ import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.runtime.files.FileDisk;
 
 /**
- * A site's tokens other than the operator's, one a line, as hashes. The file lies beside the site's
- * key, so that the loss of the state folder neither locks analysts out nor revives a revoked token.
+ * The file of a site's tokens other than the operator's. Each line holds the hash of one. The file
+ * lies beside the site's key, so that the loss of the state folder neither locks analysts out nor
+ * revives a revoked token.
  */
 public record TokenFile(Path path) {
   static final String OPERATOR = "operator";
@@ -73,7 +74,7 @@ public record TokenFile(Path path) {
     return entries;
   }
 
-  /** Gives the new token, which is stored nowhere. */
+  /** Makes a token and returns it. Only its hash is stored. */
   public String add(String name, Set<Right> rights) throws IOException {
     if (!NAME.matcher(name).matches() || name.equals(OPERATOR) || rights.isEmpty()) {
       throw new IOException(
@@ -94,7 +95,9 @@ public record TokenFile(Path path) {
     }
   }
 
-  /** Under a lock, or an addition at the same moment could undo a revocation. */
+  /**
+   * Edits the file under a lock. Without the lock, a concurrent addition could undo a revocation.
+   */
   private boolean change(Predicate<List<Entry>> edit) throws IOException {
     Path lockFile = path.resolveSibling(path.getFileName() + ".lock");
     try (FileChannel channel = FileChannel.open(lockFile, CREATE, WRITE);

@@ -6,7 +6,10 @@ import com.google.common.hash.Hashing;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 
-/** A site keeps only the hashes of its tokens. Tokens are random, so a quick hash is enough. */
+/**
+ * Makes and hashes tokens. A site keeps only the hashes. Tokens are random, so a fast hash is
+ * enough.
+ */
 public final class Tokens {
   private static final int RANDOM_BYTES = 24;
 

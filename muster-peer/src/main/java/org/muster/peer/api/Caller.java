@@ -3,7 +3,7 @@ package org.muster.peer.api;
 import java.util.Optional;
 import java.util.Set;
 
-/** Whoever holds a token of this site. */
+/** The holder of one of this site's tokens. */
 public record Caller(String name, Set<Right> rights) {
   /** What a token may be used for. */
   public enum Right {

@@ -9,7 +9,7 @@ import org.muster.core.schema.IpAddress;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.http.HttpException;
 
-/** Lets a site's own analysts go from one of its hosts to the host's pseudonym, and back. */
+/** Lets a site's own analysts translate one of its hosts to the host's pseudonym, and back. */
 public final class PseudonymCalls {
   private PseudonymCalls() {}
 

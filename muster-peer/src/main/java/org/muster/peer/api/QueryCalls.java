@@ -19,14 +19,20 @@ import org.muster.peer.http.HttpException;
 import org.muster.sql.InvalidQueryException;
 import org.muster.sql.explain.TooExpensive;
 
-/** Asking, watching, cancelling, and fetching an answer again. */
+/** The HTTP calls that ask a question, watch it, cancel it, and fetch an answer again. */
 public final class QueryCalls {
-  /** Room for a list of 10,000 IPv6 indicators with a label each, as in the parser. */
+  /**
+   * The largest request. Like the parser's limit, it has room for 10,000 IPv6 indicators with a
+   * label each.
+   */
   private static final long MAX_QUESTION_BYTES = 1 << 20;
 
   private final Questions questions;
 
-  /** By handle, which is random, so that only the client that was given it can cancel. */
+  /**
+   * The streamed queries, by their handles. A handle is random, so only the client that was given
+   * it can cancel.
+   */
   private final Map<String, CompletableFuture<Verdict>> watched = new ConcurrentHashMap<>();
 
   private QueryCalls(Questions questions) {

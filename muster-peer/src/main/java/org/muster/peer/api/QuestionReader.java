@@ -38,7 +38,8 @@ final class QuestionReader {
     if (!body.path("sql").isTextual()) {
       throw invalid("The body must be a JSON object with the question's text in \"sql\".");
     }
-    // A misspelt min_coverage must not quietly become the default.
+    // Unknown fields are rejected, so that a misspelt min_coverage cannot silently become the
+    // default.
     for (String field : (Iterable<String>) body::fieldNames) {
       if (!FIELDS.contains(field)) {
         throw invalid(

@@ -13,18 +13,24 @@ public interface Questions {
   long DEFAULT_DEADLINE_MILLIS = 20_000;
   long MAX_DEADLINE_MILLIS = 600_000;
 
-  /** The deadline in {@code terms} counts from the call to {@link #ask}, planning included. */
+  /**
+   * An analyst's question. The deadline in {@code terms} counts from the call to {@link #ask}, and
+   * includes planning.
+   */
   record Question(String analyst, String sql, long asOfMillis, Terms terms) {}
 
-  /** Completes by the deadline. Cancelling the future cancels the query across the pact. */
+  /**
+   * Asks a question. The future completes by the deadline, and cancelling it cancels the query
+   * across the pact.
+   */
   CompletableFuture<Verdict> ask(Question question);
 
-  /** The same, and tells of progress now and then, on a thread that must not be held up. */
+  /** Asks a question, and reports its progress at intervals. The watcher must not block. */
   CompletableFuture<Verdict> ask(Question question, Consumer<Progress> watcher);
 
   /** Whether the text has the form of an answer's ID. */
   boolean isAnswerId(String text);
 
-  /** The answer's JSON; empty if no copy can be reached just now. */
+  /** Fetches an answer's JSON. The result is empty if no copy can be reached at present. */
   CompletableFuture<Optional<ByteString>> fetch(String id);
 }

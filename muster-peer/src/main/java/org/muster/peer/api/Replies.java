@@ -16,7 +16,7 @@ import org.muster.peer.http.Exchange;
 import org.muster.peer.http.HttpException;
 import org.muster.store.BadRowException;
 
-/** What the calls share in making their replies. */
+/** Helpers that the HTTP calls share for making their replies. */
 public final class Replies {
   public static final ObjectMapper JSON =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);

@@ -29,7 +29,10 @@ public final class Routes implements RequestRouter {
    */
   public record Call(Exchange exchange, Caller caller, String parameter) {}
 
-  /** Must not block. Replies through the call's exchange, at once or later. */
+  /**
+   * The handler of one call. It must not block, and replies through the call's exchange, at once or
+   * later.
+   */
   public interface Endpoint {
     void serve(Call call) throws HttpException, IOException;
   }
@@ -53,7 +56,7 @@ public final class Routes implements RequestRouter {
     this.callers = callers;
   }
 
-  /** A call for any token of the site. */
+  /** Adds a call that any of the site's tokens may make. */
   public void add(String name, Endpoint endpoint) {
     add(name, Optional.empty(), SMALL_BODY_BYTES, endpoint);
   }
@@ -74,7 +77,7 @@ public final class Routes implements RequestRouter {
             name.substring(0, space), name.substring(space + 1), right, maxBodyBytes, endpoint));
   }
 
-  /** A page outside {@code /v1}, which anyone may GET without a token. */
+  /** Adds a page outside {@code /v1}, which anyone may GET without a token. */
   public void addOpen(String path, Handler handler) {
     open.put(path, handler);
   }

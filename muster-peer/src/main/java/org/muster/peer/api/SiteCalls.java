@@ -28,7 +28,10 @@ public final class SiteCalls {
         call -> reply(call, site.acceptLoss().thenCompose(_ -> site.status()), SiteCalls::status));
   }
 
-  /** Replies are built on the server's thread: a pact's worth of names would hold up the loop. */
+  /**
+   * Replies with JSON that is built on the server's thread. Listing a large pact on the loop would
+   * delay the protocol.
+   */
   private static <T> void reply(Call call, CompletableFuture<T> work, Function<T, JsonNode> json) {
     whenDone(
         call.exchange(),

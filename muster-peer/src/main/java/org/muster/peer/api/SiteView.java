@@ -16,7 +16,10 @@ public interface SiteView {
 
   CompletableFuture<Status> status();
 
-  /** Completes once the acceptance is on disk. Harmless when nothing was lost. */
+  /**
+   * Accepts the loss of logs, and completes once that is on disk. It is harmless if nothing was
+   * lost.
+   */
   CompletableFuture<Void> acceptLoss();
 
   /** What the peer has done since it started, and what it holds now. */

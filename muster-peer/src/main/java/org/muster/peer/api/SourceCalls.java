@@ -9,11 +9,11 @@ import org.muster.ingest.RecordTally;
 import org.muster.ingest.sources.SourceStatus;
 import org.muster.peer.api.Caller.Right;
 
-/** What has become of each log source's records. */
+/** The HTTP call that says what has become of each log source's records. */
 public final class SourceCalls {
   private SourceCalls() {}
 
-  /** Problems quote raw log lines, so an analyst's token is not enough. */
+  /** Adds the call. Its reply quotes raw log lines, so it needs the right to ingest. */
   public static void addTo(Routes routes, List<SourceStatus> sources) {
     routes.add("GET /v1/sources", Right.INGEST, call -> call.exchange().reply(describe(sources)));
   }

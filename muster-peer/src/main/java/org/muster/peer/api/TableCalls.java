@@ -20,7 +20,7 @@ import org.muster.peer.http.HttpException;
 import org.muster.store.BadRowException;
 import org.muster.store.Receipt;
 
-/** The tables: what columns they have, and taking in batches. */
+/** The HTTP calls that describe the tables and take in batches. */
 public final class TableCalls {
   private static final long MAX_BATCH_BYTES = 64 << 20;
   private static final int MAX_KEY_LENGTH = 256;
@@ -32,7 +32,7 @@ public final class TableCalls {
    */
   public record Outcome(Receipt receipt, boolean replayed) {}
 
-  /** Stores batches. Never blocks. */
+  /** Stores batches. Its method never blocks. */
   public interface Intake {
     /** Completes when the batch may be acknowledged, or with a {@link BadRowException}. */
     CompletableFuture<Outcome> append(Table table, InputStream csv, Optional<String> key);
@@ -69,7 +69,10 @@ public final class TableCalls {
         outcome -> acknowledge(exchange, outcome));
   }
 
-  /** A replay has the same body as the first reply, so only a header tells them apart. */
+  /**
+   * Acknowledges a batch. A replay gets the same body as the first reply, so only a header tells
+   * them apart.
+   */
   private static void acknowledge(Exchange exchange, Outcome outcome) {
     Receipt receipt = outcome.receipt();
     exchange.reply(

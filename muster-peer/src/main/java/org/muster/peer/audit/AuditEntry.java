@@ -6,10 +6,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One question, and what this site did about it.
+ * One line of the audit log: a question, and what this site did about it.
  *
  * @param at this site's clock, in ISO 8601
- * @param reason why no rows left. It is never sent to the asker
+ * @param reason why no rows were released. It is never sent to the asker
  * @param charged what was taken from the asking site's budgets, by their names in the policy
  * @param recipients the peers to which the rows were sent
  * @param receipts for {@link Outcome#SEALED}: each site's signature, as an encoded {@code Receipt}
@@ -29,20 +29,23 @@ public record AuditEntry(
     RELEASED,
     /** Rows that had been released were sent to a further peer. */
     COPIED,
-    /** By the site's policy. */
+    /** The site's policy declined the question. */
     DECLINED,
-    /** As a replay, or as one of a flood. At most one a minute is logged for each asking site. */
+    /**
+     * The question was a replay, or part of a flood. At most one such entry a minute is logged for
+     * each asking site.
+     */
     TURNED_AWAY,
     /** The site was stale, overloaded or broken. */
     ABSENT,
     /** The question itself was at fault. */
     FAILED,
-    /** Given up before anything left. */
+    /** The question was cancelled before any rows were released. */
     CANCELLED,
     /** As an aggregator, this site merged other sites' rows. */
     SEALED;
 
-    /** Whether this is how a question ended that the site had let in. */
+    /** Returns whether this outcome ends a question that the site had admitted. */
     public boolean wasAdmitted() {
       return this != COPIED && this != TURNED_AWAY && this != SEALED;
     }
@@ -65,7 +68,7 @@ public record AuditEntry(
       String sql) {}
 
   /**
-   * What left, and of which snapshot.
+   * Describes the rows that were released, and the snapshot that they came from.
    *
    * @param columns the stored columns that the rows' values were made from
    */

@@ -105,7 +105,7 @@ public final class AuditFiles {
         .sum();
   }
 
-  /** Oldest first. A line that a crash cut short is reported and skipped. */
+  /** Reads the entries, oldest first. A line that a crash cut short is reported and skipped. */
   public void read(Instant since, Consumer<AuditEntry> reader) throws IOException {
     String firstHour = hourOf(since.toString());
     Map<String, List<Path>> hours = new TreeMap<>();
@@ -162,11 +162,11 @@ public final class AuditFiles {
     return known.crowdedOut(keptBytes);
   }
 
-  /** Closes every open file, and takes stock of the closed ones if that has not been done. */
+  /** Closes every open file, and measures the closed ones if that has not been done yet. */
   private FairShares closeOpenHours() throws IOException {
     Files.createDirectories(folder);
     FairShares known = shares;
-    // After a failure, stock is taken again.
+    // If this fails, the closed files are measured again next time.
     shares = null;
     if (known == null) {
       known = new FairShares();
@@ -194,7 +194,7 @@ public final class AuditFiles {
     }
   }
 
-  /** Deals an open file's lines into a new folder, by asking site, and gives that folder. */
+  /** Splits an open file's lines by asking site into a new folder, and returns that folder. */
   private Path close(Path file) throws IOException {
     Path unfinished = folder.resolve(UNFINISHED);
     Files.createDirectories(unfinished);

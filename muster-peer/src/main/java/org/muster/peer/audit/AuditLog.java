@@ -9,8 +9,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes entries on the loop, and writes them a second later, together. No question waits for the
- * disk; the price is that a crash loses the last second.
+ * The audit log's write buffer. It takes entries on the loop, and writes them together a second
+ * later. No question waits for the disk; the price is that a crash loses the last second.
  */
 public final class AuditLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
@@ -32,7 +32,10 @@ public final class AuditLog implements AutoCloseable {
     this.keptBytes = keptBytes;
   }
 
-  /** False once too much waits for the disk. A site must not release what it cannot record. */
+  /**
+   * Returns false once too many entries are waiting for the disk. A site must not release what it
+   * cannot record.
+   */
   public synchronized boolean hasRoom() {
     return unwritten.size() < MAX_UNWRITTEN;
   }
@@ -47,7 +50,7 @@ public final class AuditLog implements AutoCloseable {
     writeSoon();
   }
 
-  /** Writes what is waiting. Blocks. */
+  /** Writes the waiting entries, and blocks until that is done. */
   @Override
   public void close() {
     write();

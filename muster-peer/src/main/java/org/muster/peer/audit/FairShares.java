@@ -18,7 +18,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * How much of the audit log each asking site takes, and whose entries go when it is full.
+ * Tracks how much of the audit log each asking site takes, and decides whose entries are deleted
+ * when it is full.
  *
  * <p>A site with no more than an equal share loses nothing, whatever others ask. Of the sites with
  * more, the largest loses its oldest entries first, but none from the last three days. If that does
@@ -27,7 +28,10 @@ import java.util.function.Predicate;
 final class FairShares {
   private static final Duration PROTECTED = Duration.ofDays(3);
 
-  /** The rest is for the sites that are still admitted when the log is full. */
+  /**
+   * The share of its size at which the log counts as full. The rest is for the sites that are still
+   * admitted then.
+   */
   private static final double FULL = 0.9;
 
   /** A file takes whole blocks of the disk. */
@@ -67,7 +71,10 @@ final class FairShares {
     totalBytes += bytes;
   }
 
-  /** For when the open file has been closed, and its parts have been added. */
+  /**
+   * Forgets the open file's size. Call it once that file has been closed and its parts have been
+   * added.
+   */
   void forgetOpen() {
     for (Share share : shares.values()) {
       totalBytes -= share.openBytes;
@@ -127,7 +134,7 @@ final class FairShares {
     try {
       Files.deleteIfExists(oldest.file().getParent());
     } catch (DirectoryNotEmptyException othersRemain) {
-      // The hour's folder goes with its last file.
+      // The hour's folder is deleted together with its last file.
     }
   }
 }

@@ -99,7 +99,10 @@ public final class ConfigurationFile {
     }
   }
 
-  /** Each setting gets its comment; one that is not set is there too, commented out. */
+  /**
+   * Writes a configuration, with a comment above each setting. A setting that is not set is written
+   * too, commented out.
+   */
   public static void write(Path file, SiteConfiguration configuration) throws IOException {
     StringBuilder text = new StringBuilder();
     text.append("# One site of a Muster pact. Run it with `muster peer THIS_FILE`.\n");
@@ -107,7 +110,10 @@ public final class ConfigurationFile {
     Files.writeString(file, text);
   }
 
-  /** The TOML library writes no comments, and a file without them is of little use to a person. */
+  /**
+   * Writes one section by hand, because the TOML library cannot write the comments that an operator
+   * needs.
+   */
   private static void append(StringBuilder text, Record section) {
     for (RecordComponent setting : section.getClass().getRecordComponents()) {
       Object value = valueOf(setting, section);

@@ -72,7 +72,7 @@ public record SiteConfiguration(
   /** The server for PostgreSQL clients. It shares the API's tokens and TLS. */
   public record Sql(@Comment("A loopback address, unless there is TLS.") HostAndPort listen) {}
 
-  /** See {@code policy.Policy}. */
+  /** The section {@code [policy]}. See {@code org.muster.peer.policy.Policy}. */
   public record Rules(
       @Comment("Set to true to start from no limits at all, instead of the defaults.")
           @Nullable Boolean unlimited,

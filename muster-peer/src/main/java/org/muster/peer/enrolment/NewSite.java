@@ -24,7 +24,7 @@ import org.muster.peer.configuration.SiteConfiguration.Sql;
  * The first files of a site: its key, its operator's token, its configuration, and its public
  * details.
  *
- * @param details without a key
+ * @param details the site's details, still without a key
  * @param networks the site's own; they are written to its configuration alone
  */
 public record NewSite(
@@ -36,7 +36,7 @@ public record NewSite(
     List<String> contacts,
     List<IpNetwork> networks) {
 
-  /** Gives the details, with the new key. */
+  /** Writes the files, and returns the site's details with its new key. */
   public SiteDetails writeInto(Path folder) throws IOException {
     SigningKey key = SigningKey.generate();
     SiteDetails complete = details.toBuilder().setPublicKey(key.publicKey()).build();
@@ -61,7 +61,7 @@ public record NewSite(
         new Links(listen, null, contacts),
         new Api(api, Tokens.sha256(token), null, null, null),
         new Sql(sql),
-        // Empty rather than absent, so that the file shows what can be set.
+        // These sections are empty rather than absent, so that the file shows what can be set.
         SiteConfiguration.Rules.STANDARD,
         new LogRetention(null, null, null),
         null);

@@ -20,7 +20,10 @@ import org.muster.core.roster.SiteDetails;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.roster.Steward;
 
-/** Reads and writes the public files. Given the wrong kind, it says so. */
+/**
+ * Reads and writes the public files of enrolment: charters, site details and records. A file of the
+ * wrong kind gives an error that says so.
+ */
 public final class PublicFiles {
   private PublicFiles() {}
 
@@ -49,7 +52,7 @@ public final class PublicFiles {
     return read(file, SiteRecords.parser(), "a record", one -> one.getRecordsCount() > 0);
   }
 
-  /** A crash leaves the old file or the new. */
+  /** Writes a file atomically, so that a crash leaves either the old content or the new. */
   public static void write(Path file, MessageLite content) throws IOException {
     Path next = file.resolveSibling(file.getFileName() + ".partial");
     Files.write(next, content.toByteArray(), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);

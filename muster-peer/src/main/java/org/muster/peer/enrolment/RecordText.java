@@ -14,7 +14,7 @@ import org.muster.core.roster.SiteDetails;
 import org.muster.core.roster.Statement;
 import org.muster.core.roster.Steward;
 
-/** Says what a charter or a record means, so that nobody signs blind. */
+/** Describes a charter or a record in words, so that people know what they are signing. */
 public final class RecordText {
   private RecordText() {}
 
@@ -76,7 +76,10 @@ public final class RecordText {
             lacking > 0 ? lacking + " more must sign" : "that is enough");
   }
 
-  /** The files come from strangers, and must not be able to redraw the terminal. */
+  /**
+   * Joins lines and removes control characters. The files come from strangers, and must not be able
+   * to redraw the terminal.
+   */
   private static String harmless(List<String> lines) {
     return lines.stream().map(TextTable::harmless).collect(joining("\n"));
   }

@@ -23,7 +23,8 @@ import org.muster.peer.configuration.SiteConfiguration;
  * One site's key and its own records, which lie beside its configuration and outlive its state.
  *
  * <p>Generations and sequences are drawn from the clock, and are at least one above the last. So a
- * site that has lost these files, or has only an old copy, still makes records that win.
+ * site that has lost these files, or has only an old copy, still makes records that supersede its
+ * earlier ones.
  */
 public final class SiteFolder {
   private final String site;
@@ -70,7 +71,10 @@ public final class SiteFolder {
     return site;
   }
 
-  /** A new key waits beside the old one until {@link #join} brings its admission. */
+  /**
+   * Makes a request for admission. A new key waits beside the old one until {@link #join} brings
+   * its admission.
+   */
   public SignedRecord request(boolean newKey) throws IOException {
     if (newKey && !Files.exists(nextKeyFile)) {
       SigningKey.generate().write(nextKeyFile);
@@ -105,7 +109,10 @@ public final class SiteFolder {
     return member;
   }
 
-  /** With 0 megabits, the link's capacity stays as it is. */
+  /**
+   * Makes a record of the site's new address. If {@code megabits} is 0, the link's capacity stays
+   * as it is.
+   */
   public void move(String address, int megabits) throws IOException {
     Member member = memberOf(roster);
     Statement.Move move =
@@ -119,7 +126,7 @@ public final class SiteFolder {
         recordsFile, withAdmission(records.move(site, move, SigningKey.read(keyFile))));
   }
 
-  /** It takes effect when a peer publishes it. */
+  /** Makes the site's resignation, which takes effect when a peer publishes it. */
   public SiteRecords resignation() throws IOException {
     memberOf(roster);
     return withAdmission(

@@ -18,7 +18,10 @@ import org.muster.peer.api.SiteView;
 import org.muster.peer.http.Exchange;
 import org.muster.peer.metrics.PeerMetrics;
 
-/** {@code /v1/health} for people, {@code /healthz} for probes, {@code /metrics} for Prometheus. */
+/**
+ * Serves {@code /v1/health} for people, {@code /healthz} for probes, and {@code /metrics} for
+ * Prometheus.
+ */
 public final class HealthCalls {
   private static final String PLAIN_TEXT = "text/plain; charset=utf-8";
 

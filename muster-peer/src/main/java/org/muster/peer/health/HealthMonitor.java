@@ -22,7 +22,10 @@ import org.muster.store.SiteStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Takes a running peer's report. It logs a problem once when it appears, and once when it goes. */
+/**
+ * Gathers a running peer's {@link HealthReport}. It logs a problem once when it appears, and once
+ * when it goes.
+ */
 public final class HealthMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
   private static final long GAP_MILLIS = 60_000;
@@ -37,7 +40,7 @@ public final class HealthMonitor {
   private final PortCheck portCheck;
   private Set<Problem.Kind> logged = EnumSet.noneOf(Problem.Kind.class);
 
-  /** Call it before the stack starts. */
+  /** Makes the monitor. Call this before the stack starts. */
   public HealthMonitor(
       NettyLoop loop,
       ProtocolStack stack,
@@ -55,7 +58,7 @@ public final class HealthMonitor {
     this.portCheck = new PortCheck(overlay, transport);
   }
 
-  /** Call it on the peer's loop. */
+  /** Starts the regular checks. Call it on the peer's loop. */
   public void start() {
     portCheck.start();
     stack
@@ -69,7 +72,7 @@ public final class HealthMonitor {
     loop.schedule(GAP_MILLIS, this::logChanges);
   }
 
-  /** From any thread. */
+  /** Gathers a report. It may be called from any thread. */
   CompletableFuture<HealthReport> report() {
     CompletableFuture<HealthReport> report = new CompletableFuture<>();
     loop.execute(
@@ -88,7 +91,10 @@ public final class HealthMonitor {
     return report;
   }
 
-  /** A time that has surely come. Empty while no other member's clock can be heard. */
+  /**
+   * Returns a time that the other members' clocks confirm to have passed, or empty while none of
+   * them can be heard.
+   */
   public CompletableFuture<OptionalLong> confirmedTime() {
     return CompletableFuture.supplyAsync(
         () -> {

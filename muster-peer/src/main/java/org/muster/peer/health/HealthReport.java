@@ -25,7 +25,9 @@ record HealthReport(
   private static final double LEAST_FREE_SHARE = 0.05;
   private static final double NEAR_LIMIT_SHARE = 0.8;
 
-  /** A peer that declines answers of this size declines many. */
+  /**
+   * A typical size of answer. A peer that has no room for one of this size declines many answers.
+   */
   private static final long ORDINARY_ANSWER_BYTES = 1 << 20;
 
   /**
@@ -75,13 +77,16 @@ record HealthReport(
       long totalBytes,
       List<String> failingSources) {}
 
-  /** By the median, so that a few wrong clocks elsewhere accuse nobody here. */
+  /**
+   * Returns how far this clock is ahead of the linked sites'. It uses their median, so a few wrong
+   * clocks elsewhere do not matter.
+   */
   Duration clockAhead() {
     List<Long> sorted = network.clocksAheadMillis().stream().sorted().toList();
     return Duration.ofMillis(sorted.isEmpty() ? 0 : -sorted.get(sorted.size() / 2));
   }
 
-  /** The gravest first. */
+  /** Returns the problems, with the most serious first. */
   List<Problem> problems() {
     List<Problem> problems = new ArrayList<>();
     if (standing.address().isEmpty()) {

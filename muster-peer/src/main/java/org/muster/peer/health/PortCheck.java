@@ -65,7 +65,10 @@ final class PortCheck {
     }
   }
 
-  /** If so, the next check is a long time off. */
+  /**
+   * Returns whether a member has dialled this peer since the last check. If so, it schedules the
+   * next check for much later.
+   */
   private boolean wasDialled() {
     if (transport.dialsAccepted() == dialsSeen) {
       return false;
@@ -76,7 +79,10 @@ final class PortCheck {
     return true;
   }
 
-  /** Only the roster's address, and seldom, so that no member can aim this peer at a stranger. */
+  /**
+   * Dials a member that asked for it. It uses only the address in the roster, and at a limited
+   * rate, so that no member can aim this peer at a stranger.
+   */
   private void dialBack(String site) {
     long now = overlay.loop().now();
     dialledBackAt.values().removeIf(time -> now - time > DIALLING_MILLIS);

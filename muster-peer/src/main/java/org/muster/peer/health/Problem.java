@@ -4,7 +4,7 @@ import java.util.Locale;
 
 /** Something that the operator should mend. The message says how. */
 record Problem(Kind kind, String message) {
-  /** Each is also a label of the metric {@code muster_problem}. */
+  /** The kinds of problem. Each is also a label of the metric {@code muster_problem}. */
   public enum Kind {
     DEPARTED,
     NO_MAJORITY,

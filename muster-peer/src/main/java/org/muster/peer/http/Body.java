@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A request's body. A large one waits in a file, so that a peer with a small heap can take it. The
- * file loses its name as soon as it is open, so not even a crash leaves it behind.
+ * file is unlinked as soon as it is open, so not even a crash leaves it behind.
  */
 final class Body implements Closeable {
   private static final int MAX_BYTES_IN_MEMORY = 256 << 10;

@@ -56,7 +56,10 @@ public final class Exchange {
     return Optional.ofNullable(head.headers().get(name));
   }
 
-  /** Good until the reply, even if the client has gone. */
+  /**
+   * Returns the request's body. It can be read until the reply is sent, even if the client has
+   * gone.
+   */
   public InputStream body() throws IOException {
     return body.read();
   }
@@ -113,7 +116,10 @@ public final class Exchange {
     return response;
   }
 
-  /** For what no handler expected: the client learns that much, and the log has the rest. */
+  /**
+   * Replies to an unexpected exception. The client learns only that there was an internal error,
+   * and the log gets the details.
+   */
   public void fail(Throwable bug) {
     LOG.error("{} {} failed", head.method(), head.uri(), bug);
     reply(new HttpException(500, "internal", "The peer failed; its log says why."));
@@ -127,7 +133,7 @@ public final class Exchange {
     var _ = channel.writeAndFlush(withHeaders(response, "text/event-stream"));
   }
 
-  /** False while the client is slow to read. Events that can be left out then should be. */
+  /** Returns false while the client is slow to read. Optional events should then be left out. */
   public boolean isKeepingUp() {
     return channel.isWritable();
   }

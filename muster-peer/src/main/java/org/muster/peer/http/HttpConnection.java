@@ -22,19 +22,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One client's requests, one at a time. Whenever it is the client's turn, a clock runs, which
- * trickling bytes does not reset.
+ * One client's requests, one at a time. Whenever the server is waiting for the client, a timeout
+ * runs, and sending bytes slowly does not reset it.
  *
- * <p>An old connection ends with its next reply. Some clients use their pooled connections in turn,
- * so those that one slow moment made them open would never be idle.
+ * <p>A connection past a certain age ends with its next reply. An idle timeout is not enough,
+ * because some clients rotate through their pools, so that the connections which they opened in one
+ * slow moment are never idle.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
   private static final long SLOWEST_BYTES_PER_SECOND = 64 << 10;
 
   /**
-   * A request whose body has not ended. A rejected one's is read and dropped before the reply,
-   * since many clients do not listen until they have sent it all.
+   * A request whose body is still arriving. The body of a rejected request is read and dropped
+   * before the reply, because many clients do not listen until they have sent it all.
    */
   private record Arriving(
       Exchange exchange, Body body, Action action, @Nullable HttpException rejection) {
@@ -75,7 +76,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void begin(ChannelHandlerContext context, HttpRequest head) {
     if (unanswered != null) {
-      // Pipelining, which no common client uses, would need a queue of requests.
+      // The client is pipelining. No common client does, and supporting it would need a queue of
+      // requests.
       var _ = context.close();
       return;
     }
@@ -180,7 +182,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     var _ = context.close();
   }
 
-  /** Only the bytes that have come earn more time, not those that the client says it will send. */
+  /**
+   * Closes the connection if the body comes too slowly. Only bytes that have arrived extend the
+   * time, not those that the client has announced.
+   */
   private void closeWhenTooSlow(ChannelHandlerContext context, Body body, Stopwatch arrival) {
     Duration left =
         patience.plusSeconds(body.length() / SLOWEST_BYTES_PER_SECOND).minus(arrival.elapsed());

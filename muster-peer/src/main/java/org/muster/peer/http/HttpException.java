@@ -3,7 +3,10 @@ package org.muster.peer.http;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 
-/** A reply of the form {@code {"error": {"code", "message"}}}. Thrown, or sent as it is. */
+/**
+ * An error reply of the form {@code {"error": {"code", "message"}}}. A handler may throw it or send
+ * it.
+ */
 public final class HttpException extends Exception {
   private final int status;
   private final ObjectNode body = JsonNodeFactory.instance.objectNode();

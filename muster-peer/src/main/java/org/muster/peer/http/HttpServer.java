@@ -35,9 +35,7 @@ public final class HttpServer implements AutoCloseable {
   private final Channel listener;
   private final ChannelGroup connections;
 
-  /**
-   * @param threads of the NIO kind
-   */
+  /** Starts listening. The event loops must be of the NIO kind. */
   public HttpServer(EventLoopGroup threads, Settings settings, RequestRouter router)
       throws IOException {
     connections = new DefaultChannelGroup(threads.next(), true);

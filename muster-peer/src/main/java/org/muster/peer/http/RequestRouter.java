@@ -10,7 +10,7 @@ public interface RequestRouter {
   /** What to do once the body, if it is no longer than allowed, has arrived. */
   record Action(long maxBodyBytes, Handler handler) {}
 
-  /** Must not block. Replies through the exchange, at once or later. */
+  /** Handles one request. It must not block, and replies through the exchange, at once or later. */
   interface Handler {
     void handle(Exchange exchange) throws HttpException, IOException;
   }

@@ -28,7 +28,9 @@ import org.muster.peer.postgres.wire.SqlError.State;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One client, from its first byte to its last: TLS, the token, then a {@link QueryProtocol}. */
+/**
+ * Serves one client's connection: first TLS, then the token, and then the {@link QueryProtocol}.
+ */
 final class PostgresConnection {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresConnection.class);
   private static final int VERSION_3 = 3 << 16;
@@ -37,7 +39,9 @@ final class PostgresConnection {
   private static final int GSS_REQUEST = 80_877_104;
   private static final int SECONDS_TO_LOG_IN = 10;
 
-  /** In the start-up parameter "options": {@code -c name=value} or {@code --name=value}. */
+  /**
+   * One setting in the start-up parameter "options": {@code -c name=value} or {@code --name=value}.
+   */
   private static final Pattern OPTION = Pattern.compile("(?:-c *|--)([\\w.]+)=(\\S*)");
 
   private final Socket socket;
@@ -57,7 +61,7 @@ final class PostgresConnection {
 
   /** Blocks until the client has gone. */
   void serve() {
-    // A read timeout would not do: a stranger could send a byte now and then.
+    // A read timeout would not be enough, because a stranger could send a byte now and then.
     CompletableFuture.delayedExecutor(SECONDS_TO_LOG_IN, TimeUnit.SECONDS)
         .execute(
             () -> {
@@ -104,7 +108,8 @@ final class PostgresConnection {
   private void open() throws IOException, SqlError {
     boolean encrypted = false;
     while (true) {
-      // Unbuffered, so that bytes sent before the TLS handshake cannot pass for encrypted ones.
+      // The read is unbuffered, so that bytes sent before the TLS handshake cannot pass for
+      // encrypted ones.
       Incoming opening = Incoming.readOpening(new DataInputStream(channel.getInputStream()));
       int code = opening.int32();
       if (code == CANCEL_REQUEST) {
@@ -156,7 +161,8 @@ final class PostgresConnection {
     for (Incoming message = Incoming.read(input);
         message.type() != 'X';
         message = Incoming.read(input)) {
-      // A pool keeps its connections for weeks, and a revoked token must not last that long.
+      // The token is checked again, because a pool keeps its connections for weeks, and a revoked
+      // token must not last that long.
       if (message.type() == 'Q' || message.type() == 'P' || message.type() == 'B') {
         authorize(token);
       }

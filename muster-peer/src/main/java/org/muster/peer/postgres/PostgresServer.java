@@ -29,7 +29,10 @@ public final class PostgresServer implements Closeable {
   private final ServerSocket listener;
   private final Services services;
 
-  /** By the secret with which a client cancels its question, from another connection. */
+  /**
+   * The connections, by the secret with which a client cancels its question from another
+   * connection.
+   */
   private final Map<Long, PostgresConnection> connections = new ConcurrentHashMap<>();
 
   private PostgresServer(ServerSocket listener, Services services) {
@@ -71,7 +74,8 @@ public final class PostgresServer implements Closeable {
         admit(listener.accept());
       } catch (IOException trouble) {
         if (!listener.isClosed()) {
-          // Out of descriptors, most likely, which trying again at once does not mend.
+          // The process has most likely run out of file descriptors, so trying again at once would
+          // not help.
           LOG.warn("Cannot accept a PostgreSQL client: {}", trouble.getMessage());
           LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
         }

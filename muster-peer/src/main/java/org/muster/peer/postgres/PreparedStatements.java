@@ -12,7 +12,10 @@ final class PreparedStatements {
   private static final int MOST_STATEMENTS = 1_024;
   private static final int MOST_PREPARED_CHARACTERS = 4 << 20;
 
-  /** A parameter's type is 0 where the client left it open. Kept as text: tokens are bulky. */
+  /**
+   * A prepared statement. A parameter's type is 0 if the client left it open. The SQL is kept as
+   * text, because its tokens take more memory.
+   */
   record Prepared(String sql, List<Integer> types) {}
 
   private final Map<String, Prepared> statements = new HashMap<>();

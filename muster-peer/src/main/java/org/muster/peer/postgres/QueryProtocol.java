@@ -21,7 +21,7 @@ import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.SqlError.State;
 import org.muster.peer.postgres.wire.ValueType;
 
-/** The simple and the extended query protocol, with a client that has logged in. */
+/** Speaks PostgreSQL's simple and extended query protocols with a client that has logged in. */
 final class QueryProtocol {
   private static final int MOST_PORTALS = 16;
   private static final int MOST_CHARACTERS = 1 << 20;
@@ -31,7 +31,10 @@ final class QueryProtocol {
   private final PreparedStatements statements = new PreparedStatements();
   private final Map<String, Portal> portals = new HashMap<>();
 
-  /** After an error in the extended protocol, all is passed over until the next Sync. */
+  /**
+   * True after an error in the extended protocol, when all messages are ignored until the next
+   * Sync.
+   */
   private boolean skipping;
 
   QueryProtocol(Interpreter interpreter, Outgoing output) {
@@ -209,7 +212,7 @@ final class QueryProtocol {
       return result;
     }
 
-    /** With a limit of 0, all the rest. */
+    /** Sends up to so many rows. A limit of 0 sends all that are left. */
     void execute(int limit) throws IOException, SqlError {
       if (statement.isEmpty()) {
         output.signal(Signal.EMPTY_QUERY);

@@ -10,32 +10,39 @@ import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 
 /**
- * Keeps the heap in proportion to what is alive in it.
+ * Keeps the heap in proportion to its live data, by requesting full collections.
  *
  * <p>A query that waits in a queue outlives the young generation. The serial collector would rather
  * grow the old one to its limit than collect it, so a busy peer that needs 100 MB would come to
- * hold a quarter of its machine's memory. A calm peer gets there too, by megabytes a minute. What
- * the old generation has gained it seldom gives back, so it is collected before it has to grow.
+ * hold a quarter of its machine's memory. A calm peer gets there too, by megabytes a minute. The
+ * old generation seldom shrinks again, so it is collected before it has to grow.
  */
 final class OldGarbage implements Runnable {
   private static final long LEAST_SLACK_BYTES = 256 << 20;
 
-  /** The rest is for what is promoted before the next look. */
+  /**
+   * The occupancy at which the old generation is collected. The rest is for what is promoted before
+   * the next check.
+   */
   private static final double NEARLY_FULL = 0.85;
 
-  /** A larger heap takes longer to collect, so it may creep for longer. */
+  /**
+   * The time between collections grows with the heap, because a larger heap takes longer to
+   * collect.
+   */
   private static final Duration GAP_PER_MEGABYTE = Duration.ofSeconds(1);
 
   /**
    * A collection stops the peer for about a quarter of a second of processor time, and a reply may
-   * be a second late. So on a machine that is slower than this, memory gives way, up to a point.
+   * be a second late. So on a machine that is slowed by more than this factor, the heap is allowed
+   * to grow instead, up to a limit.
    */
   private static final double STARVED_SLOWDOWN = 3;
 
   private static final long MOST_PUT_OFF_BYTES = 128 << 20;
   private static final long NOT_PUT_OFF = Long.MAX_VALUE;
 
-  /** The JVM's, or a model of it. */
+  /** The JVM's heap, or a model of it in tests. */
   interface Heap {
     MemoryUsage whole();
 
@@ -49,7 +56,10 @@ final class OldGarbage implements Runnable {
 
   private final Heap heap;
 
-  /** A heap that was made large from the start is meant to be used. */
+  /**
+   * How far the heap may grow without a collection. A heap that was made large from the start is
+   * meant to be used.
+   */
   private final long slackBytes;
 
   private final Stopwatch sinceCollection;
@@ -68,7 +78,7 @@ final class OldGarbage implements Runnable {
     sinceCollection = Stopwatch.createStarted(ticker);
   }
 
-  /** To be run every few seconds. */
+  /** Collects if that is due. Run it every few seconds. */
   @Override
   public void run() {
     Duration gap = GAP_PER_MEGABYTE.multipliedBy(afterCollection.getCommitted() >> 20);
@@ -94,7 +104,7 @@ final class OldGarbage implements Runnable {
   private static final class RealHeap implements Heap {
     private static final long TRIAL_NANOS = 40_000_000;
 
-    /** Of a heap's pools, only the old one takes a threshold. */
+    /** Of a heap's pools, only the old generation supports a usage threshold. */
     private final MemoryPoolMXBean old =
         ManagementFactory.getMemoryPoolMXBeans().stream()
             .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
@@ -116,7 +126,10 @@ final class OldGarbage implements Runnable {
       ManagementFactory.getMemoryMXBean().gc();
     }
 
-    /** It spins for longer than the head start that the kernel gives a thread which has slept. */
+    /**
+     * Measures the slowdown by spinning. It spins for longer than the head start that the kernel
+     * gives a thread which has slept.
+     */
     @Override
     public double slowdown() {
       ThreadMXBean threads = ManagementFactory.getThreadMXBean();

@@ -4,7 +4,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Notices that the thread which reads requests has stood still, as in a long collection or on a
+ * Notices that the thread which reads requests has been paused, as in a long collection or on a
  * starved machine. A request that is read just afterwards may have been waiting all that time.
  */
 final class PauseDetector {
@@ -17,7 +17,10 @@ final class PauseDetector {
     var _ = thread.scheduleWithFixedDelay(this::beat, 0, GAP_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  /** The length of a standstill that has only just ended. The late beat may not have run yet. */
+  /**
+   * Returns the length of a pause that has only just ended. It works even if the overdue heartbeat
+   * has not run yet.
+   */
   long standstillMillis() {
     return Math.max(overdueMillis(), lastBeatLateMillis);
   }

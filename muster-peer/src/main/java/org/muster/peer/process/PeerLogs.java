@@ -58,7 +58,10 @@ final class PeerLogs implements Closeable {
     }
   }
 
-  /** A clock that is wrong for a minute must not cost the site its logs, so others confirm it. */
+  /**
+   * Starts applying retention at intervals. It uses a time that other members confirm, so that a
+   * clock that is wrong for a minute cannot cost the site its logs.
+   */
   void keepTidy(Supplier<CompletableFuture<OptionalLong>> confirmedTime) {
     Future<?> regularly =
         housekeeping.scheduleWithFixedDelay(

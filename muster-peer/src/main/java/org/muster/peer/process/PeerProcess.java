@@ -18,7 +18,10 @@ import org.muster.store.SiteStore;
 
 /** The peers of one process, from its start to its graceful leave. */
 public final class PeerProcess implements Closeable {
-  /** For the rehearsal, and questions asked here, to end. The whole leave may take ten seconds. */
+  /**
+   * How long a leaving process waits for the rehearsal and for open questions. The whole leave may
+   * take ten seconds.
+   */
   private static final Duration FINISHING_TIME = Duration.ofSeconds(4);
 
   private static final Duration REHEARSAL_TIME = Duration.ofSeconds(5);
@@ -29,7 +32,10 @@ public final class PeerProcess implements Closeable {
 
   private PeerProcess() {}
 
-  /** Returns when the peers listen. They are ready a little later, once others have replied. */
+  /**
+   * Starts the peers, and returns when they listen. They are ready a little later, once other
+   * members have replied.
+   */
   public static PeerProcess start(List<SiteConfiguration> sites, PeerHooks hooks)
       throws IOException {
     PeerProcess process = new PeerProcess();
@@ -43,7 +49,8 @@ public final class PeerProcess implements Closeable {
   }
 
   private void open(List<SiteConfiguration> sites, PeerHooks hooks) throws IOException {
-    // A store locks its folder. Until then this may be a second start, which must touch nothing.
+    // Stores are opened first, because a store locks its folder. Until then, another process may be
+    // using that folder, and nothing in it may be touched.
     List<SiteStore> stores = new ArrayList<>();
     for (SiteConfiguration site : sites) {
       StateFormat.check(site.stateDir());
@@ -89,7 +96,10 @@ public final class PeerProcess implements Closeable {
     closer.register(() -> Files.deleteIfExists(file));
   }
 
-  /** The sites stay members. Their links close, so others go on without them at once. */
+  /**
+   * Leaves gracefully. The sites stay members, but their links close, so others go on without them
+   * at once.
+   */
   @Override
   public void close() throws IOException {
     CompletableFuture.allOf(

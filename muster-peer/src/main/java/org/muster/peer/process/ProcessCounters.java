@@ -29,7 +29,7 @@ final class ProcessCounters {
     return counters;
   }
 
-  /** 0 where the system does not say. */
+  /** Returns the process's resident memory, or 0 if the system does not report it. */
   private static long residentBytes() {
     try {
       return Files.readAllLines(Path.of("/proc/self/status")).stream()

@@ -33,9 +33,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes a few questions through every step of the engine, on made-up logs in a store of their own,
- * once for each process. The code that handles rows is then compiled and the workers' databases are
- * open before an analyst waits for them. A site's own logs will not do, as it may have none yet.
+ * Warms up the JVM. It takes a few questions through every step of the engine, on made-up logs in a
+ * store of their own, once for each process. The code that handles rows is then compiled and the
+ * workers' databases are open before an analyst waits for them. A site's own logs will not do, as
+ * it may have none yet.
  */
 final class Rehearsal {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);

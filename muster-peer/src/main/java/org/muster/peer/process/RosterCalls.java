@@ -66,7 +66,10 @@ final class RosterCalls {
         .toList();
   }
 
-  /** A peer watches only its own links, so of most members in a large pact it has no opinion. */
+  /**
+   * Describes the link to a member. A peer watches only its own links, so it knows nothing of most
+   * members of a large pact.
+   */
   private String link(String site) {
     if (site.equals(overlay.self())) {
       return "self";

@@ -73,7 +73,10 @@ final class SiteRules {
     return (long) requireNonNullElse(rules(site).auditMegabytes(), AUDIT_MEGABYTES) << 20;
   }
 
-  /** They are keyed by the site's private key, which is kept outside its state folder. */
+  /**
+   * Makes the site's pseudonyms. They are keyed by its private key, which is kept outside its state
+   * folder.
+   */
   static Pseudonyms pseudonyms(SiteConfiguration site, SigningKey key) throws IOException {
     Rules rules = rules(site);
     if (!requireNonNullElse(rules.mask(), !Boolean.TRUE.equals(rules.unlimited()))) {

@@ -45,7 +45,7 @@ public final class Verifier {
   }
 
   /**
-   * One sentence each. None, if the answer is sound.
+   * Returns one sentence for each problem. The list is empty if the answer is valid.
    *
    * @param members sites that are known to have been members when the question was asked
    * @param terms what the reader demands of it; an answer does not record what its asker did

@@ -46,14 +46,16 @@ public final class AnswerCodec {
     return NAME.matcher(text).matches();
   }
 
-  /** The text of an answer that has just been made or fetched, and so is known to be sound. */
+  /**
+   * Returns the text of an answer that has just been made or fetched, and so is known to be intact.
+   */
   public static ByteString open(PackedAnswer answer) {
     return tryOpen(answer)
         .orElseThrow(
             () -> new IllegalArgumentException("Answer " + answer.getId() + " is damaged"));
   }
 
-  /** The ID that an answer's text bears, if it is indeed the hash of that text. */
+  /** Returns the ID in an answer's text, if that ID really is the hash of the text. */
   public static Optional<String> provenId(ByteString text) {
     var head = HEAD.matcher(text.substring(0, Math.min(HEAD_BYTES, text.size())).toStringUtf8());
     return head.matches()
@@ -67,17 +69,23 @@ public final class AnswerCodec {
     return packRest(object.substring(1), saltHigh, saltLow);
   }
 
-  /** The same answer under another salt, and so another ID. Empty if it does not open. */
+  /**
+   * Packs the same answer with another salt, which gives it another ID. Returns empty if the answer
+   * cannot be decrypted.
+   */
   static Optional<PackedAnswer> repack(PackedAnswer answer, long saltHigh, long saltLow) {
     return tryOpen(answer).map(text -> packRest(text.substring(HEAD_BYTES), saltHigh, saltLow));
   }
 
-  /** An answer as a root sends it. The asking peer gives it its real salt. */
+  /**
+   * Packs an answer with a salt of zero, as a root sends it. The asking peer then gives it a random
+   * salt.
+   */
   public static PackedAnswer draft(Query query, Manifest manifest, ByteString rows) {
     return pack(AnswerJson.write(query, manifest, rows), 0, 0);
   }
 
-  /** Empty unless the answer decrypts to a text whose hash is its ID. */
+  /** Returns the answer's text, or empty unless it decrypts to a text whose hash is its ID. */
   public static Optional<ByteString> tryOpen(PackedAnswer answer) {
     try {
       byte[] compressed =

@@ -17,7 +17,7 @@ import org.muster.core.query.MissingSites;
 import org.muster.core.query.Query;
 import org.muster.core.schema.Timestamps;
 
-/** Writes an answer as clients see it, but for its ID and salt. */
+/** Writes an answer as clients see it, except for its ID and salt. */
 final class AnswerJson {
   private static final JsonFactory JSON = new JsonFactory();
 

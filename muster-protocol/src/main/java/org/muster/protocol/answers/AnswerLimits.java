@@ -9,10 +9,16 @@ package org.muster.protocol.answers;
 public record AnswerLimits(long reserveBytes, long baseQuotaBytes) {
   public static final AnswerLimits DEFAULT = new AnswerLimits(1L << 30, 2L << 30);
 
-  /** A manifest names every member, so the quota grows by its base for this many members. */
+  /**
+   * The quota grows by its base amount for every so many members, because a manifest names each
+   * member.
+   */
   private static final int MEMBERS_PER_BASE_QUOTA = 1_024;
 
-  /** The last room then goes to many small answers, and not to one large one. */
+  /**
+   * A copy is taken only if the free room is this many times its size. The last of the room then
+   * goes to many small answers, and not to one large one.
+   */
   private static final int ROOM_PER_COPY_BYTE = 64;
 
   /** The defaults, with a reserve of at most a quarter of the disk. */

@@ -15,11 +15,11 @@ import org.muster.protocol.overlay.RenewalPolicy;
 
 /** The calls that store, find and repair answers. */
 final class AnswerProcedures {
-  /** Has a coordinator send a new copy to its replicas. */
+  /** Asks a coordinator to send a new copy to its replicas. */
   static final Procedure<KeepRequest, Kept> PLACE =
       new Procedure<>("place", KeepRequest.parser(), Kept.parser(), RenewalPolicy.CLOSE).inAHurry();
 
-  /** The reply holds the replica's receipt, or nothing if it declines. */
+  /** Asks a replica to store a copy. The reply holds its receipt, or nothing if it declines. */
   static final Procedure<KeepRequest, Kept> KEEP =
       new Procedure<>("keep", KeepRequest.parser(), Kept.parser(), RenewalPolicy.NORMAL);
 
@@ -29,14 +29,17 @@ final class AnswerProcedures {
   static final Procedure<CopyRequest, Copy> GET =
       new Procedure<>("get", CopyRequest.parser(), Copy.parser(), RenewalPolicy.NORMAL);
 
-  /** Has the callee get a copy from any member of its cell. */
+  /** Asks the callee to get a copy from any member of its cell. */
   static final Procedure<CopyRequest, Copy> SEARCH_CELL =
       new Procedure<>("search-cell", CopyRequest.parser(), Copy.parser(), RenewalPolicy.NORMAL);
 
   static final Procedure<Offer, OfferReply> OFFER =
       new Procedure<>("offer", Offer.parser(), OfferReply.parser(), RenewalPolicy.PATIENT);
 
-  /** For a peer that has just started, and will not wait for the next offers. */
+  /**
+   * Asks a holder for its digests at once. A peer that has just started uses it, so as not to wait
+   * for the next round of repair.
+   */
   static final Procedure<Empty, Offer> ASK_FOR_OFFER =
       new Procedure<>("ask-for-offer", Empty.parser(), Offer.parser(), RenewalPolicy.NORMAL);
 

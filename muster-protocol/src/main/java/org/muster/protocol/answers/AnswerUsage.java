@@ -5,7 +5,7 @@ package org.muster.protocol.answers;
  *
  * @param bytes what the copies on this peer's disk take
  * @param roomBytes how much more they may take
- * @param quotaUsedBytes what this site's own questions have stored in their present day
+ * @param quotaUsedBytes what this site's own questions have stored in the current day of the quota
  * @param hasFilesTooNew some copies were written by a later version, and cannot be read
  */
 public record AnswerUsage(
@@ -16,7 +16,10 @@ public record AnswerUsage(
     long quotaBytes,
     boolean hasFilesTooNew) {
 
-  /** A larger answer is passed to the next replica in rank. */
+  /**
+   * Returns the size of the largest copy that this peer would take. A larger one goes to the next
+   * replica in rank.
+   */
   public long largestCopyBytes() {
     return AnswerLimits.largestCopy(roomBytes);
   }

@@ -110,7 +110,9 @@ public final class Answers implements Archive {
         replicaStore.hasFilesTooNew());
   }
 
-  /** What to tell this site's analysts if their questions have used up its daily quota. */
+  /**
+   * Returns the message for this site's analysts if their questions have used up its daily quota.
+   */
   public Optional<String> quotaObjection() {
     if (!ownQuota.isUsedUp(overlay.self())) {
       return Optional.empty();
@@ -130,7 +132,10 @@ public final class Answers implements Archive {
     return scope;
   }
 
-  /** Salts the answer anew. Whoever knows an ID can sign copies for it, and the root must not. */
+  /**
+   * Stores an answer under a new salt, and so a new ID. Whoever knows an ID can sign copies for it,
+   * so the root must not know the final one.
+   */
   @Override
   public Cancellable store(
       Query query, PackedAnswer answer, Consumer<PackedAnswer> stored, Consumer<String> failed) {
@@ -153,7 +158,8 @@ public final class Answers implements Archive {
   }
 
   /**
-   * Looks here, then at the replicas, then in every cell. Empty if no sound copy is within reach.
+   * Fetches an answer. It looks on this peer's disk, then at the replicas, and then in every cell.
+   * The result is empty if no intact copy can be reached.
    */
   public void fetch(String id, Consumer<Optional<PackedAnswer>> done) {
     overlay
@@ -237,7 +243,10 @@ public final class Answers implements Archive {
     lookup.start(mates);
   }
 
-  /** One member of each cell; other ones each time, so that a second try gets past a dead one. */
+  /**
+   * Picks one member of each cell to search that cell. It picks others each time, so that a second
+   * try gets past a dead member.
+   */
   private List<String> delegates() {
     Cells cells = Cells.of(overlay.roster());
     int slot = overlay.loop().random().nextInt(cells.slots());

@@ -13,12 +13,12 @@ import org.muster.protocol.overlay.ReplyListener;
 record BackgroundCalls(Overlay overlay) {
   private static final long LONGEST_MILLIS = 20_000;
 
-  /** A copy may be large. */
+  /** The time limit for fetching a copy, which may be large. */
   private static final long LONGEST_FETCH_MILLIS = 120_000;
 
   /**
-   * Gives an empty reply if the site is suspected. A site that keeps its link up and never replies
-   * is not suspected, so there is a limit on the time too.
+   * Makes a call, whose result is empty if the site comes under suspicion. A site that keeps its
+   * link up and never replies is not suspected, so there is a limit on the time too.
    */
   <Q extends MessageLite, R extends MessageLite> void call(
       String site, Procedure<Q, R> procedure, Q request, Consumer<Optional<R>> done) {

@@ -36,7 +36,10 @@ final class CatchUp {
   private final Set<String> tried = new HashSet<>();
   private final Set<String> inProgress = new HashSet<>();
 
-  /** Those in progress, less any that are being asked again after their silence. */
+  /**
+   * The replicas that are being waited for. It excludes those that fell silent and are being asked
+   * again.
+   */
   private final Set<String> awaited = new HashSet<>();
 
   private List<Set<String>> replicaSets = List.of();
@@ -50,7 +53,10 @@ final class CatchUp {
     this.fetcher = fetcher;
   }
 
-  /** Call it once the roster has been learned. The charter's roster names only the founders. */
+  /**
+   * Starts catching up. Call it once the roster has been learned, because the charter's roster
+   * names only the founders.
+   */
   void start() {
     startedAt = overlay.loop().now();
     askAround();

@@ -30,7 +30,9 @@ public final class Copies {
     return locator(unsignedLocator(id), keyOf(id).publicKey());
   }
 
-  /** The name that earlier builds gave it. Both names are on the same range. */
+  /**
+   * Returns the locator that earlier builds gave the answer. Both locators are in the same range.
+   */
   static String unsignedLocator(String id) {
     return AnswerCodec.name("locator " + id);
   }
@@ -73,7 +75,7 @@ public final class Copies {
         Hashing.sha256().hashBytes(copy.getCiphertext().asReadOnlyByteBuffer()).asBytes());
   }
 
-  /** What every signature about a copy covers. */
+  /** Returns the bytes that every signature about a copy covers. */
   static ByteString statement(String locator, ByteString digest) {
     return ByteString.copyFromUtf8(locator + " ").concat(digest);
   }

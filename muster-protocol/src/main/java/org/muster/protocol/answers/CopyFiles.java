@@ -50,7 +50,7 @@ record CopyFiles(Disk disk) {
     return inBlocks(formatLine().size() + Integer.BYTES + (long) copy.getSerializedSize());
   }
 
-  /** 0 if there is no such file. */
+  /** Returns the space that a copy's file takes, or 0 if there is no such file. */
   long bytesOnDisk(String locator) {
     return inBlocks(disk.size(locator));
   }
@@ -84,7 +84,7 @@ record CopyFiles(Disk disk) {
         });
   }
 
-  /** Sorted. Empty if the disk fails. */
+  /** Returns the sorted locators of a range's files, or empty if the disk fails. */
   Optional<List<String>> locators(int range) {
     List<String> locators = new ArrayList<>();
     try {

@@ -67,7 +67,8 @@ final class CopyValidator {
 
   private boolean admits(Copy copy, String holder, Testimony testimony) {
     return switch (testimony) {
-      // A holder could otherwise have this peer copy every answer in the pact.
+      // The copy must belong near this peer, or a holder could have it copy every answer in the
+      // pact.
       case CONFIRMED ->
           placement.isRightful(overlay.self(), Placement.rangeOf(copy.getLocator()))
               || quota.tryCharge(holder, copy);

@@ -14,15 +14,19 @@ import org.muster.protocol.answers.wire.StorageReceipt;
 import org.muster.protocol.overlay.Overlay;
 
 /**
- * Deletes the copies that this peer holds without being one of their replicas. It gets them as a
- * stand-in, or is left with them when the pact grows.
+ * Deletes the copies that this peer holds without being one of their replicas. It gets such copies
+ * by hinted handoff, when it substitutes for a replica that is away, or is left with them when the
+ * pact grows.
  *
  * <p>A copy is deleted only when {@link #RECEIPTS_TO_DELETE} members that rank before this peer
  * have each read it from their disks and signed a receipt for the same bytes. A peer relies only on
  * those before it, so two peers never both delete a copy on each other's word.
  */
 final class HandoffCleanup {
-  /** Two more than are promised, so that the promise outlasts two members that lie. */
+  /**
+   * It is two more than the promised number of copies, so that the promise holds even if two
+   * members lie.
+   */
   private static final int RECEIPTS_TO_DELETE = Placement.SAFE_COPIES + 2;
 
   private static final long SHORTEST_GAP_MILLIS = 20_000;
@@ -43,7 +47,7 @@ final class HandoffCleanup {
     this.signatures = signatures;
   }
 
-  /** Sweeps the ranges again and again, and less often while asking about them is in vain. */
+  /** Sweeps the ranges repeatedly, and backs off while the sweeps delete nothing. */
   void start() {
     boolean wasInVain = hasAsked && !hasDeleted;
     gapMillis = wasInVain ? Math.min(2 * gapMillis, LONGEST_GAP_MILLIS) : SHORTEST_GAP_MILLIS;

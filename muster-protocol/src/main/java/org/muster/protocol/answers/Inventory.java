@@ -13,7 +13,10 @@ import java.util.TreeMap;
  * names of the damaged ones. Answers never expire, so the other names are only on disk.
  */
 final class Inventory {
-  /** Any more are found again by a later scrub, when these have been replaced. */
+  /**
+   * The most damaged copies that are remembered. A later scrub finds any others, once these have
+   * been replaced.
+   */
   private static final int MOST_DAMAGED = 100_000;
 
   private record Tally(int copies, long digest) {
@@ -26,7 +29,7 @@ final class Inventory {
   private final Set<String> damaged = new HashSet<>();
   private long losses;
 
-  /** Changes whenever a copy that was counted is no longer held. */
+  /** Returns a number that changes whenever a copy that was counted is no longer held. */
   long losses() {
     return losses;
   }
@@ -43,13 +46,13 @@ final class Inventory {
     return damaged.contains(locator);
   }
 
-  /** For a new copy, or one that replaces a damaged one. */
+  /** Counts a new copy, or one that replaces a damaged one. */
   void add(String locator) {
     damaged.remove(locator);
     count(locator, 1);
   }
 
-  /** Says whether that is news. */
+  /** Marks a copy as damaged, and returns whether it was not marked before. */
   boolean markDamaged(String locator) {
     boolean isNews = damaged.size() < MOST_DAMAGED && damaged.add(locator);
     if (isNews) {
@@ -59,7 +62,7 @@ final class Inventory {
     return isNews;
   }
 
-  /** For a copy whose file has been deleted. */
+  /** Stops counting a copy whose file has been deleted. */
   void remove(String locator) {
     if (!damaged.remove(locator)) {
       count(locator, -1);
@@ -67,7 +70,7 @@ final class Inventory {
     }
   }
 
-  /** Believes the disk, from which files may have vanished. */
+  /** Resets a range from the list of its files, since files may have vanished from the disk. */
   void recount(int range, List<String> files) {
     Tally before = tallies.remove(range);
     files.stream().filter(locator -> !isDamaged(locator)).forEach(locator -> count(locator, 1));

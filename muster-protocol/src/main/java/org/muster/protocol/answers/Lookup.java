@@ -15,9 +15,9 @@ import org.muster.protocol.overlay.Procedure;
 import org.muster.protocol.overlay.ReplyListener;
 
 /**
- * Asks sites, in the given order, until one gives a sound reply. An empty reply is never sound. It
- * starts with one site, as that is nearly always enough, and asks two more for each that fails it
- * or keeps it waiting.
+ * Asks sites, in the given order, until one gives a valid reply. An empty reply is never valid. It
+ * starts with one site, as that is nearly always enough, and asks two more for each that fails or
+ * is slow.
  */
 final class Lookup<Q extends MessageLite, R extends MessageLite> implements Cancellable {
   private static final long HEDGE_MILLIS = 300;
@@ -31,7 +31,7 @@ final class Lookup<Q extends MessageLite, R extends MessageLite> implements Canc
   private final Scope scope = new Scope();
   private int awaited;
 
-  /** Soundness is tested off the loop. */
+  /** Prepares a lookup. The test of a reply's validity runs off the loop. */
   Lookup(
       Overlay overlay,
       Procedure<Q, R> procedure,

@@ -14,27 +14,40 @@ import org.muster.core.roster.Roster;
 import org.muster.protocol.overlay.Overlay;
 
 /**
- * Who keeps an answer. Locators are grouped by their leading bits into <em>ranges</em>, and a range
- * is kept by the members nearest to it, so that repair costs by the range and not by the answer.
+ * Decides which members store an answer. Locators are grouped by their leading bits into
+ * <em>ranges</em>, and the members nearest to a range are its replicas. So the cost of repair grows
+ * with the number of ranges, and not with the number of answers.
  */
 final class Placement {
   static final int COPIES = 16;
 
-  /** An ID is given out at this many copies, and repair keeps this many within reach. */
+  /**
+   * The write quorum. An ID is given out once this many copies are stored, and repair keeps this
+   * many reachable.
+   */
   static final int SAFE_COPIES = 12;
 
-  /** The replicas and their first stand-ins. Only these can be reached through a coordinator. */
+  /**
+   * The number of ranks that may hold a copy: the replicas, and as many substitutes for hinted
+   * handoff. Only these can be reached through a coordinator.
+   */
   static final int RIGHTFUL_RANKS = 2 * COPIES;
 
   /** How many of a locator's digits name its range. */
   static final int RANGE_DIGITS = 3;
 
-  /** In a pact that has no room, a holder does not go on to offer its ranges to every member. */
+  /**
+   * The most members that a range is offered to. Without a limit, a holder in a pact with full
+   * disks would offer it to everyone.
+   */
   private static final int MOST_OFFERED = 4 * COPIES;
 
   private static final int RANGE_BITS = 4 * RANGE_DIGITS;
 
-  /** Ranking every range takes some tens of milliseconds, so the peers of a process share it. */
+  /**
+   * A cache that the peers of a process share, because ranking every range takes some tens of
+   * milliseconds.
+   */
   private static final Map<Roster, List<Set<String>>> REPLICA_SETS =
       new MapMaker().weakKeys().makeMap();
 
@@ -86,7 +99,10 @@ final class Placement {
         .toList();
   }
 
-  /** The first members in the range's order of rank. Nothing else decides where a copy belongs. */
+  /**
+   * Returns the members nearest to the range, in order of rank. This alone decides where a copy
+   * belongs.
+   */
   List<String> nearest(int range, int count) {
     return overlay.nearest(pointOf(range), count).stream().map(Member::site).toList();
   }
@@ -96,8 +112,9 @@ final class Placement {
   }
 
   /**
-   * The range's replicas that seem to be alive, with stand-ins only if too few of those take
-   * copies. Most absences are short, and copying a whole range for each would swamp the links.
+   * Returns the range's replicas that seem to be alive. Substitutes are added only if too few of
+   * those take copies, because most absences are short, and copying a whole range for each would
+   * swamp the links.
    */
   List<String> inReach(int range, Predicate<String> isDeclining) {
     for (int count = COPIES; ; count *= 2) {

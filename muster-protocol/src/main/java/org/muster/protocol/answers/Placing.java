@@ -16,8 +16,9 @@ import org.muster.protocol.overlay.ReplyListener;
 
 /**
  * A coordinator's part in storing a new answer: it sends the copy to the replicas, and collects
- * their receipts. The next member in rank stands in for one that is silent or that declines. More
- * are asked than have to succeed, so a few slow disks delay nobody.
+ * their receipts. If a replica is silent or declines, the next member in rank takes the copy
+ * instead (hinted handoff). More members are asked than the write quorum needs, so a few slow disks
+ * delay nobody.
  *
  * <p>For another site's answer it tries only the first ranks, and then reports what it has. For
  * this site's own it goes on until too many have declined, or it is cancelled.
@@ -25,10 +26,16 @@ import org.muster.protocol.overlay.ReplyListener;
 final class Placing implements Cancellable {
   private static final long RETRY_GAP_MILLIS = 700;
 
-  /** How long the last copies get once the answer is safe. Repair sees to any that are left. */
+  /**
+   * How long the remaining writes may go on once the quorum is reached. Repair makes any copies
+   * that are still missing.
+   */
   private static final long AFTERMATH_MILLIS = 5_000;
 
-  /** A pact that has no room is not sent the copy at every one of its members. */
+  /**
+   * Storing fails once this many members have declined. Otherwise a pact with full disks would be
+   * sent the copy at every member.
+   */
   private static final int MOST_DECLINING = 4 * Placement.COPIES;
 
   private final Overlay overlay;

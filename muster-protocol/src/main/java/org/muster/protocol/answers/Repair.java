@@ -10,17 +10,20 @@ import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
 
 /**
- * Keeps every answer on enough disks. Each holder offers digests of its ranges to their replicas,
- * and a replica whose digest differs fetches what it lacks.
+ * Keeps every answer on enough disks, by anti-entropy. Each holder offers digests of its ranges to
+ * their replicas, and a replica whose digest differs fetches what it lacks.
  *
- * <p>That one exchange serves a lost disk, a damaged file, a new replica and a stand-in handing
- * back. The receiver fetches, rather than the holders sending, so that fifteen holders do not each
- * send the same copy.
+ * <p>That one exchange serves a lost disk, a damaged file, a new replica, and the return of a copy
+ * after hinted handoff. The receiver fetches, rather than the holders sending, so that fifteen
+ * holders do not each send the same copy.
  */
 final class Repair {
   private static final long TURN_MILLIS = 20_000;
 
-  /** Among many holders, each may leave most replicas to the others for a turn or two. */
+  /**
+   * A holder offers a range to only some replicas in each turn, and to all within this many turns.
+   * Other holders cover the rest meanwhile.
+   */
   private static final int TURNS_TO_OFFER_TO_ALL = 3;
 
   private static final int OFFERED_TO_ALL_UP_TO = 8;
@@ -31,7 +34,10 @@ final class Repair {
   private final ReplicaStore replicaStore;
   private final Scrubber scrubber;
 
-  /** Those that did not take all of this peer's last offer, and so cannot be counted on. */
+  /**
+   * The members that did not take all of this peer's last offer, and so cannot be counted as
+   * replicas.
+   */
   private final Set<String> declining = new HashSet<>();
 
   private long turns;

@@ -35,9 +35,15 @@ final class RepairFetcher {
   private static final long SHORTEST_REST_MILLIS = 60_000;
   private static final long LONGEST_REST_MILLIS = 3_600_000;
 
-  /** What the last complete pull from a holder found. It saves repeating a pull in vain. */
+  /**
+   * What the last complete pull from a holder found. It avoids repeating a pull that could find
+   * nothing new.
+   */
   private sealed interface Result {
-    /** This peer held all that these digests stand for, when its count of losses was this. */
+    /**
+     * This peer held every copy that these digests stand for, at the time when its count of losses
+     * had this value.
+     */
     record HeldAll(Map<Integer, Long> digestByRange, long losses) implements Result {}
 
     record Declined(long at, long restMillis) implements Result {}
@@ -60,7 +66,7 @@ final class RepairFetcher {
 
   /**
    * Fetches all that this peer lacks and can take. After declining some of a holder's copies, it
-   * rests from that holder for a time that doubles with each such pull.
+   * leaves that holder alone for a time that doubles with each such pull.
    *
    * @param done told false if the holder fell silent, or if a pull from it is under way already
    */
@@ -139,7 +145,8 @@ final class RepairFetcher {
           page.getLocatorsList().stream().filter(AnswerCodec::isLocator).toList(),
           lacking -> {
             listing = false;
-            // In a fixed order, a few copies that are always declined would hold back the rest.
+            // The order is random. In a fixed order, a few copies that are always declined would
+            // hold back the rest.
             List<String> shuffled = new ArrayList<>(lacking);
             Collections.shuffle(shuffled, loop.random());
             wanted.addAll(shuffled);

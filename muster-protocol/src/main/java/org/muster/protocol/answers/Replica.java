@@ -116,7 +116,10 @@ final class Replica {
             });
   }
 
-  /** A coordinator must not be able to use up the asking site's quota at every member. */
+  /**
+   * Returns whether this peer may hold the copy. Without this check, a coordinator could use up the
+   * asking site's quota at every member.
+   */
   private boolean isMeantForThisPeer(KeepRequest request, String caller) {
     return caller.equals(request.getAskingSite())
         || placement.isRightful(overlay.self(), Placement.rangeOf(request.getCopy().getLocator()));

@@ -53,12 +53,16 @@ final class ReplicaStore {
   /** Those of {@link #writing} that have not been handed to the disk yet. */
   private final SequencedMap<String, Waiting> waiting = new LinkedHashMap<>();
 
-  /** ReplicaStore that are being counted, and have not been written to meanwhile. */
+  /**
+   * The ranges that are being recounted, and that have not been written to since the count began.
+   */
   private final Set<Integer> undisturbed = new HashSet<>();
 
   private final Set<String> deleting = new HashSet<>();
 
-  /** What the files take on the disk. Kept by the threads that write and delete them. */
+  /**
+   * The space that the files take on the disk. The threads that write and delete them update it.
+   */
   private final AtomicLong bytes = new AtomicLong();
 
   private boolean failing;
@@ -100,7 +104,7 @@ final class ReplicaStore {
     return inventory.losses();
   }
 
-  /** Blocks, so call it off the loop. */
+  /** Returns whether the copy's file exists. It blocks, so call it off the loop. */
   boolean hasFile(String locator) {
     return files.has(locator);
   }
@@ -109,17 +113,20 @@ final class ReplicaStore {
     return inventory.copies();
   }
 
-  /** Only the disk knows for sure. */
+  /** Returns false if the copy is certainly not here. Otherwise only the disk can tell. */
   boolean mayHold(String locator) {
     return digests().containsKey(Placement.rangeOf(locator));
   }
 
-  /** Equal at two peers when they hold the same copies of that range. Empty ranges are left out. */
+  /**
+   * Returns a digest for each range that is not empty. Two peers' digests are equal if they hold
+   * the same copies of that range.
+   */
   NavigableMap<Integer, Long> digests() {
     return inventory.digests();
   }
 
-  /** Lists one page of the copies on the requested ranges, in the order of their locators. */
+  /** Lists one page of the copies in the requested ranges, in the order of their locators. */
   void list(ListRequest request, int pageSize, Consumer<Listing> done) {
     String after = request.getAfter();
     int firstRange = AnswerCodec.isLocator(after) ? Placement.rangeOf(after) : 0;
@@ -144,7 +151,7 @@ final class ReplicaStore {
                     .build()));
   }
 
-  /** Those of the copies that are not here, or are damaged. */
+  /** Finds which of these copies are absent or damaged here. */
   void findLacking(List<String> locators, Consumer<List<String>> done) {
     loop.offload(
         () -> locators.stream().filter(files::has).collect(toSet()),
@@ -155,7 +162,10 @@ final class ReplicaStore {
                     .toList()));
   }
 
-  /** Lists one range, and puts its digest right if files have come or gone behind our back. */
+  /**
+   * Lists one range, and corrects its digest if something outside this peer has added or removed
+   * files.
+   */
   void recount(int range, Consumer<List<String>> done) {
     undisturbed.add(range);
     loop.offload(
@@ -178,9 +188,9 @@ final class ReplicaStore {
   }
 
   /**
-   * Says true only once the copy is on disk, and false if there is no room for it. A copy that is
-   * there already is never replaced. One that nobody wants any more is not written, or a slow disk
-   * would never catch up.
+   * Writes a copy, and reports true once it is on disk, or false if there is no room for it. A copy
+   * that is there already is never replaced. A write that was cancelled in time is skipped, so that
+   * a slow disk can catch up.
    */
   Cancellable write(Copy copy, Consumer<Boolean> done) {
     String locator = copy.getLocator();
@@ -206,12 +216,12 @@ final class ReplicaStore {
     }
   }
 
-  /** Reads the copies one after another, and gives the digests of those that are sound. */
+  /** Reads the copies one after another, and gives the digests of those that are intact. */
   void digestsOf(List<String> locators, Consumer<Map<String, ByteString>> done) {
     digestsOf(locators.iterator(), new LinkedHashMap<>(), done);
   }
 
-  /** Says how many of the files were deleted. */
+  /** Deletes copies, and reports how many files were deleted. */
   void delete(List<String> locators, IntConsumer done) {
     deleting.addAll(locators);
     loop.offload(
@@ -328,7 +338,7 @@ final class ReplicaStore {
       inventory.add(locator);
     }
     if (outcome.isNew() && trouble.isPresent()) {
-      // The file has its name, but that may not outlast a loss of power.
+      // The file may exist, but its directory entry might not survive a loss of power.
       inventory.markDamaged(locator);
     }
     if (trouble.isPresent() && !failing) {

@@ -17,7 +17,9 @@ final class Scrubber {
     this.replicaStore = replicaStore;
   }
 
-  /** Does nothing while a slow disk is still at the last turn. */
+  /**
+   * Reads the next few copies. It does nothing if a slow disk is still busy with the previous ones.
+   */
   void turn() {
     if (!busy) {
       scrub(Math.min(COPIES_EACH_TURN, replicaStore.size()));

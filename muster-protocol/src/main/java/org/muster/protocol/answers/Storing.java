@@ -30,7 +30,10 @@ import org.muster.protocol.overlay.Succession;
 final class Storing implements Cancellable {
   private static final int MOST_REMOTE_COORDINATORS = 2;
 
-  /** A coordinator gets this long, and the time that the copy would take on a thin link. */
+  /**
+   * How long a coordinator has before a second one is tried. The time that the copy would take on a
+   * slow link is added.
+   */
   private static final long HEDGE_MILLIS = 1_000;
 
   private static final long BYTES_PER_MILLISECOND = 1_000;
@@ -104,7 +107,10 @@ final class Storing implements Cancellable {
     scope.cancel();
   }
 
-  /** A peer that owns no slot always uses the same one, so that its links are used again. */
+  /**
+   * Returns the slot that this peer owns. A peer that owns none always picks the same one, so that
+   * it can reuse its links.
+   */
   private long ownSlot(Cells cells) {
     int home = cells.cellOf(overlay.self());
     return IntStream.range(0, cells.slots())
@@ -141,13 +147,17 @@ final class Storing implements Cancellable {
     }
   }
 
-  /** The call stays open after the next coordinator has been called, since either may succeed. */
+  /**
+   * One call to a coordinator. It stays open after the next coordinator has been called, since
+   * either may succeed.
+   */
   private final class Remote implements ReplyListener<Kept> {
     private boolean followed;
 
     @Override
     public void replied(Kept reply) {
-      // A coordinator could otherwise collect receipts from its accomplices all over the pact.
+      // Only receipts from the nearest ranks count. Otherwise a coordinator could collect them from
+      // accomplices anywhere in the pact.
       Set<String> rightful = new HashSet<>(placement.nearest(range, Placement.RIGHTFUL_RANKS));
       for (StorageReceipt receipt : reply.getReceiptsList()) {
         if (rightful.remove(receipt.getSite())

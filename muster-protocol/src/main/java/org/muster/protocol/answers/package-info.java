@@ -1,15 +1,15 @@
 /**
- * Answers, named by their content and kept by many peers.
+ * The store of answers, which are named by their content and replicated on many peers.
  *
  * <ul>
  *   <li>{@link org.muster.protocol.answers.AnswerCodec} gives an answer its ID and encrypts it, and
- *       {@link org.muster.protocol.answers.Copies} signs it. {@code Replicas} ranks its replicas.
+ *       {@link org.muster.protocol.answers.Copies} signs it. {@code Placement} ranks its replicas.
  *   <li>The asking peer ({@code Storing}) has a coordinator ({@code Placing}) send it to each
  *       {@code Replica}, and verifies their receipts. {@code Lookup} finds it again.
  *   <li>{@code Repair} offers what a peer holds, {@code RepairFetcher} fetches what it lacks, and
  *       {@code CopyValidator} checks that. {@code CatchUp} does so after a start, and {@code
  *       HandoffCleanup} deletes copies that belong elsewhere.
- *   <li>{@code Ranges} holds the copies on disk, within the {@link
+ *   <li>{@code ReplicaStore} holds the copies on disk, within the {@link
  *       org.muster.protocol.answers.AnswerLimits}.
  * </ul>
  */

@@ -9,7 +9,9 @@ import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
 import org.muster.protocol.overlay.ReplyListener;
 
-/** A call that is given up when its callee falls silent, or takes absurdly long. */
+/**
+ * A call that is abandoned when its callee falls silent, or when it exceeds a generous time limit.
+ */
 final class Attempt<R> implements ReplyListener<R>, Cancellable {
   static final long LONGEST_MILLIS = 45_000;
 
@@ -38,7 +40,9 @@ final class Attempt<R> implements ReplyListener<R>, Cancellable {
     return attempt;
   }
 
-  /** Sets another limit, and something to do first if the callee was alive and yet ran over it. */
+  /**
+   * Sets another time limit, and an action to run first if the callee was alive but exceeded it.
+   */
   Attempt<R> within(long millis, Runnable overdue) {
     timer.cancel();
     timer =

@@ -21,7 +21,7 @@ import org.muster.protocol.overlay.Overlay;
  * since. They would pass for the whole pact. The peer's only other evidence is its
  * <em>contacts</em>, the addresses that its operator has configured. So it copies their rosters
  * first, and goes on when the established members that it has heard outnumber the contacts that it
- * has not. Any admitted member may stand in for a silent contact, so that a site can outlive its
+ * has not. Any admitted member may substitute for a silent contact, so that a site can outlive its
  * contacts. A founder counts only if it is a contact.
  *
  * <p>Contacts that the peer's own disk or the charter already accounts for are not waited for,
@@ -32,8 +32,8 @@ final class Bootstrap {
   private static final long GRACE_MILLIS = 2_000;
 
   /**
-   * Founders are asked last, because every site of a pact that is starting knows them. While some
-   * contact answers, they are left alone for this long.
+   * How long the founders are left alone while some contact answers. They are asked last, because
+   * every site of a starting pact knows them and they would be swamped.
    */
   private static final long FOUNDERS_SPARED_MILLIS = 30_000;
 
@@ -53,7 +53,9 @@ final class Bootstrap {
   /** Sites that have answered, whether or not they have finished joining themselves. */
   private final Set<String> heard = new HashSet<>();
 
-  /** The established among them, whose rosters this peer has copied. */
+  /**
+   * The sites in {@link #heard} that have finished joining, and whose rosters this peer has copied.
+   */
   private final Set<String> copied = new HashSet<>();
 
   private boolean finished;
@@ -117,7 +119,10 @@ final class Bootstrap {
     ask(site);
   }
 
-  /** Some members that have not been heard: linked ones first, and otherwise at random. */
+  /**
+   * Picks some members that have not been heard yet, to substitute for silent contacts. Linked
+   * members come first, and the rest are drawn at random.
+   */
   private List<String> standIns() {
     boolean foundersToo = heard.isEmpty() || elapsedMillis() >= FOUNDERS_SPARED_MILLIS;
     List<String> sites =
@@ -190,13 +195,17 @@ final class Bootstrap {
     long silent = silentContacts().count();
     long votes = copied.stream().filter(this::hasVote).count();
     if (silent == 0) {
-      // When a pact first starts, its founders' contacts are all newcomers.
+      // When a pact first starts, its founders' contacts are all newcomers, so a founder needs no
+      // vote.
       return votes > 0 || selfIsEstablished.getAsBoolean();
     }
     return votes > silent && elapsedMillis() >= GRACE_MILLIS;
   }
 
-  /** A contact is not awaited once signed records show that it has departed. */
+  /**
+   * Returns the contacts that have not replied, except those that signed records show to have
+   * departed.
+   */
   private Stream<String> silentContacts() {
     Roster roster = overlay.roster();
     return awaited.stream()

@@ -15,7 +15,10 @@ import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
 import org.muster.protocol.overlay.RenewalPolicy;
 
-/** Holds a roll call of this peer's cell, for a {@link RollCallCoordinator}. */
+/**
+ * Holds a roll call of this peer's cell, for a {@link RollCallCoordinator}. The peer that does so
+ * is the cell's <em>delegate</em>.
+ */
 final class CellRollCall {
   static final Procedure<Summons, Attendance> CALL_CELL =
       new Procedure<>("roll.cell", Summons.parser(), Attendance.parser(), RenewalPolicy.NORMAL);
@@ -23,7 +26,8 @@ final class CellRollCall {
       new Procedure<>("roll.member", Summons.parser(), Attendance.parser(), RenewalPolicy.NORMAL);
 
   /**
-   * After a round that a large cell had to store, so that sites which join together share a few.
+   * The pause after a round in which a large cell had to store records. It lets sites that join at
+   * the same time share a few rounds.
    */
   private static final long CELL_REST_MILLIS = 2_000;
 
@@ -44,7 +48,8 @@ final class CellRollCall {
 
   void join(Waiter<Attendance> waiter) {
     Cell cell = new Cell(waiter.request().getCellBits(), waiter.request().getCell());
-    // A coordinator that knows few members would have this peer dial much of the pact.
+    // The cell's size is limited, or a coordinator that knows few members would have this peer dial
+    // much of the pact.
     int fewestBits = Math.max(1, Cells.of(overlay.roster()).bits() - 1);
     if (cell.bits() < fewestBits
         || cell.bits() > Cells.MOST_BITS

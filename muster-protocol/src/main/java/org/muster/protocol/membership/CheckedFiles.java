@@ -9,7 +9,10 @@ import org.muster.core.runtime.Disk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Each file is a checksum, a version and a message. A damaged one is passed over, as if lost. */
+/**
+ * Reads and writes files that consist of a checksum, a version and a message. A damaged file is
+ * treated as lost.
+ */
 record CheckedFiles(Disk disk, String site) {
   private static final Logger LOG = LoggerFactory.getLogger(CheckedFiles.class);
   private static final int VERSION = 1;

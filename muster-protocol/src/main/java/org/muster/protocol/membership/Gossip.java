@@ -47,10 +47,10 @@ final class Gossip {
   private final Overlay overlay;
   private final Directory directory;
 
-  /** Of rosters that this peer's is known to include. */
+  /** The digests of rosters that this peer's roster is known to include. */
   private final Queue<Long> included = EvictingQueue.create(REMEMBERED_DIGESTS);
 
-  /** Who has each roster that is being fetched. Only the first of them is asked. */
+  /** The sites that have each roster that is being fetched. Only the first of them is asked. */
   private final Map<Long, Queue<Source>> sources = new HashMap<>();
 
   Gossip(Overlay overlay, Directory directory) {
@@ -61,7 +61,10 @@ final class Gossip {
     overlay.calls().serve(PAGE, this::servePage);
   }
 
-  /** Now and then tells a neighbour this peer's digest. When the two agree, that is all. */
+  /**
+   * Starts telling a neighbour this peer's digest at intervals. If the two agree, nothing more is
+   * sent.
+   */
   void start() {
     int gap = MEAN_GAP_MILLIS / 2 + overlay.loop().random().nextInt(MEAN_GAP_MILLIS);
     overlay
@@ -74,7 +77,10 @@ final class Gossip {
             });
   }
 
-  /** To tell others. It is remembered, since they may ask for that roster after it has changed. */
+  /**
+   * Returns the roster's digest, to send to others. It is remembered, because they may ask for that
+   * roster after this one has changed.
+   */
   long digest() {
     long digest = directory.get().digest();
     remember(digest);
@@ -88,7 +94,10 @@ final class Gossip {
     }
   }
 
-  /** Says whether this peer now knows all that the site knew. May say so at once. */
+  /**
+   * Learns the roster with that digest, and reports whether this peer now knows all that the site
+   * knew. The callback may run before this returns.
+   */
   void absorb(String site, long digest, Consumer<Boolean> done) {
     Queue<Source> queue = sources.computeIfAbsent(digest, _ -> new ArrayDeque<>());
     queue.add(new Source(site, done));
@@ -97,12 +106,15 @@ final class Gossip {
     }
   }
 
-  /** Asks the site itself, whatever digests it or others have claimed. */
+  /** Copies the site's roster from the site itself, whatever digests it or others have claimed. */
   void learnFrom(String site, Consumer<Boolean> done) {
     pull(site, 0, done);
   }
 
-  /** Says whether the records were genuine. Signatures are checked off the loop. */
+  /**
+   * Adds records to the roster, and reports whether they were genuine. Signatures are checked off
+   * the loop.
+   */
   void learn(String from, List<SiteRecords> records, Consumer<Boolean> done) {
     if (records.isEmpty()) {
       done.accept(true);
@@ -136,7 +148,10 @@ final class Gossip {
             RosterDigest.newBuilder().setDigest(digest()).setInReturn(inReturn).build());
   }
 
-  /** A sender that lacks something gets a hint in return. */
+  /**
+   * Handles a neighbour's digest. If the neighbour lacks something, it is sent this peer's digest
+   * in return.
+   */
   private void answerHint(String site, RosterDigest hint) {
     if (sources.containsKey(hint.getDigest())) {
       return;
@@ -243,7 +258,10 @@ final class Gossip {
             .build());
   }
 
-  /** Every roster includes the charter's, whose digest is zero. */
+  /**
+   * Returns whether this peer's roster is known to include the one with that digest. Every roster
+   * includes the charter's, whose digest is zero.
+   */
   private boolean includes(long digest) {
     return digest == 0 || digest == directory.get().digest() || included.contains(digest);
   }

@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One peer's part in keeping the roster. After every start, and once its {@link Bootstrap} is over,
- * it has a roll call held, which both spreads its own records and brings it all that it missed, or
- * lost with a disk. Only then is it ready.
+ * the peer requests a roll call, which both spreads its own records and brings it all that it
+ * missed, or lost with a disk. Only then is it ready.
  */
 public final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
@@ -24,7 +24,10 @@ public final class Membership {
   private static final long LONGEST_RETRY_GAP_MILLIS = 1_500;
   private static final long SOLITUDE_MILLIS = 5_000;
 
-  /** About ten seconds' worth; a record that is not confirmed by then still spreads by gossip. */
+  /**
+   * These attempts take about ten seconds. A record that is not confirmed by then still spreads by
+   * gossip.
+   */
   private static final int PUBLISHING_ATTEMPTS = 10;
 
   private final Overlay overlay;
@@ -60,8 +63,8 @@ public final class Membership {
    * Joins, or catches up. The overlay only listens until the {@link Bootstrap} has found out who
    * its neighbours are, and is started then.
    *
-   * @param whenBootstrapped runs then too. It is for work that picks members from the roster, which
-   *     would otherwise fall on the founders alone
+   * @param whenBootstrapped runs at that moment too. It is for work that picks members from the
+   *     roster, which would otherwise fall on the founders alone
    */
   public void start(ContactAddresses contacts, Runnable whenBootstrapped) {
     overlay.listen();
@@ -95,7 +98,10 @@ public final class Membership {
     return bootstrap != null && bootstrap.hasOutdatedContacts();
   }
 
-  /** Whether this site is a member, known to a majority, and knows what they do. Thread-safe. */
+  /**
+   * Returns whether this site is a member, a majority knows that, and the site has learned their
+   * rosters. Thread-safe.
+   */
   public boolean isReady() {
     return caughtUp && directory.get().find(directory.site()).isPresent();
   }
@@ -182,9 +188,10 @@ public final class Membership {
   }
 
   /**
-   * A sole founder that has lost its disk knows nobody to ask. It waits for long enough that any
-   * neighbours will have dialled it, before it believes that it is the whole pact. A newcomer never
-   * believes so, and needs an established member to answer.
+   * Returns whether a roll call's result can be believed. A sole founder that has lost its disk
+   * knows nobody to ask. It waits for long enough that any neighbours will have dialled it, before
+   * it believes that it is the whole pact. A newcomer never believes so, and needs an established
+   * member to answer.
    */
   private boolean isCredible(Tally tally) {
     return tally.getAnswered() > 0

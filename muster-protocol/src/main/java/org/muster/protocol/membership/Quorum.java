@@ -14,9 +14,9 @@ import org.muster.core.roster.Roster;
  * Other newcomers count on neither side: if they had votes, a few joining together could outvote
  * the old members, who could then answer without them.
  *
- * <p>The same count makes a site whole after a start, when it cannot tell whether its disk has lost
- * records. Of n members more than n/2 stored each, and it hears at least n/2 besides itself, so one
- * of those it hears stored the record too.
+ * <p>The same count completes a site's roster after a start, when it cannot tell whether its disk
+ * has lost records. Each record was stored by more than n/2 of the n members, and the site hears at
+ * least n/2 besides itself, so one of those it hears stored the record too.
  */
 final class Quorum {
   private final Roster roster;

@@ -20,10 +20,16 @@ final class RollCallCoordinator {
   static final Procedure<Summons, Tally> COORDINATE =
       new Procedure<>("roll.convene", Summons.parser(), Tally.parser(), RenewalPolicy.NORMAL);
 
-  /** Its owners keep links to one another, so a roll call dials nobody. */
+  /**
+   * The slot whose owners serve as delegates. They keep links to one another, so a roll call dials
+   * nobody.
+   */
   static final int SLOT = 0;
 
-  /** In one round. Later rounds skip the suspected, and so get further down the ranks. */
+  /**
+   * How many delegates are tried for a cell in one round. Later rounds skip the suspected ones, and
+   * so get further down the ranks.
+   */
   private static final int DELEGATES_TRIED = 3;
 
   private static final long HOPELESS_GAP_MILLIS = 30_000;
@@ -85,9 +91,10 @@ final class RollCallCoordinator {
   }
 
   /**
-   * A large cell is a fair sample of the pact. While it is mostly down, as when the pact is just
-   * starting, rounds would only dial one dead delegate after another. A sample can mislead, though,
-   * so a round is still held now and then.
+   * Returns whether a round is not worth holding, judging by this peer's own cell. A large cell is
+   * a fair sample of the pact. While it is mostly down, as when the pact is just starting, rounds
+   * would only dial one dead delegate after another. A sample can mislead, though, so a round is
+   * still held now and then.
    */
   private boolean isHopeless(Tally sample) {
     return sample.getAnswered() + sample.getSilent() >= RollCallRequests.FAIR_SAMPLE

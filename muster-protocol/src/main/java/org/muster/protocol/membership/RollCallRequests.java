@@ -13,9 +13,12 @@ import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
 import org.muster.protocol.overlay.Responder;
 
-/** What conveners and delegates share: making a request, sending it out, and whom not to ask. */
+/**
+ * What coordinators and delegates share: building a roll call's request, sending it out, and
+ * remembering which sites to avoid.
+ */
 final class RollCallRequests {
-  /** A cell of so many says how the whole pact is doing. */
+  /** A cell with at least this many members is taken as a fair sample of the whole pact. */
   static final int FAIR_SAMPLE = 16;
 
   private static final long PASSED_OVER_MILLIS = 600_000;
@@ -32,7 +35,10 @@ final class RollCallRequests {
   private final Overlay overlay;
   private final Gossip gossip;
 
-  /** A site that keeps its link up and never replies is not suspected, but must not lead again. */
+  /**
+   * When each site last exceeded a time limit. A site that keeps its link up and never replies is
+   * not suspected, but it must not be chosen as a coordinator or delegate again.
+   */
   private final Map<String, Long> overdueAt = new HashMap<>();
 
   RollCallRequests(Overlay overlay, Gossip gossip) {
@@ -44,7 +50,10 @@ final class RollCallRequests {
     return new ScatterGather(overlay, gossip, procedure, this::noteOverdue, report);
   }
 
-  /** Carries this peer's newest records of every site that any of the waiters named. */
+  /**
+   * Builds a request that carries this peer's newest records of every site that any of the waiters
+   * named.
+   */
   <R> Summons summonsFor(List<Waiter<R>> waiters) {
     Roster roster = overlay.roster();
     return Summons.newBuilder()

@@ -14,7 +14,7 @@ import org.muster.protocol.overlay.Procedure;
 
 /**
  * This peer as a member in roll calls: it asks for them, and attends them. It may also be picked as
- * the {@link RollCallCoordinator} or a {@link CellRollCall}.
+ * the coordinator ({@link RollCallCoordinator}) or as its cell's delegate ({@link CellRollCall}).
  *
  * <p>Coordinators and delegates serve all who are waiting with one round, and everyone picks the
  * same ones. So a whole pact starting at once costs a few calls for each member, not one for each
@@ -44,7 +44,10 @@ final class RollCalls {
     serve(CellRollCall.CALL_MEMBER, Attendance.getDefaultInstance(), this::attend);
   }
 
-  /** Has one roll call held. Empty if its coordinator was lost, and another should be tried. */
+  /**
+   * Requests one roll call. The result is empty if its coordinator was lost, and another should be
+   * tried.
+   */
   void request(List<SiteRecords> records, Consumer<Optional<Tally>> done) {
     Cells cells = Cells.of(overlay.roster());
     String coordinator =
@@ -69,7 +72,10 @@ final class RollCalls {
         .within(Attempt.LONGEST_MILLIS, () -> requests.noteOverdue(coordinator));
   }
 
-  /** A request with a forged record is refused here, so it cannot spoil a round for others. */
+  /**
+   * Serves one kind of request. One with a forged record is refused here, so that it cannot spoil a
+   * round for others.
+   */
   private <R extends MessageLite> void serve(
       Procedure<Summons, R> procedure, R refusal, Consumer<Waiter<R>> handler) {
     overlay

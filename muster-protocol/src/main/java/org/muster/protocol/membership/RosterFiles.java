@@ -22,8 +22,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The roster on disk: a file for each bucket that has records, and one for all that is newer. So a
- * save is one small write, however many sites have changed, until that file has grown too large.
+ * The roster on disk: a file for each bucket that has records, and one file for all records that
+ * are newer than those. So a save is one small write, however many sites have changed, until that
+ * file has grown too large.
  */
 final class RosterFiles {
   private static final Logger LOG = LoggerFactory.getLogger(RosterFiles.class);
@@ -55,7 +56,7 @@ final class RosterFiles {
     this.directory = directory;
   }
 
-  /** For an empty disk. Blocks. */
+  /** Writes a whole roster to an empty disk. It blocks. */
   static void writeWhole(Disk disk, Directory directory, Standing standing) throws IOException {
     CheckedFiles checked = new CheckedFiles(disk, directory.site());
     for (int index = 0; index < Bucket.COUNT; index++) {
@@ -64,7 +65,7 @@ final class RosterFiles {
     checked.write(STANDING, standing.toByteString());
   }
 
-  /** Blocks. */
+  /** Reads the stored records into the directory. It blocks. */
   void load() throws IOException {
     List<String> names = checked.disk().names();
     for (int index = 0; index < Bucket.COUNT; index++) {
@@ -87,12 +88,18 @@ final class RosterFiles {
     flush(_ -> {});
   }
 
-  /** Says whether all that the directory holds now is on disk. May say so at once. */
+  /**
+   * Saves the directory, and reports whether all that it holds now is on disk. The callback may run
+   * before this returns.
+   */
   void flush(Consumer<Boolean> done) {
     saves.join(done);
   }
 
-  /** For news that nobody has been promised is on disk. It tends to come in bursts. */
+  /**
+   * Saves the directory after a short delay, because changes tend to come in bursts. Use it when no
+   * other peer has been told that they are on disk.
+   */
   void flushSoon() {
     if (!flushIsDue) {
       flushIsDue = true;
@@ -136,7 +143,7 @@ final class RosterFiles {
     Standing newStanding = standing;
     Map<Integer, Bucket> refiled = new LinkedHashMap<>();
     ByteString recent = roster.digest() == storedDigest ? storedRecent : recentOf(roster, refiled);
-    // In this order: the recent records go only once their buckets are on disk.
+    // The order matters: records leave the file of recent ones only once their buckets are on disk.
     Map<String, ByteString> files = new LinkedHashMap<>();
     refiled.forEach((index, bucket) -> files.put(BUCKET + index, bucket.encoded()));
     if (failing || !recent.equals(storedRecent)) {
@@ -166,7 +173,10 @@ final class RosterFiles {
     }
   }
 
-  /** The records that no bucket's file has. If they are too many, their buckets are refiled. */
+  /**
+   * Returns the records that are in no bucket's file. If there are too many, their buckets are
+   * added to those that will be rewritten.
+   */
   private ByteString recentOf(Roster roster, Map<Integer, Bucket> refiled) {
     RecordSet.Builder recent = RecordSet.newBuilder();
     Map<Integer, Bucket> changed = new LinkedHashMap<>();

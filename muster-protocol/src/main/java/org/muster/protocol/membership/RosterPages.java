@@ -70,7 +70,10 @@ final class RosterPages {
     return page;
   }
 
-  /** False for a page that would have the caller ask the same again, and so never finish. */
+  /**
+   * Returns whether the page makes progress. One that does not would have the caller repeat its
+   * request for ever.
+   */
   static boolean advances(PageRequest request, RosterPage page) {
     return !page.getMore()
         || (page.getRecordsCount() > 0 && comesAfter(resumeAfter(page), request.getAfterSite()));

@@ -9,8 +9,9 @@ import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
 
 /**
- * One level of a roll call: asks several parties, learns what each knows, and adds up who attended.
- * It ends when all have replied or fallen silent, and waits for stragglers only so long.
+ * One level of a roll call. It asks several parties, learns what each knows, and adds up who
+ * attended. It ends when all have replied or fallen silent, or when the time allowed for stragglers
+ * is over.
  */
 final class ScatterGather {
   /** Gives the next site to try for one party. */
@@ -23,7 +24,10 @@ final class ScatterGather {
   /** How long stragglers are awaited while they are at most a fifth, or half, of the parties. */
   record Patience(long forFifthMillis, long forHalfMillis) {}
 
-  /** Short enough for a coordinator to try another delegate before its own caller gives up. */
+  /**
+   * The time limit for one call. It is short enough for a coordinator to try another delegate
+   * before its own caller gives up.
+   */
   private static final long LONGEST_CALL_MILLIS = 30_000;
 
   private final Overlay overlay;
@@ -92,7 +96,7 @@ final class ScatterGather {
             });
   }
 
-  /** A member counts only once what it knows is known here. */
+  /** Counts a reply, but only once this peer has learned the replying site's roster. */
   private void count(Party party, String site, Attendance reply) {
     gossip.absorb(
         site,
@@ -108,7 +112,10 @@ final class ScatterGather {
         });
   }
 
-  /** Where all are slow, the machine or the network is, and to end early would only start again. */
+  /**
+   * Ends the round if only a minority is still awaited and its time is up. If most are slow, the
+   * cause is this machine or the network, and ending early would only start another round.
+   */
   private void endIfDue() {
     int awaited = parties - replied - lost;
     if (!ended && replied >= repliesPerStraggler * awaited) {

@@ -11,14 +11,20 @@ import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.ReplyListener;
 
 /**
- * Tells the witnesses of one snapshot. It is over when some have noted it and the rest are
+ * Tells the witnesses about one snapshot. It ends when some have noted it and the rest are
  * suspected, or when its time is up.
  */
 final class Announcement {
-  /** A disk write at every witness would cost eight times the batch's own. */
+  /**
+   * How many witnesses write the note to disk before they reply. A write at every witness would
+   * cost eight times as much as the batch's own.
+   */
   static final int DURABLE_WITNESSES = 2;
 
-  /** A slow witness may still take the note after the batch has been acknowledged. */
+  /**
+   * How long the calls stay open. A slow witness may still take the note after the batch has been
+   * acknowledged.
+   */
   private static final long LIFETIME_MILLIS = 3_000;
 
   private final Consumer<Note> earlierNotes;
@@ -57,8 +63,9 @@ final class Announcement {
   }
 
   /**
-   * Sends a later note without asking for replies, which would only give back this one's. False,
-   * with nothing sent, if a present witness has not replied: it may hold a note that shows a loss.
+   * Sends a later note without asking for replies, which would only give back this one's. It sends
+   * nothing and returns false if a current witness has not replied, because that witness may hold a
+   * note that shows a loss.
    */
   boolean followUp(Overlay overlay, Note note) {
     List<String> witnesses = Witnesses.toTell(overlay);

@@ -7,12 +7,18 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.overlay.Overlay;
 
-/** Keeps the witnesses' notes of this site fresh, with as few replies as will do. */
+/**
+ * Keeps the witnesses' notes about this site up to date, while asking for as few replies as
+ * possible.
+ */
 final class Announcer {
-  /** For batches that no client waits on, such as a collector's. */
+  /** The interval for announcing batches that no client waits for, such as a collector's. */
   static final long ANNOUNCE_EVERY_MILLIS = 10_000;
 
-  /** Witnesses lose disks and change with the roster, so an idle site repeats itself. */
+  /**
+   * The interval at which an idle site repeats its note, because witnesses lose disks and change
+   * with the roster.
+   */
   static final long REPEAT_EVERY_MILLIS = 60_000;
 
   private final Overlay overlay;
@@ -47,7 +53,8 @@ final class Announcer {
   }
 
   /**
-   * Only once the witnesses have been heard, since a new note replaces the one that shows a loss.
+   * Starts the regular announcements. Call it only once the witnesses have been heard, because a
+   * new note replaces the one that would show a loss.
    */
   void start() {
     loop.schedule(loop.random().nextLong(ANNOUNCE_EVERY_MILLIS), this::announceRegularly);
@@ -62,7 +69,10 @@ final class Announcer {
     loop.schedule(ANNOUNCE_EVERY_MILLIS, this::announceRegularly);
   }
 
-  /** A note that is lost on the way is made up for by the next. If none comes, it is confirmed. */
+  /**
+   * Sends a note without waiting for replies. If it is lost, the next note makes up for it. If no
+   * other follows, it is sent again with replies.
+   */
   private boolean followUp(Note note) {
     if (note.equals(lastFollowedUp)) {
       return loop.now() - lastFollowedUpAt < 2 * ANNOUNCE_EVERY_MILLIS;
@@ -81,7 +91,8 @@ final class Announcer {
   void announce(boolean durable, Runnable noted) {
     Note note = present.get();
     if (note.getRecovering() && note.getSequence() == sequenceAtStart) {
-      // Nothing new is at stake, and the old notes let a restored disk prove itself whole.
+      // The site has no new batch to protect, and the old notes let a restored disk prove that it
+      // is complete.
       noted.run();
       return;
     }

@@ -4,8 +4,9 @@ import com.google.protobuf.ByteString;
 import org.muster.protocol.overlay.Overlay;
 
 /**
- * A site signs its notes, and believes only its own signature. Otherwise any witness could take the
- * site out of all answers, by saying that it had once got further than its disk shows.
+ * Signs and checks a site's notes. A site believes only notes that bear its own signature.
+ * Otherwise any witness could take the site out of all answers, by saying that it had once got
+ * further than its disk shows.
  */
 final class NoteSignatures {
   private static final String PURPOSE = "recovery note";

@@ -5,12 +5,17 @@ import java.io.IOException;
 
 /** The batches on this site's disk. */
 public interface OwnBatches {
-  /** Stands for the batches from the first up to this one, and for their content. */
+  /**
+   * Identifies the batches from the first up to this one, by their number and a hash chain over
+   * their content.
+   */
   record Mark(long sequence, ByteString chain) {}
 
   /** The newest batch that is on disk. Returns at once. */
   Mark newest();
 
-  /** Whether this earlier mark is not of the batches that the disk holds. May block. */
+  /**
+   * Returns whether this earlier mark describes batches other than those on the disk. It may block.
+   */
   boolean contradicts(Mark earlier) throws IOException;
 }

@@ -40,12 +40,13 @@ public final class Recovery {
   private int comparisonsUnderWay;
 
   /**
-   * A disk cannot go back while its peer runs, so one acceptance covers all that is heard later.
+   * Whether the operator has accepted a loss in this run. A disk cannot go back in time while its
+   * peer runs, so one acceptance covers all that is heard later.
    */
   private boolean accepted;
 
   /**
-   * Reads the disk, so it blocks.
+   * Loads the saved state. It reads the disk, so it blocks.
    *
    * @param rosterCaughtUp whether the roster is good enough to say who the witnesses are
    */
@@ -76,7 +77,7 @@ public final class Recovery {
     witness.start();
   }
 
-  /** May be called from any thread. */
+  /** Returns what the site knows about its disk. It may be called from any thread. */
   public Standing standing() {
     return standing;
   }
@@ -95,7 +96,8 @@ public final class Recovery {
   }
 
   /**
-   * The operator accepts whatever this disk has lost, known yet or not.
+   * Records that the operator accepts whatever this disk has lost, whether or not the loss is known
+   * yet.
    *
    * @param done hears false if that could not be saved; the site then stays as it was
    */
@@ -163,17 +165,18 @@ public final class Recovery {
   }
 
   /**
-   * The roster forgets a replaced key, so the notes that it signed cannot be verified. They must
-   * still be believed, or a site that lost its key with its disk would not notice the loss. So the
-   * site takes its witnesses' word until one inquiry under the new key is over. A witness that lies
-   * then costs the operator one acceptance.
+   * Returns whether the site's key has changed since its last check. The roster forgets a replaced
+   * key, so the notes that it signed cannot be verified. They must still be believed, or a site
+   * that lost its key with its disk would not notice the loss. So the site takes its witnesses'
+   * word until one inquiry under the new key is over. A witness that lies then costs the operator
+   * one acceptance.
    */
   private boolean hasNewKey() {
     return !incarnation.getCheckedKey().equals(overlay.keyOf(overlay.self()))
         && overlay.roster().wasReadmitted(overlay.self());
   }
 
-  /** Holds what a witness remembers against the disk. */
+  /** Compares a witness's note with the batches on the disk. */
   private void compare(Note note) {
     if (note.getRun() == run
         || note.getIncarnation() < incarnation.getNumber()
@@ -230,7 +233,10 @@ public final class Recovery {
     }
   }
 
-  /** Should the save fail, the witnesses' notes lead to the same state after a restart. */
+  /**
+   * Changes the site's state and saves it. If the save fails, the witnesses' notes lead to the same
+   * state after a restart.
+   */
   private void become(long number, boolean recovering) {
     incarnation = incarnation.toBuilder().setNumber(number).setRecovering(recovering).build();
     file.save(incarnation::toByteString, _ -> {});

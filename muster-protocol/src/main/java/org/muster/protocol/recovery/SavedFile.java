@@ -32,7 +32,10 @@ final class SavedFile {
     this.name = name;
   }
 
-  /** Blocks. A damaged file counts as lost, which is the very case that this package handles. */
+  /**
+   * Reads the file, and blocks. A damaged file counts as lost, which is the case that this package
+   * exists to handle.
+   */
   <T> Optional<T> load(Parser<T> parser) throws IOException {
     Optional<ByteString> bytes = disk.read(name);
     try {
@@ -43,7 +46,7 @@ final class SavedFile {
     }
   }
 
-  /** {@code saved} hears whether the content, as of now or later, is on disk. */
+  /** Saves the content. {@code saved} is told whether it, or a later version of it, is on disk. */
   void save(Supplier<ByteString> content, Consumer<Boolean> saved) {
     this.content = content;
     writes.join(saved);

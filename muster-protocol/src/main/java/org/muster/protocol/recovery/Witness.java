@@ -31,7 +31,10 @@ final class Witness {
   private final Map<String, Note> notes = new TreeMap<>();
   private boolean unsaved;
 
-  /** The IDs of those who may have told an earlier run of this peer. Null until it is known. */
+  /**
+   * The IDs of the sites that may have sent a note to an earlier run of this peer. It is null until
+   * the roster has caught up.
+   */
   private @Nullable ImmutableLongArray membersAtStart;
 
   Witness(Overlay overlay, Disk disk) throws IOException {

@@ -9,7 +9,7 @@ import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
 
-/** Asks the witnesses and their stand-ins what they remember, when a site starts. */
+/** Asks the witnesses and their substitutes what they remember, when a site starts. */
 final class WitnessInquiry {
   /** How long silent witnesses are awaited when those who replied know too little. */
   static final long PATIENCE_MILLIS = 5_000;
@@ -29,7 +29,10 @@ final class WitnessInquiry {
     this.notes = notes;
   }
 
-  /** To be repeated, since a site that has lost its roster learns of its witnesses only later. */
+  /**
+   * Asks the witnesses that have not been asked yet. Call it repeatedly, because a site that has
+   * lost its roster learns of its witnesses only later.
+   */
   void askNewcomers() {
     for (String site : Witnesses.withStandIns(overlay)) {
       asked.computeIfAbsent(site, this::ask);
@@ -56,8 +59,8 @@ final class WitnessInquiry {
   }
 
   /**
-   * How many hold a note. If none does, how many know that they never had one. That says nothing of
-   * a stand-in, which would not have been told.
+   * Counts the sites that hold a note. If none does, it counts those that are sure that they never
+   * had one. A substitute's word does not count there, because it would not have been told.
    */
   private long informed(List<String> sites) {
     long holders = replies.values().stream().filter(NoteReply::hasEarlier).count();

@@ -4,15 +4,18 @@ import java.util.List;
 import org.muster.core.roster.Member;
 import org.muster.protocol.overlay.Overlay;
 
-/** Who remembers this site's snapshots. Members near its ID share its cell, so links exist. */
+/**
+ * Chooses the witnesses, which are the members that remember this site's snapshots. They are the
+ * members nearest to its ID, so they share its cell and have links to it.
+ */
 final class Witnesses {
   static final int COUNT = 8;
 
   private Witnesses() {}
 
   /**
-   * The witnesses and then as many stand-ins, nearest first. Asking them all also finds those who
-   * were witnesses before nearer members joined.
+   * Returns the witnesses and then as many substitutes, nearest first. Asking them all also finds
+   * those who were witnesses before nearer members joined.
    */
   static List<String> withStandIns(Overlay overlay) {
     return overlay.roster().find(overlay.self()).stream()
@@ -22,7 +25,10 @@ final class Witnesses {
         .toList();
   }
 
-  /** Stand-ins replace the suspected. If everyone is suspected, suspicion is no guide. */
+  /**
+   * Returns the members to send a note to. Substitutes replace suspected witnesses, unless everyone
+   * is suspected.
+   */
   static List<String> toTell(Overlay overlay) {
     List<String> all = withStandIns(overlay);
     List<String> alive = all.stream().filter(site -> !overlay.detector().suspects(site)).toList();

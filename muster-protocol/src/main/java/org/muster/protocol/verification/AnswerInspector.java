@@ -87,7 +87,8 @@ public final class AnswerInspector {
   }
 
   /**
-   * The subject includes the query's random key, so an earlier answer to the same SQL will not do.
+   * Returns whether the answer is to this query. The comparison includes the query's random key, so
+   * an earlier answer to the same SQL does not pass.
    */
   private static boolean answers(SignedAnswer answer, Query query) {
     List<Column> columns =
@@ -103,7 +104,10 @@ public final class AnswerInspector {
     return answer.subject().equals(subject) && answer.columns().equals(columns);
   }
 
-  /** A client's text can hold half of a surrogate pair, which does not survive being sent. */
+  /**
+   * Returns the text as other peers receive it. A client's text can hold half of a surrogate pair,
+   * which does not survive encoding.
+   */
   private static String asSent(String text) {
     return ByteString.copyFromUtf8(text).toStringUtf8();
   }

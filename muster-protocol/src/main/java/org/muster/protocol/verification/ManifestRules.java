@@ -19,7 +19,8 @@ import org.muster.core.query.Terms;
 import org.muster.protocol.overlay.Cells;
 
 /**
- * What holds for every honest answer, and can be checked from its text and the sites' keys alone.
+ * The rules that every honest answer obeys, and that can be checked from its text and the sites'
+ * keys alone.
  */
 public final class ManifestRules {
   /** Checks one signature. */

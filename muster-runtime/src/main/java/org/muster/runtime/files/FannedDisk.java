@@ -16,8 +16,8 @@ import java.util.function.Consumer;
 import org.muster.core.runtime.Disk;
 
 /**
- * For millions of files. Each lies in a folder named after its first three characters, so listing
- * those with one prefix costs nothing for the rest. Thread-safe.
+ * A disk for millions of files. Each file lies in a folder named after its first three characters,
+ * so listing the files with one prefix does not read the others. Thread-safe.
  */
 public final class FannedDisk implements Disk {
   private static final int PREFIX_LENGTH = 3;
@@ -25,7 +25,10 @@ public final class FannedDisk implements Disk {
   private final Path root;
   private final FileDisk top;
 
-  /** That a folder is there is not enough: whoever made it may not have synced the root yet. */
+  /**
+   * The folders whose entries are known to be synced. It is not enough that a folder exists,
+   * because whoever made it may not have synced the root yet.
+   */
   private final Set<String> durableFolders = ConcurrentHashMap.newKeySet();
 
   /** Files that lie in the root itself, as a {@link FileDisk} leaves them, are moved into place. */
@@ -45,7 +48,7 @@ public final class FannedDisk implements Disk {
     }
     top.write(folder.resolve(name), content);
     if (!isDurable) {
-      // Last, since syncing the file has by then done most of this work.
+      // The root is synced last, because syncing the file has by then done most of that work.
       FileDisk.sync(root);
       durableFolders.add(prefix);
     }
@@ -91,7 +94,10 @@ public final class FannedDisk implements Disk {
     }
   }
 
-  /** A crash midway leaves each file in one place or the other, and the next start goes on. */
+  /**
+   * Moves files from the root into their folders. A crash midway leaves each file in one place or
+   * the other, and the next start continues.
+   */
   private void fanOut() throws IOException {
     Set<Path> filled = new TreeSet<>();
     try (DirectoryStream<Path> entries = Files.newDirectoryStream(root, "[!.]???*")) {

@@ -22,7 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.muster.core.runtime.Disk;
 
-/** One folder, which one peer owns. Thread-safe. */
+/** A disk that is one folder, which one peer owns. Thread-safe. */
 public final class FileDisk implements Disk {
   private static final String UNFINISHED = ".unfinished-";
 
@@ -45,7 +45,7 @@ public final class FileDisk implements Disk {
     write(file(name), content);
   }
 
-  /** The target may be in a folder inside this one. */
+  /** Writes a file atomically and durably. The target may be in a folder inside this one. */
   void write(Path target, ByteString content) throws IOException {
     Path unfinished = folder.resolve(UNFINISHED + writes.incrementAndGet());
     try {
@@ -117,7 +117,10 @@ public final class FileDisk implements Disk {
     }
   }
 
-  /** Names can come from other sites, so none may lead out of the folder. */
+  /**
+   * Returns a file's path. Names can come from other sites, so one that would lead out of the
+   * folder is rejected.
+   */
   Path file(String name) {
     checkArgument(
         !name.isEmpty() && !name.startsWith(".") && !name.contains("/") && !name.contains("\\"),
@@ -126,7 +129,10 @@ public final class FileDisk implements Disk {
     return folder.resolve(name);
   }
 
-  /** A synced file is still lost if the entry of a folder above it is not. */
+  /**
+   * Creates a folder and syncs its parents. A synced file can still be lost if the entry of a
+   * folder above it is not synced.
+   */
   private static void createDurably(Path folder) throws IOException {
     Path parent = folder.getParent();
     if (parent != null && !Files.isDirectory(folder)) {

@@ -27,9 +27,9 @@ public final class EventLoops implements AutoCloseable {
   private final EventLoopGroup group;
   private final ThreadPoolExecutor offload;
 
-  /** Sized for the number of peers that this process hosts. */
+  /** Starts threads in proportion to the number of peers that this process hosts. */
   public EventLoops(int peers) {
-    // It takes a stack trace for one buffer in 128.
+    // The leak detector is off because it takes a stack trace for one buffer in 128.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     int cores = Runtime.getRuntime().availableProcessors();
     group =

@@ -39,7 +39,10 @@ public final class NettyLoop implements Loop, AutoCloseable {
     this.wallClock = wallClock;
   }
 
-  /** For the peer's channels, so that their events need no hop between threads. */
+  /**
+   * Returns the underlying event loop. The peer's channels use it, so that their events need no hop
+   * between threads.
+   */
   public EventLoop eventLoop() {
     return eventLoop;
   }
@@ -113,7 +116,10 @@ public final class NettyLoop implements Loop, AutoCloseable {
     closed = true;
   }
 
-  /** The default generator takes a lock that all threads of the process share. */
+  /**
+   * Makes a secure generator for this loop alone. The default one takes a lock that all threads of
+   * the process share.
+   */
   private static SecureRandom unsharedSecureRandom() {
     try {
       return SecureRandom.getInstance("DRBG");

@@ -6,7 +6,7 @@ import org.muster.core.roster.Member;
 /**
  * A socket whose other end has proved who it is.
  *
- * @param dialled by this peer
+ * @param dialled whether this peer opened the connection
  * @param startedAt when the socket opened, by the loop's time
  * @param clockOriginMillis what to add to the loop's time, which never jumps, to get that end's
  *     clock

@@ -7,13 +7,17 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import org.muster.core.transport.Transport;
 
 /**
- * The bytes inside TLS. A chunk is a two-byte length, then one byte for its kind, then content.
+ * The framing of the bytes inside TLS. A chunk is a two-byte length, then one byte for its kind,
+ * then content.
  *
  * <p>A frame is only ever interrupted by a more urgent one, which ends before the first resumes.
  * Unfinished frames therefore form a stack, and chunks need not say which frame they belong to.
  */
 final class Chunks {
-  /** A {@link Hello}. The first chunk each way, and only that. */
+  /**
+   * A chunk that holds a {@link Hello}. It is the first chunk in each direction, and appears
+   * nowhere else.
+   */
   static final int HELLO = 0;
 
   /** A whole frame. */
@@ -28,7 +32,7 @@ final class Chunks {
   /** The sender will write no more here. The connection closes once both ends have said so. */
   static final int RETIRE = 4;
 
-  /** Leaves room for the header within one TLS record. */
+  /** The largest content of a chunk. It leaves room for the header within one TLS record. */
   static final int MAX_CONTENT_BYTES = (16 << 10) - 8;
 
   static final int MAX_UNFINISHED_FRAMES = 8;
@@ -38,7 +42,7 @@ final class Chunks {
 
   private Chunks() {}
 
-  /** Cuts a stream into chunks, less their lengths. */
+  /** Returns a handler that cuts a stream into chunks, and strips their lengths. */
   static ChannelHandler newSplitter() {
     return new LengthFieldBasedFrameDecoder(2 + MAX_LENGTH, 0, 2, 0, 2);
   }

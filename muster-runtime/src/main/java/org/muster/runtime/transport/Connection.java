@@ -75,7 +75,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     closeIfRetired();
   }
 
-  /** Without telling the link. Nothing more is read. */
+  /** Closes the socket without telling the link. Nothing more is read. */
   void close() {
     closed = true;
     reassembler.clear();

@@ -29,13 +29,16 @@ public record Credentials(Notary notary, Directory directory) {
     return notary.sign(PURPOSE, claim(site(), certificate));
   }
 
-  /** The member that sent this hello from behind this certificate, if it is one. */
+  /**
+   * Returns the member that sent this hello with this TLS certificate, or empty if the sender is
+   * not a member.
+   */
   Optional<Member> identify(Hello hello, ByteString certificate) {
     Optional<Member> member = check(hello, certificate);
     if (member.isPresent()) {
       return member;
     }
-    // Its admission, return or new key may be more recent than the gossip that has come here.
+    // The sender's admission or new key may be too recent for gossip to have brought it here.
     return directory.introduced(hello.getRecords()) ? check(hello, certificate) : Optional.empty();
   }
 
@@ -62,7 +65,10 @@ public record Credentials(Notary notary, Directory directory) {
     return notary.verify(key, PURPOSE, claim(hello.getSite(), certificate), hello.getProof());
   }
 
-  /** A certificate's encoding states its own length, so the two parts cannot be confused. */
+  /**
+   * Returns the bytes that a site signs. A certificate's encoding states its own length, so the two
+   * parts cannot be confused.
+   */
   private static ByteString claim(String site, ByteString certificate) {
     return certificate.concat(ByteString.copyFromUtf8(site));
   }

@@ -20,7 +20,10 @@ import org.muster.runtime.loop.NettyLoop;
 /** One attempt to connect to a peer and complete the handshake with it. */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty tells the handlers of every failure.
 final class Dial implements Cancellable {
-  /** The other machine's kernel answers this, however busy its peer is. */
+  /**
+   * The time limit for the TCP connection. The other machine's kernel accepts it, however busy the
+   * peer there is.
+   */
   private static final int CONNECT_MILLIS = 2_000;
 
   private final NettyLoop loop;
@@ -32,7 +35,7 @@ final class Dial implements Cancellable {
   private @Nullable Channel channel;
   private boolean over;
 
-  /** With no site, any member may answer. */
+  /** Prepares a dial. If the site is null, any member may answer. */
   Dial(
       NettyLoop loop,
       Handshaker handshaker,
@@ -47,7 +50,7 @@ final class Dial implements Cancellable {
     addedRoundTripMillis = site == null ? 0 : settings.shaper().roundTripMillis(site);
   }
 
-  /** Never ends within this call. */
+  /** Starts dialling. The result is never reported before this method returns. */
   void start(String address) {
     // TCP costs one round trip here; TLS and the hellos cost two more in the handshake.
     loop.schedule(addedRoundTripMillis, () -> resolve(address));
@@ -123,12 +126,16 @@ final class Dial implements Cancellable {
   private void prepare(Channel opened) {
     channel = opened;
     SocketOptions.apply(opened, settings.shaper());
-    // Otherwise binding takes a port for this connection alone, and a busy machine runs out.
+    // Without this option, binding reserves a port for this connection alone, and a busy machine
+    // runs out of ports.
     opened.config().setOption(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true);
     opened.closeFuture().addListener(_ -> failSoon());
   }
 
-  /** Not before the connection is there: a TLS engine is a third of what a dead site costs. */
+  /**
+   * Sets up TLS once TCP has connected. Doing so earlier would add half to the cost of dialling a
+   * dead site.
+   */
   private void startHandshake(Channel connected) {
     handshaker.startHandshake(
         connected,
@@ -136,7 +143,10 @@ final class Dial implements Cancellable {
         authenticated -> end(Optional.of(authenticated)));
   }
 
-  /** So that a firewall sees all of a site's traffic under the one address that it published. */
+  /**
+   * Returns whether to connect from the listening address, so that a firewall sees all of a site's
+   * traffic under the one address that it published.
+   */
   private boolean comesFromOwnAddress(InetAddress target) {
     InetAddress own = settings.listen().getAddress();
     return !own.isAnyLocalAddress()

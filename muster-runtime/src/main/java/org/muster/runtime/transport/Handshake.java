@@ -151,7 +151,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
   }
 
-  /** A stranger's words go into the log, where they must not pass for lines of their own. */
+  /** Makes a stranger's text safe for the log, where it must not be able to forge lines. */
   private static String printable(String text) {
     return CharMatcher.inRange(' ', '~')
         .negate()

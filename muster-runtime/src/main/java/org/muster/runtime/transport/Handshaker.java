@@ -28,7 +28,10 @@ final class Handshaker {
     this.patienceMillis = patienceMillis;
   }
 
-  /** If the other end fails to prove itself, the channel closes and {@code done} is not called. */
+  /**
+   * Starts the handshake on a new socket. If the other end fails to prove itself, the channel
+   * closes and {@code done} is not called.
+   */
   void startHandshake(
       Channel channel, Handshake.@Nullable Dialled dialled, Consumer<AuthenticatedSocket> done) {
     channel
@@ -49,7 +52,7 @@ final class Handshaker {
         .build();
   }
 
-  /** Anyone can cause these, so most of a flood stays out of the log. */
+  /** Logs a warning, at a limited rate, because anyone can cause a flood of failed handshakes. */
   void warn(String message) {
     if (loop.now() < quietUntil) {
       LOG.debug("{}: {}", credentials.site(), message);

@@ -13,7 +13,7 @@ import org.muster.core.runtime.Loop;
 import org.muster.core.transport.Frame;
 
 /**
- * All that a peer has with one other site.
+ * The queue and the connections that a peer has for one other site.
  *
  * <p>There may be several connections for a while, as when both ends dial at once. The link reads
  * from all and writes to one. It retires the others, and a connection closes only when both ends
@@ -22,10 +22,10 @@ import org.muster.core.transport.Frame;
 final class Link {
   /** What a link needs of the transport that holds it. */
   interface Owner {
-    /** A frame, or null for part of one. */
+    /** Delivers a frame. The frame is null if only part of one has arrived. */
     void read(Link link, @Nullable Frame frame);
 
-    /** The link has nothing left, and is of no further use. */
+    /** Reports that the link has no connection, dial or frame left, and can be discarded. */
     void finished(Link link, boolean broken);
   }
 
@@ -125,8 +125,9 @@ final class Link {
   }
 
   /**
-   * When both ends dialled at once, both keep the dial of the first in the alphabet. Otherwise the
-   * newer connection wins: the other end would not have dialled if it still had the older.
+   * Returns whether to keep the older of two connections. If both ends dialled at once, both keep
+   * the one that was dialled by the site that is first in the alphabet. Otherwise the newer
+   * connection wins: the other end would not have dialled if it still had the older.
    */
   private boolean keeps(Connection older, Connection newer) {
     return older.establishedAt() + SIMULTANEOUS_MILLIS >= newer.authenticated().startedAt()
@@ -200,7 +201,7 @@ final class Link {
         writer = null;
         connection.retire();
       } else {
-        // Retired long ago and never answered, or stuck with frames that it does not take.
+        // The connection was retired long ago with no answer, or it is stuck and takes no frames.
         connection.ended();
       }
     }

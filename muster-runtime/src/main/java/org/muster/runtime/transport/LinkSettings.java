@@ -7,8 +7,9 @@ import java.net.InetSocketAddress;
  *
  * @param listen outgoing connections come from this address too, unless it is a wildcard
  * @param uplinkMegabits the pace of all links together; 0 for none
- * @param handshakeMillis for TLS and the hellos. Long, since a busy peer is not a dead one
- * @param idleMillis after which an unused link closes
+ * @param handshakeMillis the time limit for TLS and the hellos. It is long, because a busy peer is
+ *     not a dead one
+ * @param idleMillis the time after which an unused link closes
  */
 public record LinkSettings(
     InetSocketAddress listen,

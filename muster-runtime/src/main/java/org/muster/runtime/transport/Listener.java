@@ -93,7 +93,10 @@ final class Listener {
         });
   }
 
-  /** The oldest socket of the greediest address goes, so a flood mostly displaces itself. */
+  /**
+   * Closes the oldest socket of the address that has the most, so that a flood mostly displaces its
+   * own connections.
+   */
   private void makeRoom() {
     Channel evicted =
         Collections.max(

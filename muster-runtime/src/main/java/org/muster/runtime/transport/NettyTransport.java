@@ -132,14 +132,17 @@ public final class NettyTransport implements Transport, AutoCloseable {
     return dialsAccepted;
   }
 
-  /** Since the peer started. */
+  /** Returns the traffic since the peer started. */
   public Traffic totals() {
     Traffic totals = new Traffic().add(ofClosedLinks);
     links.values().forEach(link -> totals.add(link.traffic()));
     return totals;
   }
 
-  /** From any thread. Off the loop, it waits a moment for the port to be free. */
+  /**
+   * Closes the port and all links. It may be called from any thread. Off the loop, it waits a
+   * moment for the port to be free.
+   */
   @Override
   public void close() {
     if (loop.eventLoop().inEventLoop()) {
@@ -212,7 +215,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
     loop.run(() -> requireNonNull(receiver).heard(site));
   }
 
-  /** News of the roster comes in bursts, and each review looks at every link. */
+  /**
+   * Schedules a review of the links. It is delayed because roster changes come in bursts, and each
+   * review looks at every link.
+   */
   private void reviewLinksSoon() {
     if (!reviewIsDue) {
       reviewIsDue = true;
@@ -221,7 +227,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
   }
 
-  /** A replaced key counts as departed too: it may have been stolen. */
+  /**
+   * Closes the links to sites that have departed. It also closes those that were proved with a
+   * replaced key, which may have been stolen.
+   */
   private void closeLinksOfDeparted() {
     reviewIsDue = false;
     reviewedAt = loop.now();

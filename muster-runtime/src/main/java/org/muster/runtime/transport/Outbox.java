@@ -58,7 +58,7 @@ final class Outbox {
     return weight;
   }
 
-  /** The frame that the next chunk will be of. */
+  /** Returns the frame that the next chunk will come from. */
   Queued next() {
     return beginsAnother() ? waiting.element() : unfinished.element().queued;
   }
@@ -90,7 +90,7 @@ final class Outbox {
     return chunk;
   }
 
-  /** Half-sent frames start again, for another connection. */
+  /** Restarts the frames that are half sent, so that another connection can carry them. */
   void rewind() {
     while (!unfinished.isEmpty()) {
       waiting.add(unfinished.pop().queued);

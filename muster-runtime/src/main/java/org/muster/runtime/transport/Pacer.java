@@ -2,7 +2,10 @@ package org.muster.runtime.transport;
 
 /** Spaces bytes out so that they do not exceed a rate. */
 public final class Pacer {
-  /** Timers fire late. Without this much catching up, the rate would never be reached. */
+  /**
+   * How much unused time may be made up later. Timers fire late, so without this the rate would
+   * never be reached.
+   */
   private static final long BURST_NANOS = 5_000_000;
 
   /**
@@ -16,7 +19,7 @@ public final class Pacer {
   private final int megabits;
   private long freeAtNanos = System.nanoTime() - BURST_NANOS;
 
-  /** No limit when {@code megabits} is 0. */
+  /** Makes a pacer. A rate of 0 means no limit. */
   public Pacer(int megabits) {
     this.megabits = megabits;
   }
@@ -38,7 +41,7 @@ public final class Pacer {
     return waitMillis() <= LEAD_MILLIS;
   }
 
-  /** Until more may go; 0 if it may go now. */
+  /** Returns how long until more may be sent, or 0 if it may be sent now. */
   public long waitMillis() {
     return megabits == 0
         ? 0

@@ -94,7 +94,10 @@ final class Reassembler {
     return frame.filled == frame.size ? parse(pop().bytes) : null;
   }
 
-  /** Memory follows the bytes that have come, not the size that was announced. */
+  /**
+   * Enlarges a frame's buffer. Memory grows with the bytes that have arrived, and not with the size
+   * that was announced.
+   */
   private void grow(Unfinished frame) throws IOException {
     int capacity = Math.min(frame.size, Math.max(FIRST_ALLOCATION_BYTES, 4 * frame.bytes.length));
     int more = capacity - frame.bytes.length;
@@ -112,7 +115,7 @@ final class Reassembler {
     return frame;
   }
 
-  /** Bodies point into the array instead of being copied out of it. */
+  /** Parses a frame. Its body points into the array instead of being copied out of it. */
   private static Frame parse(byte[] bytes) throws IOException {
     ByteString wrapped = UnsafeByteOperations.unsafeWrap(bytes);
     Messages.checkFields(Frame.getDescriptor(), wrapped);

@@ -7,7 +7,10 @@ import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 
-/** Keeps little unsent data below the outbox, where an urgent frame could no longer pass it. */
+/**
+ * Socket options that keep little unsent data in the kernel and in Netty's buffers, where an urgent
+ * frame could no longer overtake it.
+ */
 final class SocketOptions {
   private static final WriteBufferWaterMark UNSENT_IN_NETTY =
       new WriteBufferWaterMark(16 << 10, 48 << 10);
@@ -19,7 +22,8 @@ final class SocketOptions {
   static void apply(Channel channel, TrafficShaper shaper) {
     ChannelConfig config = channel.config();
     config.setWriteBufferWaterMark(UNSENT_IN_NETTY);
-    // Rows follow small frames, so a size that adapts to the last few reads is always wrong.
+    // Large frames of rows follow small frames, so a buffer size that adapts to the last few reads
+    // is always wrong.
     config.setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_BYTES));
     config.setOption(ChannelOption.TCP_NODELAY, true);
     // Without epoll this is not supported, and does nothing.

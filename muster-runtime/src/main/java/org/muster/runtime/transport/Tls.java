@@ -65,7 +65,7 @@ public final class Tls {
 
   SslHandler newHandler(Channel channel, boolean dialled) {
     SslHandler handler = (dialled ? dialling : accepting).newHandler(channel.alloc());
-    // The handshake has one time limit for the handshake and the hellos together.
+    // The caller sets one time limit for the TLS handshake and the hellos together.
     handler.setHandshakeTimeoutMillis(0);
     return handler;
   }

@@ -27,12 +27,12 @@ public final class Traffic {
     return framesReceived;
   }
 
-  /** Because a queue was full. */
+  /** Returns how many frames were dropped because a queue was full. */
   public long framesDropped() {
     return framesDropped;
   }
 
-  /** How many got as far as proving their site. */
+  /** Returns how many connections completed their handshake. */
   public long connections() {
     return connections;
   }

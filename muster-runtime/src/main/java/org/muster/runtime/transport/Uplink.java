@@ -24,10 +24,13 @@ final class Uplink {
   private static final long MAX_LINK_WEIGHT = 4L * Transport.MAX_FRAME_BYTES;
   private static final long MAX_PEER_WEIGHT = 16L * Transport.MAX_FRAME_BYTES;
 
-  /** Kept free of rows, so that a full queue does not look like a dead peer. */
+  /**
+   * The part of the queue that is kept for urgent frames, so that a queue full of rows does not
+   * make the peer look dead.
+   */
   private static final long URGENT_RESERVE = 1 << 20;
 
-  /** Then other work on the loop gets a turn. */
+  /** After writing this much, the uplink lets other work on the loop have a turn. */
   private static final int MAX_BYTES_AT_ONCE = 1 << 20;
 
   private static final Comparator<Link> MOST_URGENT =
@@ -45,7 +48,7 @@ final class Uplink {
     this.pace = new Pacer(megabits);
   }
 
-  /** False, with nothing done, if there is no room for the frame. */
+  /** Queues a frame. It does nothing and returns false if there is no room for it. */
   boolean offer(Link link, Frame frame, long order, Runnable left) {
     Queued queued = new Queued(frame, order, turns++, left);
     long needed = queued.weight() + (order == Transport.URGENT ? 0 : URGENT_RESERVE);
@@ -60,7 +63,7 @@ final class Uplink {
     return true;
   }
 
-  /** The link may have become able to write. */
+  /** Tells the uplink that the link may have become able to write. */
   void wake(Link link) {
     if (link.canWrite()) {
       woken.add(link);
@@ -80,7 +83,10 @@ final class Uplink {
     return pace.millisFor(weight);
   }
 
-  /** For a link that is about to close: what its socket will take goes now, whatever the pace. */
+  /**
+   * Writes what the socket will take now, ignoring the pace. It is for a link that is about to
+   * close.
+   */
   void writeLastWords(Link link) {
     while (link.canWrite()) {
       writeChunk(link, loop::execute);
@@ -128,7 +134,7 @@ final class Uplink {
       link.flush();
       wake(link);
     }
-    // Last, since they may send or disconnect.
+    // The callbacks run last, because they may send or disconnect.
     callbacks.forEach(loop::run);
   }
 

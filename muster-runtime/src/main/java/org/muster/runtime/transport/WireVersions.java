@@ -12,7 +12,10 @@ record WireVersions(int oldestRead, int written, int newestRead) {
   /** Versions 1 and 2 came before the first release, and had no plan versions. */
   static final WireVersions CURRENT = new WireVersions(3, 3, 3);
 
-  /** A hello that gives no range is from a peer that reads only what it writes. */
+  /**
+   * Returns the versions that a hello declares. One that gives no range is from a peer that reads
+   * only what it writes.
+   */
   static WireVersions of(Hello hello) {
     return hello.getNewestRead() == 0
         ? new WireVersions(hello.getVersion(), hello.getVersion(), hello.getVersion())

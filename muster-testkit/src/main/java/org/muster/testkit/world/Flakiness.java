@@ -1,7 +1,8 @@
 package org.muster.testkit.world;
 
 /**
- * The chance that each frame meets a fault. TCP would hide most of these, but the seam allows them.
+ * The chance that each frame meets a fault. TCP would hide most of these, but the {@code Transport}
+ * interface allows them.
  *
  * @param reordering the frame is held back for up to two seconds, and others pass it
  * @param breaking the frame is delivered, and its sender is told that the link broke

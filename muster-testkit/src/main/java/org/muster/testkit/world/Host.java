@@ -2,7 +2,9 @@ package org.muster.testkit.world;
 
 import java.util.SplittableRandom;
 
-/** One site's machine: a disk and a line that last, and a process that comes and goes. */
+/**
+ * One site's machine. Its disk and access line persist, while its process can crash and restart.
+ */
 public final class Host {
   private final String site;
   private final EventQueue events;
@@ -32,12 +34,12 @@ public final class Host {
     return site;
   }
 
-  /** Of the present process, or the last one. */
+  /** Returns the loop of the present process, or of the last one if none is running. */
   public SimulatedLoop loop() {
     return loop;
   }
 
-  /** Of the present process, or the last one. */
+  /** Returns the transport of the present process, or of the last one if none is running. */
   public SimulatedTransport transport() {
     return transport;
   }

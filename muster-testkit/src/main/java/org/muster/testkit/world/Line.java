@@ -20,7 +20,7 @@ final class Line {
     this.megabits = megabits;
   }
 
-  /** Returns when the last of these bytes has passed. */
+  /** Reserves the line for these bytes, and returns the time when the last of them has passed. */
   long book(long now, long size) {
     long fromMicros = now * MICROS_PER_MILLI;
     bytes += size;

@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.transport.Frame;
 
-/** What lies between the hosts: distance, cuts and flakiness. Each cut returns its own repair. */
+/**
+ * The network between the hosts, with its delays, cuts and flakiness. Each method that makes a cut
+ * returns a handle that repairs it.
+ */
 public final class Network {
   /** Sees each frame just before its receiver does. It may inject a fault there. */
   public interface Observer {
@@ -42,7 +45,10 @@ public final class Network {
     geography = random.nextLong();
   }
 
-  /** For links made from now on. Each pair has its own; 30 to 250 ms unless set. */
+  /**
+   * Sets the range of round trips for links made from now on. Each pair of hosts draws its own. The
+   * default is 30 to 250 ms.
+   */
   public void setRoundTrips(int shortestMillis, int longestMillis) {
     shortestRoundTripMillis = shortestMillis;
     longestRoundTripMillis = longestMillis;
@@ -138,7 +144,7 @@ public final class Network {
     framesDelivered++;
     trace = mix(trace + events.now()) + from.hashCode();
     trace = mix(trace + frame.getSerializedSize()) + to.hashCode();
-    // Backwards, so that an observer may remove itself.
+    // The loop runs backwards, so that an observer may remove itself.
     for (int i = observers.size() - 1; i >= 0; i--) {
       observers.get(i).delivering(from, to, frame);
     }

@@ -14,7 +14,10 @@ import org.muster.core.runtime.Disk;
 
 /** Files in memory, which keep what {@link Disk} promises and nothing more. */
 public final class SimulatedDisk implements Disk {
-  /** Every answer is on 16 disks, and at 10,000 sites it is a third of a megabyte. */
+  /**
+   * Equal contents are shared, because every answer is on 16 disks, and at 10,000 sites it takes a
+   * third of a megabyte.
+   */
   private static final Interner<ByteString> CONTENTS = Interners.newWeakInterner();
 
   private static final long AMPLE_BYTES = 1L << 50;
@@ -75,7 +78,8 @@ public final class SimulatedDisk implements Disk {
   }
 
   /**
-   * Counts this folder's files alone. A disk that is {@linkplain #setFull full} gives no warning.
+   * Returns the free space, counting this folder's files alone. A disk that is {@linkplain #setFull
+   * full} still reports free space.
    */
   @Override
   public long freeBytes() {

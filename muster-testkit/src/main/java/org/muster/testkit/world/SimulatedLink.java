@@ -7,9 +7,11 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.transport.Frame;
 
-/** What one process has queued for one site. It feeds the wire a chunk at a time, best first. */
+/**
+ * What one process has queued for one site. It feeds the wire a chunk at a time, most urgent first.
+ */
 final class SimulatedLink {
-  /** Of TCP, IP and TLS. */
+  /** The headers of TCP, IP and TLS. */
   private static final int HEADER_BYTES = 80;
 
   final SimulatedTransport transport;
@@ -20,7 +22,7 @@ final class SimulatedLink {
   private @Nullable Wire wire;
   private long lastLeftAt;
 
-  /** While the last chunk waits for its turn on the receiver's line. */
+  /** True while the last chunk waits for its turn on the receiver's line. */
   private boolean congested;
 
   private boolean closed;

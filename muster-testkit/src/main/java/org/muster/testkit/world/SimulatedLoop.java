@@ -32,7 +32,7 @@ public final class SimulatedLoop implements Loop {
     origin = random.nextLong(1L << 32);
   }
 
-  /** Strikes after this many more callbacks, so that a fault can fall between any two steps. */
+  /** Injects a fault after this many more callbacks, so that it can fall between any two steps. */
   public void afterSteps(int steps, Runnable fault) {
     stepsToFault = steps;
     this.fault = fault;
@@ -65,7 +65,10 @@ public final class SimulatedLoop implements Loop {
     return timer;
   }
 
-  /** A crash can come before the work, or between the work and the news of it. */
+  /**
+   * Runs the work and its callback as two events, so that a crash can come before the work or
+   * between the two.
+   */
   @Override
   public <T> void offload(Supplier<T> work, Consumer<T> done) {
     schedule(
@@ -76,7 +79,10 @@ public final class SimulatedLoop implements Loop {
         });
   }
 
-  /** Runs a callback now, if the process can. Only for an event of its own. */
+  /**
+   * Runs a callback now, if the process is running. Call it only as a simulation event of its own,
+   * never inside another callback.
+   */
   void run(Runnable task) {
     if (stopped) {
       return;
@@ -142,7 +148,7 @@ public final class SimulatedLoop implements Loop {
       }
     }
 
-    // It may have been cancelled while it was overdue.
+    // Runs the timer's task, unless it was cancelled while it was overdue.
     private void fire() {
       if (task != null) {
         task.run();

@@ -30,7 +30,10 @@ public final class SimulatedTransport implements Transport {
     uplink = new SimulatedUplink(host.upward, loop, network.events);
   }
 
-  /** Stands for the roster: whose address is known, and whose key. Unless set, every host's. */
+  /**
+   * Models the roster, by saying which sites this one may dial and which it accepts. The default is
+   * every host.
+   */
   public void restrict(Predicate<String> dials, Predicate<String> accepts) {
     this.dials = dials;
     this.accepts = accepts;
@@ -61,7 +64,10 @@ public final class SimulatedTransport implements Transport {
     return link.send(frame, order, left);
   }
 
-  /** Leaves no link behind. A host's address is its name, followed by a dot and anything. */
+  /**
+   * Learns who is at an address, and leaves no link behind. A host's address is its name, followed
+   * by a dot and any text.
+   */
   @Override
   public void identify(String address, Consumer<String> answered) {
     Host remote = network.find(address.substring(0, address.indexOf('.')));
@@ -118,7 +124,10 @@ public final class SimulatedTransport implements Transport {
     return requireNonNull(receiver, "The transport has not been started");
   }
 
-  /** Only for an event of its own, since the receiver may hear of it at once. */
+  /**
+   * Drops a link. Call it only as a simulation event of its own, because the receiver may be told
+   * at once.
+   */
   void lose(SimulatedLink link) {
     loop.run(
         () -> {

@@ -14,7 +14,7 @@ final class Wire {
   private static final int GIVE_UP_MILLIS = 60_000;
   private static final int LONGEST_REORDERING_MILLIS = 2000;
 
-  /** Only the last chunk of a frame holds it. */
+  /** Part of a frame on the wire. Only a frame's last chunk holds the frame itself. */
   private record Chunk(long size, @Nullable Frame frame) {}
 
   private final SimulatedLink sender;
@@ -170,7 +170,7 @@ final class Wire {
     network.record(from, sender.remote.site(), frame);
     Runnable receive = () -> receiver.transport.receiver().received(from, frame);
     if (loop.isPaused() || loop.isStopped()) {
-      // An observer has just struck.
+      // An observer has just injected a fault.
       loop.run(receive);
     } else {
       receive.run();

@@ -36,7 +36,7 @@ public final class World {
     network = new Network(events, seeds.split());
   }
 
-  /** A running host on a gigabit link. */
+  /** Adds a running host with a gigabit link. */
   public Host addHost(String site) {
     return addHost(site, DEFAULT_MEGABITS);
   }
@@ -51,7 +51,10 @@ public final class World {
     return network;
   }
 
-  /** A stream of its own, so that one part's draws do not shift another's. */
+  /**
+   * Returns an independent stream of random numbers, so that one part's draws do not shift
+   * another's.
+   */
   public RandomGenerator newRandom() {
     return seeds.split();
   }

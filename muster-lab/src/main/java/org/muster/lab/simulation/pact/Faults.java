@@ -18,8 +18,8 @@ import org.muster.testkit.world.Network;
 import org.muster.testkit.world.SimulatedDisk;
 
 /**
- * What can be done to a pact. Each fault is noted in the health of the sites that it strikes, and
- * returns its own repair.
+ * Injects faults into a simulated pact. Each fault is noted in the health of the sites that it
+ * affects, and its method returns a handle that repairs it.
  */
 public final class Faults {
   /** The ways in which a process stops answering. */
@@ -40,7 +40,7 @@ public final class Faults {
     network = pact.world().network();
   }
 
-  /** Does nothing to a site that is down or paused already. */
+  /** Stops a site in the given way. It does nothing to a site that is down or paused already. */
   public Cancellable strike(Site site, Outage outage) {
     if (!site.isAwake()) {
       return Cancellable.NOTHING;
@@ -52,7 +52,7 @@ public final class Faults {
     return repairedBy(outage + " of " + site, site::start);
   }
 
-  /** Nothing passes between these sites and the rest, or nothing outward, or nothing inward. */
+  /** Cuts these sites off from the rest: outward, inward, or both. */
   public Cancellable cutOff(List<Site> side, boolean outward, boolean inward) {
     Set<String> inside = side.stream().map(Site::name).collect(Collectors.toSet());
     Cancellable cut =
@@ -64,7 +64,7 @@ public final class Faults {
     return troubling("cut (outward " + outward + ", inward " + inward + ")", side, cut);
   }
 
-  /** Nothing passes between the site and any that is not spared. */
+  /** Cuts the site off from all others except those that are spared. */
   public Cancellable cutOffExcept(Site site, Predicate<String> spared) {
     String name = site.name();
     Cancellable cut =
@@ -74,7 +74,10 @@ public final class Faults {
     return troubling("partial cut", List.of(site), cut);
   }
 
-  /** Each stays healthy while it reaches half of the rest, since others can relay. */
+  /**
+   * Cuts the link between two sites. Each still counts as healthy while it reaches half of the
+   * rest, because others can relay.
+   */
   public Cancellable cutPair(Site one, Site other) {
     Cancellable cut = network.cutPair(one.name(), other.name());
     countCuts(one, 1);
@@ -113,12 +116,14 @@ public final class Faults {
     return troubling(reason.name(), List.of(site), () -> site.model().setAbsence(null));
   }
 
-  /** Until the repair, clients do not use the site, and nothing is expected of it. */
+  /**
+   * Makes a site hostile. Until the repair, clients do not use it, and nothing is expected of it.
+   */
   public Cancellable compromise(Site site, Set<Misconduct> misconduct) {
     return repairedBy(misconduct + " at " + site, site.compromise(misconduct)::cancel);
   }
 
-  /** The site comes back with the disk of that backup. */
+  /** Replaces the site's disk with a backup. The site comes back with that disk. */
   public Cancellable loseDisk(Site site, SimulatedDisk.Backup backup) {
     if (!site.isAwake()) {
       return Cancellable.NOTHING;
@@ -137,18 +142,21 @@ public final class Faults {
     site.noteHarmToDisk();
   }
 
-  /** The site never comes back, and stays a member. */
+  /** Stops the site for good. It stays a member. */
   public void destroy(Site site) {
     pact.tell("fault: " + site + " is destroyed");
     site.destroy();
   }
 
-  /** The news starts at one member, and spreads as it can. The expelled site goes on running. */
+  /**
+   * Expels a site. The record starts at one member and spreads from there, while the expelled site
+   * goes on running.
+   */
   public void expel(Site site, Site through) {
     pact.tell("fault: " + site + " is expelled through " + through);
     site.noteExpulsion();
     through.publish(pact.keys().expel(site.name()));
-    // That member may lose the news before it has told anyone, so in the end it is handed in again.
+    // That member may lose the record before it has told anyone, so the repair submits it again.
     repairedBy(
         "expulsion of " + site, () -> pact.publishWhenPossible(pact.keys().expel(site.name())));
   }

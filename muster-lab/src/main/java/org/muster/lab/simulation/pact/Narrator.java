@@ -3,7 +3,10 @@ package org.muster.lab.simulation.pact;
 import java.util.function.Consumer;
 import org.muster.core.query.Outcome;
 
-/** Tells a run as lines of text, for finding out why a seed fails. It changes nothing. */
+/**
+ * Prints a run's events as lines of text, to help find out why a seed fails. It does not change the
+ * run.
+ */
 public final class Narrator implements Auditor {
   private final Pact pact;
 

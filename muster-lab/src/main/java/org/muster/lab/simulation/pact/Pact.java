@@ -29,7 +29,7 @@ public final class Pact {
   private static final int START_SPREAD_MILLIS = 2_000;
   private static final int DRAWS = 100;
 
-  /** One site in so many has not been upgraded. */
+  /** One site in this many runs the previous plan version. */
   private static final int OLDER_EVERY = 7;
 
   private final World world;
@@ -110,7 +110,7 @@ public final class Pact {
     return sites.get(random.nextInt(sites.size()));
   }
 
-  /** A site that a client could use now; empty if there are hardly any. */
+  /** Picks a site that a client could use now. The result is empty if there are hardly any. */
   public Optional<Site> anyServing(RandomGenerator random) {
     for (int draw = 0; draw < DRAWS; draw++) {
       Site site = anySite(random);

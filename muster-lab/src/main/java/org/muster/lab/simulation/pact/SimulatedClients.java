@@ -30,7 +30,7 @@ public final class SimulatedClients {
     auditors.add(auditor);
   }
 
-  /** Calls back exactly once, a second after the deadline at the latest. */
+  /** Asks a question. It calls back exactly once, at the latest a second after the deadline. */
   public void ask(Site asker, Shape shape, Terms terms, Consumer<Reply> done) {
     AskedQuestion question = new AskedQuestion(++asked, shape, terms, asker, world.now());
     var ending =
@@ -64,7 +64,10 @@ public final class SimulatedClients {
             outcome -> ending.accept(read(outcome)));
   }
 
-  /** Says whether the answer was found. Never calls back if the site goes down first. */
+  /**
+   * Fetches an answer, and reports whether it was found. It never calls back if the site goes down
+   * first.
+   */
   public void fetch(Site from, String id, Consumer<Boolean> done) {
     from.stack()
         .fetch(

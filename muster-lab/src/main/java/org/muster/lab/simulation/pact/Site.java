@@ -77,12 +77,12 @@ public final class Site {
     return model;
   }
 
-  /** Good while the site is ready and no fault of any kind is on it. */
+  /** Returns a record of when the site was ready and under no fault of any kind. */
   public SiteHealth health() {
     return health;
   }
 
-  /** Good while the site is ready and its process runs, even if it is cut off. */
+  /** Returns a record of when the site was ready and its process ran, even if it was cut off. */
   public SiteHealth running() {
     return running;
   }
@@ -91,7 +91,7 @@ public final class Site {
     return firstReadyAt < time && !expelled;
   }
 
-  /** Present while it is compromised. */
+  /** Returns the hostile behaviour, while the site is compromised. */
   public Optional<HostileMember> hostile() {
     return Optional.ofNullable(process().hostile());
   }
@@ -142,7 +142,10 @@ public final class Site {
     start(pact.keys().roster());
   }
 
-  /** The first start of a site whose disk has the roster already. Sharing it saves parsing it. */
+  /**
+   * Starts, for the first time, a site whose disk has the roster already. Sites share the roster
+   * object, which saves parsing it.
+   */
   void startAsEarlierMember() {
     try {
       StoredRoster.write(rosterDisk(), new Directory(name(), pact.firstRoster()));
@@ -192,7 +195,7 @@ public final class Site {
     }
   }
 
-  /** Cancelling the result wakes it. */
+  /** Pauses the site. Cancelling the result resumes it. */
   Cancellable pause() {
     Cancellable absence = beginAbsence();
     host.pause();
@@ -212,7 +215,7 @@ public final class Site {
     };
   }
 
-  /** Takes effect at the next start. */
+  /** Sets the limits on stored answers, from the next start on. */
   void limitAnswers(AnswerLimits limits) {
     answerLimits = limits;
   }
@@ -243,8 +246,8 @@ public final class Site {
   }
 
   /**
-   * Stands for the handshake, in which a newcomer shows its admission, and a site that has departed
-   * is shown its records.
+   * Models the handshake, in which a newcomer shows its admission, and a site that has departed is
+   * shown its records.
    */
   private boolean greetedBy(String site) {
     Directory own = process().directory();

@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import org.muster.core.runtime.Cancellable;
 
-/** When a site was in trouble, as the injector of faults knows it. The protocol has no say. */
+/**
+ * Records when a site was under a fault, as the fault injector knows it. It does not depend on what
+ * the protocol believes.
+ */
 public final class SiteHealth {
   private static final class Trouble {
     final long from;
@@ -23,7 +26,7 @@ public final class SiteHealth {
     this.clock = clock;
   }
 
-  /** Cancelling the result ends the trouble. */
+  /** Notes that a fault begins. Cancelling the result notes its end. */
   Cancellable beginTrouble() {
     Trouble trouble = new Trouble(clock.getAsLong());
     troubles.add(trouble);

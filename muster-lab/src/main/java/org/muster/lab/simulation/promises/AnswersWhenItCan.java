@@ -8,8 +8,9 @@ import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.Site;
 
 /**
- * A fault may cost time, not an answer. A question with a long deadline must not be refused if the
- * sites that it needs, and two thirds of all, stayed healthy from its start to its end.
+ * Checks that a fault costs only time, and not an answer. A question with a long deadline must not
+ * be refused if the sites that it needs, and two thirds of all, stayed healthy from its start to
+ * its end.
  */
 public final class AnswersWhenItCan implements Auditor {
   private static final long LONG_DEADLINE_MILLIS = 20_000;

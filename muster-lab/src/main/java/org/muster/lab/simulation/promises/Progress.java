@@ -12,8 +12,8 @@ import org.muster.lab.simulation.pact.Site;
 import org.muster.testkit.world.World;
 
 /**
- * What a healed pact must do, so that one that only refuses cannot pass: become ready, answer over
- * every member, give back every answer, and then forget its queries.
+ * Checks liveness, so that a pact that only refuses cannot pass. Once healed, a pact must become
+ * ready, answer over every member, give back every answer, and then drop all query state.
  */
 public final class Progress {
   private static final String NAME = "progress";
@@ -46,7 +46,7 @@ public final class Progress {
     }
   }
 
-  /** Call it once every fault is repaired. */
+  /** Checks all of that. Call it once every fault is repaired. */
   public void demand() {
     awaitReady();
     world.runFor(SETTLING_MILLIS);
@@ -75,7 +75,7 @@ public final class Progress {
         reply);
   }
 
-  /** Fetches each from a random site, once. */
+  /** Fetches each answer once, from a random site. */
   public void demandEveryAnswer() {
     List<String> ids = clients.answerIds();
     List<String> unfetched = new ArrayList<>(ids);

@@ -5,7 +5,7 @@ import org.muster.lab.simulation.pact.SimulatedChurn;
 
 /**
  * The load that Muster is built for: a steady phase, in which a twentieth of the sites are also
- * lost together, and a surge. It measures; only the promises can fail it.
+ * lost together, and a surge. The scenario only measures, and fails only if a promise is broken.
  */
 final class Attack {
   static final double CHURN_PER_MINUTE = 0.05;

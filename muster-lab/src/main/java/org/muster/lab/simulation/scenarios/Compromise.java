@@ -17,7 +17,7 @@ final class Compromise {
   private static final String NAME = "hostile member";
   private static final double QUERIES_PER_SECOND = 1;
 
-  /** A site hears from its witnesses once a minute. */
+  /** The run is this long because a site hears from its witnesses once a minute. */
   private static final int SECONDS = 80;
 
   private static final double[] SCALES = {0.001, 0.05, 0.5};

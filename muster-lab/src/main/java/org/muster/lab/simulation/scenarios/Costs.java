@@ -11,7 +11,7 @@ import org.muster.lab.simulation.model.Ballast;
 import org.muster.lab.simulation.pact.FramePurposes;
 import org.muster.lab.simulation.pact.Site;
 
-/** Frames, bytes and processor time, from its making until it is reported. */
+/** Counts frames, bytes and processor time, from its creation until it is reported. */
 final class Costs {
   private static final int PURPOSES_SHOWN = 10;
 
@@ -76,7 +76,7 @@ final class Costs {
     }
   }
 
-  /** A frame costs about as much as a few kilobytes do. */
+  /** Returns the cost of one kind of traffic. A frame costs about as much as a few kilobytes do. */
   private double weightOf(String purpose) {
     return sizesOf(purpose).getCount() * 4e3 + sizesOf(purpose).getSum();
   }

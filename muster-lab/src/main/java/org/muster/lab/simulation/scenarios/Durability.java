@@ -12,7 +12,8 @@ import org.muster.testkit.world.SimulatedDisk;
 
 /**
  * For two hours, 5% of peers a minute lose their disks and return empty. Then 30% are lost at once,
- * for good. Every answer must be fetched after each, the second time before repair has begun.
+ * for good. Every answer must be fetched after each of the two phases, and after the second before
+ * repair has begun.
  */
 final class Durability {
   private static final double DISKS_LOST_PER_MINUTE = 0.05;

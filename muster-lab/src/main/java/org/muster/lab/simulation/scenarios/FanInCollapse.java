@@ -32,7 +32,10 @@ import org.muster.lab.simulation.promises.BrokenPromise;
 final class FanInCollapse {
   private static final String NAME = "fan-in collapse";
 
-  /** Noticing silence takes under a second, so these return at various points of the repair. */
+  /**
+   * The shortest pause. Noticing silence takes under a second, so paused peers return at various
+   * points of the repair.
+   */
   private static final int SHORTEST_PAUSE_MILLIS = 1_000;
 
   private static final int LONGEST_PAUSE_MILLIS = 3_000;
@@ -179,7 +182,10 @@ final class FanInCollapse {
       }
     }
 
-    /** A cut that has just healed lets through frames of the last query, which are no steps. */
+    /**
+     * Returns whether a frame belongs to this query. A cut that has just healed lets through frames
+     * of the previous one, which must not count as steps.
+     */
     private boolean isOfThisQuery(Frame frame) {
       if (frame.hasRequest() && frame.getRequest().getOrder() >= precedence) {
         calls.add(frame.getRequest().getCall());

@@ -12,7 +12,7 @@ final class GroupLosses {
   private static final long GAP_MILLIS = 7_100;
   private static final long ABSENCE_MILLIS = 30_000;
 
-  /** Until then every site counts as having just arrived. */
+  /** The time before the first question. Until then, every site counts as having just arrived. */
   private static final long SETTLING_MILLIS = 40_000;
 
   private GroupLosses() {}

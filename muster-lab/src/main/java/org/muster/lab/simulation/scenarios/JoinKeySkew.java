@@ -10,7 +10,7 @@ import org.muster.lab.simulation.promises.BrokenPromise;
 
 /**
  * Three keys carry 30% of a join's rows. The aggregators must report them, and the root must have
- * them spread. The dealing itself is the model engine's, so this tests the protocol's part alone.
+ * them spread. The model engine does the partitioning, so this tests the protocol's part alone.
  */
 final class JoinKeySkew {
   private static final String NAME = "join key skew";

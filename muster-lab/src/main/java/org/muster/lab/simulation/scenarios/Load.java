@@ -23,7 +23,7 @@ final class Load {
     }
   }
 
-  /** Sends on schedule, whatever the replies do, and returns after the last is sent. */
+  /** Sends questions on schedule, whatever the replies do, and returns after the last is sent. */
   void openLoop(double perSecond, long millis) {
     long start = trial.world.now();
     for (int sent = 0; sent * 1000 / perSecond < millis; sent++) {
@@ -33,7 +33,7 @@ final class Load {
     trial.world.runFor(start + millis - trial.world.now());
   }
 
-  /** Each analyst always has one question in flight. */
+  /** Runs analysts that each always have one question in flight. */
   void closedLoop(int analysts, long millis) {
     long until = trial.world.now() + millis;
     for (int analyst = 0; analyst < analysts; analyst++) {

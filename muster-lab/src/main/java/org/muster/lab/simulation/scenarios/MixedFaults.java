@@ -40,7 +40,10 @@ final class MixedFaults {
     return trial.healAndFinish();
   }
 
-  /** A pact outlives its founders. They may be dead, or expelled and still running, or both. */
+  /**
+   * Draws what has become of the founders, since a pact outlives them. They may be dead, or
+   * expelled and still running, or both.
+   */
   private static void drawFateOfFounders(Trial trial, RandomGenerator random) {
     List<Site> sites = trial.pact.sites();
     if (sites.size() < SITES_TO_SPARE_FOUNDERS) {
@@ -58,7 +61,10 @@ final class MixedFaults {
     }
   }
 
-  /** Mostly small: they are cheap, and there each fault hits a peer with a role. */
+  /**
+   * Draws the pact's size. Most are small, because those are cheap to run, and in them each fault
+   * hits a peer that has a role.
+   */
   private static int drawSize(RandomGenerator random) {
     int draw = random.nextInt(1_000);
     if (draw < 400) {

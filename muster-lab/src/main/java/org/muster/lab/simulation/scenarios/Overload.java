@@ -19,7 +19,9 @@ final class Overload {
   private static final double LEAST_SHARE_OF_BEST = 0.8;
   private static final long PROMPT_MILLIS = 1_000;
 
-  /** Of the questions without an answer; these waited, and were then refused. */
+  /**
+   * The largest share of the unanswered questions that may have waited before they were refused.
+   */
   private static final double MOST_SLOW_MISSES = 0.05;
 
   private static final double MOST_GROWTH = 1.5;

@@ -12,7 +12,7 @@ import org.muster.lab.simulation.pact.PactSize;
  */
 record Run(Setup setup, Consumer<String> log, boolean narrated) {
 
-  /** For choices that come before there is a world. */
+  /** Returns randomness for the choices that are made before there is a world. */
   RandomGenerator random() {
     return new SplittableRandom(~setup.seed());
   }

@@ -38,7 +38,7 @@ public enum Scenario {
     return run(setup, new Run(setup, findings, false));
   }
 
-  /** Also tells of every frame, fault and reply, one line each. */
+  /** Runs the scenario, and also logs every frame, fault and reply, one line each. */
   public ScenarioReport narrate(Setup setup, Consumer<String> log) {
     return run(setup, new Run(setup, log, true));
   }

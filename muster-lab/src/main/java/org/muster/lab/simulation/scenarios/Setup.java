@@ -3,7 +3,7 @@ package org.muster.lab.simulation.scenarios;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 
-/** All that decides a run. What is left out, the scenario chooses. */
+/** Everything that determines a run. The scenario chooses whatever is left out. */
 public record Setup(long seed, OptionalInt sites, OptionalInt seconds, OptionalDouble cores) {
   static Setup of(long seed) {
     return new Setup(seed, OptionalInt.empty(), OptionalInt.empty(), OptionalDouble.empty());
@@ -21,7 +21,7 @@ public record Setup(long seed, OptionalInt sites, OptionalInt seconds, OptionalD
     return new Setup(seed, sites, OptionalInt.of(duration), cores);
   }
 
-  /** As {@code muster simulate} takes it. */
+  /** Returns this setup as the arguments of {@code muster simulate}. */
   String arguments() {
     StringBuilder arguments = new StringBuilder("--seed ").append(seed);
     sites.ifPresent(count -> arguments.append(" --sites ").append(count));

@@ -59,7 +59,7 @@ final class Storm {
         }
       }
     }
-    // One harm more could take an answer's last copy, which no protocol survives.
+    // Any more damage could destroy an answer's last copy, which no protocol survives.
     harmsLeft = SameAnswerForever.promisedCopies(pact.sites().size() * 3 / 4) - 1;
   }
 
@@ -117,7 +117,10 @@ final class Storm {
     }
   }
 
-  /** Some peers see it as alive and others as dead, for longer than a query lasts. */
+  /**
+   * Cuts a site off from most peers, so that some see it as alive and others as dead, for longer
+   * than a query lasts.
+   */
   private void nearlyCutOff(Site site) {
     List<String> spared = List.of(pact.anySite(random).name(), pact.anySite(random).name());
     faults.repairAfter(aWhile() + aWhile(), faults.cutOffExcept(site, spared::contains));
@@ -143,7 +146,7 @@ final class Storm {
         .ifPresent(member -> harm(() -> faults.expel(site, member)));
   }
 
-  /** Often one or two, sometimes most. */
+  /** Draws a set of sites: often one or two, and sometimes most of them. */
   private List<Site> someSites() {
     double share = logUniform(0.02, 1);
     List<Site> some = new ArrayList<>(List.of(pact.anySite(random)));

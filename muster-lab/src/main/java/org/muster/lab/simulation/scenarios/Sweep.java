@@ -13,7 +13,9 @@ import java.util.stream.IntStream;
 
 /** The results of consecutive seeds, which run side by side and share nothing. */
 public record Sweep(List<ScenarioReport> reports, List<Scenario.Failure> failures) {
-  /** Tells of failures in the order of their seeds, without waiting for the end. */
+  /**
+   * Runs the seeds. Failures are reported in the order of their seeds, without waiting for the end.
+   */
   public static Sweep run(
       Scenario scenario, Setup first, int seeds, int threads, Consumer<Scenario.Failure> onFailure)
       throws InterruptedException {

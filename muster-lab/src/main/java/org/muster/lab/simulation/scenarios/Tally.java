@@ -17,7 +17,9 @@ import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.SeenAnswer;
 import org.muster.lab.simulation.pact.Site;
 
-/** Waits, misses and coverage of the questions that are sent from its making until it is closed. */
+/**
+ * Waits, misses and coverage of the questions that are sent from its creation until it is closed.
+ */
 final class Tally implements Auditor {
   private final Trial trial;
   private final long from;
@@ -83,7 +85,7 @@ final class Tally implements Auditor {
     return misses.isEmpty() ? "" : misses.toString();
   }
 
-  /** Of the healthy sites, in the answer that covers the fewest. */
+  /** Returns the lowest share of the healthy sites that any answer covered. */
   double worstCoverage() {
     return worstCoverage;
   }

@@ -16,7 +16,7 @@ import org.muster.lab.simulation.promises.Progress;
 import org.muster.lab.simulation.promises.Promises;
 import org.muster.testkit.world.World;
 
-/** One pact under the checkers' eyes, with its clients and its faults. */
+/** One pact whose promises are being checked, with its clients and its faults. */
 final class Trial {
   /** The attack load's terms. */
   static final Terms TERMS =
@@ -69,7 +69,10 @@ final class Trial {
     findings.accept(String.format(Locale.ROOT, format, arguments));
   }
 
-  /** The last phase: repairs every fault, and demands that the pact works and forgets. */
+  /**
+   * Runs the last phase. It repairs every fault, and checks that the pact works and then drops its
+   * query state.
+   */
   ScenarioReport healAndFinish() {
     faults.repairAll();
     awaitReplies();

@@ -13,8 +13,8 @@ import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.ValueType;
 
 /**
- * Recognises the queries with which clients look around, and puts them into words that the {@link
- * CatalogueDatabase} understands.
+ * Recognises the queries with which clients explore the schema, and translates them for the {@link
+ * CatalogueDatabase}.
  */
 final class Catalogue {
   private static final ImmutableSet<String> NAMES =
@@ -29,7 +29,10 @@ final class Catalogue {
           "current_user",
           "session_user");
 
-  /** Clients read these for every table, with much exotic SQL. Muster has no such things. */
+  /**
+   * Catalogue tables for features that Muster lacks. Clients read them for every table, often with
+   * exotic SQL.
+   */
   private static final ImmutableSet<String> ALWAYS_EMPTY =
       ImmutableSet.of(
           "pg_policy",
@@ -51,9 +54,13 @@ final class Catalogue {
     this.database = database;
   }
 
-  /** Never true of a statement that names one of the pact's tables. */
+  /**
+   * Returns whether the statement is a catalogue query. One that names any of the pact's tables
+   * never is.
+   */
   static boolean covers(SqlText statement) {
-    // Connection pools send this all day, and it should not have the whole pact store an answer.
+    // Connection pools send SELECT 1 all day, and it should not make the whole pact store an
+    // answer.
     boolean ping = statement.size() == 2 && statement.has(0, "select", "1");
     return ping
         || (names(statement).noneMatch(index -> isTable(statement, index))
@@ -79,7 +86,7 @@ final class Catalogue {
     return statement;
   }
 
-  /** With an answer, the query may also read its manifest. */
+  /** Runs a catalogue query. If an answer is given, the query may also read its manifest. */
   Result query(SqlText statement, Optional<Answer> answer) throws SqlError {
     if (isSurelyEmpty(statement)) {
       return Result.select(List.of(new ResultColumn("none", ValueType.TEXT)), List.of());
@@ -88,7 +95,7 @@ final class Catalogue {
   }
 
   private static boolean isSurelyEmpty(SqlText statement) {
-    // The JDBC driver calls this function only to list keys, of which there are none either.
+    // The JDBC driver calls this function only to list keys, and Muster's tables have no keys.
     return statement.find("_pg_expandarray") >= 0
         || names(statement)
             .filter(
@@ -110,7 +117,10 @@ final class Catalogue {
     return edit.result();
   }
 
-  /** Gives the number of tokens dealt with. */
+  /**
+   * Translates the construct at this index, and returns the number of tokens that it has dealt
+   * with.
+   */
   private int translateAt(SqlText statement, int index, SqlText.Edit edit) throws SqlError {
     int length = 1;
     String replacement = null;

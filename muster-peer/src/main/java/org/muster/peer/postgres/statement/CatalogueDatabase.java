@@ -37,7 +37,10 @@ final class CatalogueDatabase {
   private static final int MOST_ROWS = 100_000;
   private static final int LONGEST_SECONDS = 5;
 
-  /** Native calls would hold up the carriers of every connection's virtual thread. */
+  /**
+   * Queries run on a platform thread, because native calls would block the carrier threads that all
+   * connections share.
+   */
   private static final Executor THREAD =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("catalogue").daemon().factory());
 

@@ -77,7 +77,7 @@ final class CoverageColumns {
     question = edit.result();
   }
 
-  /** Without the calls. */
+  /** Returns the question without the calls. */
   SqlText question() {
     return question;
   }
@@ -90,7 +90,7 @@ final class CoverageColumns {
     return facts.stream().map(fact -> fact.of(answer)).toList();
   }
 
-  /** Gives the place after the call and its alias. */
+  /** Removes one call, and returns the index after the call and its alias. */
   private int take(SqlText statement, int call) {
     Fact fact = factAt(statement, call).orElseThrow();
     int next = call + CALL_TOKENS + (statement.has(call + CALL_TOKENS, "as") ? 1 : 0);

@@ -9,7 +9,7 @@ import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.SqlError.State;
 import org.muster.sql.syntax.Lexeme;
 
-/** Decides who answers each statement of one connection. */
+/** Dispatches each statement of one connection to the pact, the catalogue or the session. */
 public final class Interpreter {
   private static final String ANSWER = "muster_answer";
   private static final String MANIFEST = "muster_manifest";
@@ -43,7 +43,7 @@ public final class Interpreter {
         : pact.ask(statement);
   }
 
-  /** The columns that running it would give. No question is asked. */
+  /** Returns the columns that running the statement would give, without asking the pact. */
   public List<ResultColumn> describe(SqlText given) throws SqlError {
     SqlText statement = Catalogue.expandShorthand(given);
     if (SessionCommands.covers(statement)) {
@@ -58,13 +58,13 @@ public final class Interpreter {
         : pact.describe(statement);
   }
 
-  /** Says whether a transaction is still open. */
+  /** Ends one request, and returns whether a transaction is still open. */
   public boolean endOfRequest() {
     session.endOfRequest();
     return session.inTransaction();
   }
 
-  /** Stops the question under way, if there is one. From any thread. */
+  /** Stops the question that is under way, if there is one. It may be called from any thread. */
   public void cancel() {
     pact.cancel();
   }

@@ -103,7 +103,10 @@ final class PactQuestions {
     return AnswerRows.of(answer, coverage.fields(), coverage.values(answer));
   }
 
-  /** Without an ID, the answer to this connection's last question. */
+  /**
+   * Fetches the answer with that ID, or without an ID, the answer to this connection's last
+   * question.
+   */
   Answer fetch(Optional<String> wanted) throws SqlError {
     String id =
         wanted
@@ -124,7 +127,7 @@ final class PactQuestions {
                         "No copy of this answer can be reached just now.")));
   }
 
-  /** From any thread. */
+  /** Cancels the question that is under way. It may be called from any thread. */
   void cancel() {
     underWay.cancel(false);
   }
@@ -140,7 +143,10 @@ final class PactQuestions {
     }
   }
 
-  /** Clients that have read the catalogue write {@code public.flows}. */
+  /**
+   * Removes the schema's name, because clients that have read the catalogue write {@code
+   * public.flows}.
+   */
   private static SqlText unqualified(SqlText statement) {
     SqlText.Edit edit = statement.edit();
     for (int index = 0; index < statement.size(); index++) {

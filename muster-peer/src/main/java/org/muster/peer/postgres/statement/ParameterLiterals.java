@@ -31,7 +31,10 @@ public final class ParameterLiterals {
     return typed("NULL", oid);
   }
 
-  /** Text stays untyped, so that a driver's string can be compared with an address or a time. */
+  /**
+   * Gives a literal its type. Text stays untyped, so that a driver's string can be compared with an
+   * address or a time.
+   */
   private static String typed(String literal, int oid) {
     return ValueType.withOid(oid)
         .flatMap(ParameterLiterals::castTarget)

@@ -15,8 +15,8 @@ import org.muster.peer.postgres.wire.ValueType;
 import org.muster.sql.syntax.Lexeme;
 
 /**
- * SET, SHOW and transactions. Nothing can be written, so a transaction is only a word that drivers
- * expect to hear back. It does not give two questions the same snapshots.
+ * Handles SET, SHOW and transactions. Nothing can be written, so BEGIN and COMMIT are only
+ * acknowledged, as drivers expect. A transaction does not give two questions the same snapshots.
  */
 final class SessionCommands {
   private static final ImmutableSet<String> WORDS =

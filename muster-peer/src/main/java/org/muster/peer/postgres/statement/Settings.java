@@ -17,7 +17,7 @@ import org.muster.peer.postgres.wire.SqlError.State;
 
 /** One connection's settings. Those that Muster has no use for are kept only to be shown. */
 public final class Settings {
-  /** Reported to every client, and never changed. */
+  /** The settings that are reported to every client, and never change. */
   public static final ImmutableMap<String, String> FIXED =
       ImmutableMap.of(
           "server_version", "15.0 (Muster)",
@@ -69,7 +69,7 @@ public final class Settings {
   private final Map<String, String> session = new TreeMap<>();
   private final Map<String, String> transaction = new TreeMap<>();
 
-  /** What the client gives as it connects is also what RESET goes back to. */
+  /** Applies a setting that the client gave when it connected. RESET goes back to this value. */
   public void setAtStart(String name, String value) throws SqlError {
     put(atStart, name, value);
   }
@@ -101,7 +101,7 @@ public final class Settings {
         .orElseThrow(() -> unknown(name));
   }
 
-  /** Those that can be set. */
+  /** Returns the settings that can be set. */
   Map<String, String> all() {
     Map<String, String> all = new TreeMap<>(atStart);
     all.putAll(session);
@@ -110,7 +110,7 @@ public final class Settings {
   }
 
   Terms terms() throws SqlError {
-    // To PostgreSQL zero is no limit, but a question needs a deadline.
+    // To PostgreSQL zero means no limit, but a question needs a deadline.
     long timeout = millis(show(TIMEOUT));
     Terms.Builder terms =
         Terms.newBuilder()

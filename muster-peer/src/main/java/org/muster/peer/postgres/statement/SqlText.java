@@ -39,7 +39,7 @@ public final class SqlText {
     return "'" + value.replace("'", "''") + "'";
   }
 
-  /** Without the empty ones. */
+  /** Splits the text into statements, and leaves out the empty ones. */
   public List<SqlText> statements() {
     List<SqlText> statements = new ArrayList<>();
     int start = 0;
@@ -67,7 +67,7 @@ public final class SqlText {
         .orElse(0);
   }
 
-  /** At least the length of what {@link #bind} would give. */
+  /** Returns an upper bound on the length of what {@link #bind} would give. */
   public long boundLength(List<String> literals) {
     return text.length()
         + tokens.stream()
@@ -107,7 +107,7 @@ public final class SqlText {
     return tokens.get(index);
   }
 
-  /** Beyond either end there are empty symbols. */
+  /** Returns a token's kind. An index beyond either end gives an empty symbol. */
   Kind kind(int index) {
     return index >= 0 && index < size() ? tokens.get(index).kind() : Kind.SYMBOL;
   }
@@ -130,7 +130,7 @@ public final class SqlText {
     return true;
   }
 
-  /** Where they first follow one another; -1 if nowhere. */
+  /** Returns the index at which these tokens first follow one another, or -1. */
   int find(String... expected) {
     for (int index = 0; index < size(); index++) {
       if (has(index, expected)) {
@@ -149,7 +149,10 @@ public final class SqlText {
     private final StringBuilder edited = new StringBuilder();
     private int copied;
 
-    /** A shorter replacement is padded, so that errors still point at the right place. */
+    /**
+     * Replaces a run of tokens. A shorter replacement is padded, so that errors still point at the
+     * right place.
+     */
     void replace(int from, int until, String replacement) {
       int start = tokens.get(from).start();
       edited.append(text, copied, start).append(replacement);

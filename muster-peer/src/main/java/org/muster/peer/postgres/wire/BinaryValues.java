@@ -25,7 +25,7 @@ public final class BinaryValues {
   private static final Instant EPOCH = Instant.parse("2000-01-01T00:00:00Z");
   private static final LocalDate EPOCH_DAY = LocalDate.of(2000, 1, 1);
 
-  /** A numeric is a row of digits in this base. */
+  /** A numeric value is a sequence of digits in this base. */
   private static final BigInteger BASE = BigInteger.valueOf(10_000);
 
   private static final int DECIMALS_PER_DIGIT = 4;

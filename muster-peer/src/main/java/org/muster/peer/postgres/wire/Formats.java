@@ -2,7 +2,7 @@ package org.muster.peer.postgres.wire;
 
 import java.util.List;
 
-/** Which values are binary and which are text. A single entry speaks for all of them. */
+/** Which values are binary and which are text. A single entry applies to all of them. */
 public record Formats(List<Boolean> binary) {
   public static final Formats TEXT = new Formats(List.of());
 

@@ -10,11 +10,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One message from the client, read field by field. A short one is a ProtocolException. */
+/**
+ * One message from the client, read field by field. Reading past its end throws a
+ * ProtocolException.
+ */
 public final class Incoming {
   private static final int MAX_BYTES = 1 << 20;
 
-  /** Until the client has shown a token. */
+  /** The largest message that is accepted before the client has shown a token. */
   private static final int MAX_STRANGERS_BYTES = 10_000;
 
   private final char type;
@@ -31,7 +34,7 @@ public final class Incoming {
     this.body = ByteBuffer.wrap(bytes);
   }
 
-  /** A connection's first messages have no type. */
+  /** Reads one of a connection's first messages, which have no type byte. */
   public static Incoming readOpening(DataInputStream input) throws IOException {
     return new Incoming('\0', input, MAX_STRANGERS_BYTES);
   }
@@ -68,7 +71,7 @@ public final class Incoming {
     return new String(bytes, UTF_8);
   }
 
-  /** Null for SQL's NULL. */
+  /** Reads a value, which is null for SQL's NULL. */
   public byte @Nullable [] value() throws ProtocolException {
     int length = int32();
     if (length < 0) {

@@ -83,8 +83,8 @@ public final class Outgoing {
     for (int index = 0; index < fields.size(); index++) {
       ResultColumn field = fields.get(index);
       text(body, field.name());
-      body.writeInt(0); // From no table,
-      body.writeShort(0); // and so from none of its columns.
+      body.writeInt(0); // The column is from no table.
+      body.writeShort(0); // So it has no column number.
       body.writeInt(field.type().oid());
       body.writeShort(field.type().length());
       body.writeInt(-1); // No precision or other modifier.
@@ -129,7 +129,7 @@ public final class Outgoing {
     error("ERROR", error);
   }
 
-  /** The connection ends after this. */
+  /** Sends an error after which the connection ends. */
   public void fatal(SqlError error) throws IOException {
     error("FATAL", error);
     flush();
@@ -179,7 +179,10 @@ public final class Outgoing {
     return body;
   }
 
-  /** A zero ends the text, so one inside it would let a site's data pose as further fields. */
+  /**
+   * Writes a text. A zero byte ends a text, so one inside it would let a site's data pose as
+   * further fields.
+   */
   private static ByteArrayDataOutput text(ByteArrayDataOutput body, String text) {
     body.write(text.replace('\0', ' ').getBytes(UTF_8));
     return end(body);

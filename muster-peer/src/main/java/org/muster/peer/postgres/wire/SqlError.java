@@ -4,7 +4,7 @@ package org.muster.peer.postgres.wire;
 public final class SqlError extends Exception {
   private static final long serialVersionUID = 1;
 
-  /** Class MU is Muster's own; the others are PostgreSQL's. */
+  /** The SQLSTATE codes. Class MU is Muster's own, and the others are PostgreSQL's. */
   public enum State {
     REFUSED("MU001"),
     ANSWER_UNAVAILABLE("MU002"),
@@ -52,13 +52,13 @@ public final class SqlError extends Exception {
     return this;
   }
 
-  /** In characters of the statement, from 1. */
+  /** Sets the error's position, in characters of the statement, counting from 1. */
   public SqlError at(int position) {
     this.position = position;
     return this;
   }
 
-  /** For a statement that came after so many characters of others. */
+  /** Shifts the position, for a statement that follows so many characters of other statements. */
   public SqlError after(int characters) {
     return at(position == 0 ? 0 : position + characters);
   }

@@ -54,7 +54,7 @@ public enum ValueType {
     return oid;
   }
 
-  /** In bytes; -1 where it varies. */
+  /** Returns the size of a value in bytes, or -1 if it varies. */
   public int length() {
     return length;
   }
