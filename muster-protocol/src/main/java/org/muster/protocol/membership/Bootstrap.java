@@ -109,7 +109,7 @@ final class Bootstrap {
       }
     }
     if (elapsedMillis() >= GRACE_MILLIS) {
-      standIns().forEach(this::ask);
+      substitutes().forEach(this::ask);
     }
     overlay.loop().schedule(Membership.retryGapMillis(attempt), () -> tryAgain(attempt + 1));
   }
@@ -123,7 +123,7 @@ final class Bootstrap {
    * Picks some members that have not been heard yet, to substitute for silent contacts. Linked
    * members come first, and the rest are drawn at random.
    */
-  private List<String> standIns() {
+  private List<String> substitutes() {
     boolean foundersToo = heard.isEmpty() || elapsedMillis() >= FOUNDERS_SPARED_MILLIS;
     List<String> sites =
         new ArrayList<>(

@@ -34,7 +34,7 @@ final class WitnessInquiry {
    * lost its roster learns of its witnesses only later.
    */
   void askNewcomers() {
-    for (String site : Witnesses.withStandIns(overlay)) {
+    for (String site : Witnesses.withSubstitutes(overlay)) {
       asked.computeIfAbsent(site, this::ask);
     }
   }
@@ -44,7 +44,7 @@ final class WitnessInquiry {
    * also what a witness says that lost its disk together with this site.
    */
   boolean hasHeardEnough() {
-    List<String> sites = Witnesses.withStandIns(overlay);
+    List<String> sites = Witnesses.withSubstitutes(overlay);
     List<String> silent = sites.stream().filter(site -> !replies.containsKey(site)).toList();
     if (silent.isEmpty()) {
       return true;

@@ -17,7 +17,7 @@ final class Witnesses {
    * Returns the witnesses and then as many substitutes, nearest first. Asking them all also finds
    * those who were witnesses before nearer members joined.
    */
-  static List<String> withStandIns(Overlay overlay) {
+  static List<String> withSubstitutes(Overlay overlay) {
     return overlay.roster().find(overlay.self()).stream()
         .flatMap(self -> overlay.nearest(self.id(), 2 * COUNT + 1).stream())
         .map(Member::site)
@@ -30,7 +30,7 @@ final class Witnesses {
    * is suspected.
    */
   static List<String> toTell(Overlay overlay) {
-    List<String> all = withStandIns(overlay);
+    List<String> all = withSubstitutes(overlay);
     List<String> alive = all.stream().filter(site -> !overlay.detector().suspects(site)).toList();
     return (alive.isEmpty() ? all : alive).stream().limit(COUNT).toList();
   }

@@ -101,7 +101,7 @@ class RecoveryTest {
   }
 
   @Test
-  void deadWitnessesDelayOneBatchAndAreReplacedByStandIns() {
+  void deadWitnessesDelayOneBatchAndAreReplacedBySubstitutes() {
     Site site = startPact();
     site.witnesses().forEach(witness -> witness.host.crash());
     site.ingest();
