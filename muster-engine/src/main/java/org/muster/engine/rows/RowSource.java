@@ -1,6 +1,7 @@
 package org.muster.engine.rows;
 
 import java.util.Iterator;
+import java.util.List;
 
 /** Rows that a statement reads, any number of times. */
 public interface RowSource {
@@ -9,4 +10,19 @@ public interface RowSource {
 
   /** A page may be overwritten once the next is asked for. */
   Iterator<Rows> read();
+
+  /** Gathers pages into runs, which are the sink's to keep. The number of rows is only a hint. */
+  static void copy(Iterator<Rows> pages, long expectedRows, List<Field> fields, RowSink sink) {
+    long rowsInRun = RowSink.RUN_BYTES / Long.BYTES / fields.size();
+    for (long left = expectedRows; pages.hasNext(); ) {
+      Rows run = Rows.empty(fields);
+      int capacity = Math.clamp(left, 0, (int) rowsInRun + 8192);
+      run.vectors().forEach(vector -> vector.reserve(capacity));
+      do {
+        run.append(pages.next());
+      } while (run.size() < rowsInRun && run.bytes() < 2 * RowSink.RUN_BYTES && pages.hasNext());
+      left -= run.size();
+      sink.accept(run);
+    }
+  }
 }
