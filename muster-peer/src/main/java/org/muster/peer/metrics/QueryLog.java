@@ -116,7 +116,7 @@ final class QueryLog implements Questions {
     int covered = 0;
     try (JsonParser json = JSON.createParser(answer.newInput())) {
       json.nextToken();
-      while (json.nextFieldName() instanceof String field) {
+      for (String field = json.nextFieldName(); field != null; field = json.nextFieldName()) {
         json.nextToken();
         switch (field) {
           case "query" -> query = json.getText();
