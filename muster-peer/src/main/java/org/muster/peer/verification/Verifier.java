@@ -44,7 +44,7 @@ public final class Verifier {
   }
 
   /**
-   * One sentence each. None, if the answer is sound.
+   * Returns one sentence for each problem. The list is empty if the answer is valid.
    *
    * @param members sites that are known to have been members when the question was asked
    * @param cellSize as in the pact's charter
