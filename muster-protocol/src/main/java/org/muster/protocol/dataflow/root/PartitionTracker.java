@@ -122,8 +122,10 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
   @Override
   public boolean backUp() {
     boolean found = put.backUp();
-    chooseNewest();
-    job.reviewSoon();
+    if (found) {
+      chooseNewest();
+      job.reviewSoon();
+    }
     return found;
   }
 
