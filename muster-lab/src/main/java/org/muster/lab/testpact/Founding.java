@@ -46,13 +46,21 @@ public final class Founding {
   private final SeededPact pact;
   private final Supplier<Roster> firstRoster = Suppliers.memoize(this::admitFirstSites);
 
-  /** Both functions take a site's number, and {@code contacts} gives the numbers of others. */
+  /**
+   * Prepares to write a pact's files. Both functions take a site's number, and {@code contacts}
+   * gives the numbers of other sites.
+   */
   public Founding(
       PactDesign design, IntFunction<Endpoints> endpoints, IntFunction<List<Integer>> contacts) {
     this.contacts = contacts;
     this.design = design;
     this.endpoints = endpoints;
-    this.pact = new SeededPact(design.seed(), design.enrolment().founders(), this::details);
+    this.pact =
+        new SeededPact(
+            design.seed(),
+            design.enrolment().founders(),
+            this::details,
+            design.enrolment().cellSize());
   }
 
   String token(int number) {
@@ -177,7 +185,10 @@ public final class Founding {
     return addresses.isEmpty() ? null : addresses;
   }
 
-  /** A machine's name need not lead to an address that it can bind. */
+  /**
+   * Returns the address to listen on. A machine's name need not resolve to an address that it can
+   * bind.
+   */
   private static HostAndPort listening(HostAndPort address) {
     return address.getHost().startsWith("127.")
         ? address
