@@ -34,7 +34,8 @@
     <build.folder>${checkout}/target</build.folder>
     <program.folder>${build.folder}/program</program.folder>
     <prometheus.version>1.10.0</prometheus.version>
-    <protobuf.version>4.36.2</protobuf.version>
+    <!-- From 4.34 on, a ByteString cannot be a view of a mapped file, which Spool needs. SpoolTest checks it. -->
+    <protobuf.version>4.33.6</protobuf.version>
     <!-- The heap that a machine of 8 GB gives by default. On a larger one it would grow for nothing. -->
     <test.jvm.options>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.nio=ALL-UNNAMED</test.jvm.options>
   </properties>

@@ -92,8 +92,12 @@ final class Clients implements AutoCloseable {
   }
 
   Inquiry askAt(int site, SyntheticQuestion question) {
+    return askAt(site, question, DEADLINE);
+  }
+
+  Inquiry askAt(int site, SyntheticQuestion question, Duration deadline) {
     return analyst.askAt(
-        site, question, new AskingTerms(MIN_COVERAGE, DEADLINE, Optional.of(clock.now())));
+        site, question, new AskingTerms(MIN_COVERAGE, deadline, Optional.of(clock.now())));
   }
 
   /**

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.muster.lab.fleet.CounterReadings;
 import org.muster.lab.fleet.Fault;
@@ -34,7 +35,8 @@ public record FanInDrill(List<Blow> blows) implements Drill {
   /** The role of the peer that is struck. */
   public enum Role {
     ROOT,
-    AGGREGATOR
+    AGGREGATOR,
+    REDUCER
   }
 
   /** The step that has just begun. */
@@ -137,14 +139,20 @@ public record FanInDrill(List<Blow> blows) implements Drill {
   private static boolean hasFailedOver(CounterReadings before, CounterReadings now) {
     return now.grown(before, "root_failovers").count()
             + now.grown(before, "aggregator_failovers").count()
+            + now.grown(before, "reducer_failovers").count()
         > 0;
   }
 
-  private static IntStream holders(Role role, CounterReadings before, CounterReadings now) {
-    return role == Role.ROOT
-        ? now.grown(before, "queries_rooted")
-        : now.grown(before, "cells_collected")
-            .filter(site -> now.growth(before, site, "queries_rooted") == 0);
+  /**
+   * The peers that have taken the role between the two readings. Only the root counts as the root.
+   */
+  static IntStream holders(Role role, CounterReadings before, CounterReadings now) {
+    IntPredicate isNotRoot = site -> now.growth(before, site, "queries_rooted") == 0;
+    return switch (role) {
+      case ROOT -> now.grown(before, "queries_rooted");
+      case AGGREGATOR -> now.grown(before, "cells_collected").filter(isNotRoot);
+      case REDUCER -> now.grown(before, "partitions_held").filter(isNotRoot);
+    };
   }
 
   private static boolean hasBegun(Step step, CounterReadings before, CounterReadings now) {

@@ -19,6 +19,7 @@ import org.muster.lab.chaos.Drill;
 import org.muster.lab.chaos.FanInDrill;
 import org.muster.lab.chaos.Finding;
 import org.muster.lab.chaos.FoundersDrill;
+import org.muster.lab.chaos.LargeRowsDrill;
 import org.muster.lab.chaos.OverloadDrill;
 import org.muster.lab.chaos.SkewDrill;
 import org.muster.lab.chaos.SoakDrill;
@@ -56,6 +57,7 @@ public final class ChaosCommand implements Callable<Integer> {
     HOLES(60, 1, 0.01),
     FANIN(16, 1, 0.1),
     SKEW(160, 20, 0.01),
+    LARGE(LargeRowsDrill.CELL_SIZE, 1, 1),
     BLACKOUT(20, 1, 0.01),
     FOUNDERS(24, 1, 0.01),
     SOAK(12, 1, 0.01),
@@ -80,8 +82,9 @@ public final class ChaosCommand implements Callable<Integer> {
       description = {
         "churn (the default): crashes, leaves, stalls, cuts and joins.",
         "holes: the attack's churn, with long absences.",
-        "fanin: the root or an aggregator struck at each step.",
+        "fanin: the root, an aggregator or a reducer struck at each step.",
         "skew: a join whose hot keys must be shared out.",
+        "large: megabytes from each site of a full cell, while roles are killed. It needs 64 GB.",
         "blackout: every peer killed at once.",
         "founders: sites join and restart while every founder is dead.",
         "soak: a steady load with churn, while no peer may grow. Give it --seconds 3600.",
@@ -140,7 +143,9 @@ public final class ChaosCommand implements Callable<Integer> {
   }
 
   private List<Finding> drill() throws IOException, InterruptedException {
-    Fleet fleet = pact.fleet(name.sites, name.sitesPerProcess);
+    Fleet fleet =
+        pact.fleet(
+            name.sites, name.sitesPerProcess, name == Name.LARGE ? LargeRowsDrill.CELL_SIZE : 0);
     Chaos chaos = new Chaos(pact.scenario(name.scale), folder, spec.commandLine().getErr());
     Drill drill = chosen();
     List<String> javaOptions = new ArrayList<>(drill.javaOptions());
@@ -157,6 +162,7 @@ public final class ChaosCommand implements Callable<Integer> {
       case CHURN -> ChurnDrill.rough(requireNonNullElse(churnPercent, 100.0), length, analysts);
       case HOLES -> ChurnDrill.holes(requireNonNullElse(churnPercent, 5.0), length, analysts);
       case FANIN -> FanInDrill.atEveryStep();
+      case LARGE -> new LargeRowsDrill();
       case SKEW -> new SkewDrill();
       case BLACKOUT -> new BlackoutDrill(length, analysts);
       case FOUNDERS -> new FoundersDrill(length, analysts);

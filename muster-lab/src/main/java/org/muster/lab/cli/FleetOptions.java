@@ -31,6 +31,11 @@ final class FleetOptions {
   @Option(names = "--per-process", description = "How many sites share a process.")
   private @Nullable Integer sitesPerProcess;
 
+  @Option(
+      names = "--cell-size",
+      description = "Make cells this large, as in a larger pact: 47 at 3,000 sites.")
+  private @Nullable Integer cellSize;
+
   @Option(names = "--scale", description = "1 is 300,000 flows in 15 minutes at the median site.")
   private @Nullable Double scale;
 
@@ -82,10 +87,10 @@ final class FleetOptions {
   }
 
   Fleet fleet() throws IOException {
-    return fleet(profile.sites(), profile.sitesPerProcess());
+    return fleet(profile.sites(), profile.sitesPerProcess(), 0);
   }
 
-  Fleet fleet(int usualSites, int usualSitesPerProcess) throws IOException {
+  Fleet fleet(int usualSites, int usualSitesPerProcess, int usualCellSize) throws IOException {
     int founders = requireNonNullElse(sites, usualSites);
     int together = requireNonNullElse(sitesPerProcess, usualSitesPerProcess);
     if (founders < 1 || together < 1) {
@@ -96,7 +101,13 @@ final class FleetOptions {
     if (machines.isEmpty()) {
       throw new IOException("--hosts names no machine.");
     }
-    return new Fleet(seed, machines, founders, together, !plainLinks);
+    return new Fleet(
+        seed,
+        machines,
+        founders,
+        together,
+        !plainLinks,
+        requireNonNullElse(cellSize, usualCellSize));
   }
 
   /** With no logs, the sites start empty. */

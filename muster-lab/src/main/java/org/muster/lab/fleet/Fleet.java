@@ -20,10 +20,16 @@ import org.muster.testkit.synthetic.LogDesign;
  * starts with come first; later processes join while the pact runs.
  *
  * @param founders how many sites the pact starts with. The charter names only a few of them
+ * @param cellSize about how many sites make a cell, or 0 for the usual number
  * @param emulatedLinks whether round trips take 30 to 250 ms, and a fifth of the links are thin
  */
 public record Fleet(
-    long seed, List<String> hosts, int founders, int sitesPerProcess, boolean emulatedLinks) {
+    long seed,
+    List<String> hosts,
+    int founders,
+    int sitesPerProcess,
+    boolean emulatedLinks,
+    int cellSize) {
   /** Ports stay below the range from which Linux picks the near ends of connections. */
   private static final int FIRST_PORT = 5500;
 
@@ -35,8 +41,14 @@ public record Fleet(
         founders > 0 && sitesPerProcess > 0, "A pact needs sites, and so does a process.");
   }
 
+  /** With cells of the usual size. */
+  public Fleet(
+      long seed, List<String> hosts, int founders, int sitesPerProcess, boolean emulatedLinks) {
+    this(seed, hosts, founders, sitesPerProcess, emulatedLinks, 0);
+  }
+
   public Enrolment enrolment() {
-    return Enrolment.withFewFounders(founders);
+    return new Enrolment(founders, Enrolment.withFewFounders(founders).founders(), cellSize);
   }
 
   public int foundingProcesses() {

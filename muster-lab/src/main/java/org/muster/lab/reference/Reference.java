@@ -14,7 +14,11 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.muster.core.runtime.SplitMix;
 import org.muster.lab.reference.SourceTotals.Total;
 import org.muster.testkit.synthetic.Addresses;
 import org.muster.testkit.synthetic.Event;
@@ -49,6 +53,7 @@ public final class Reference {
       case SyntheticQuestion.SkewedJoin join -> SkewedJoinReference.rows(join, windows);
       case SyntheticQuestion.TopTalkers talkers -> topTalkers(talkers, windows);
       case SyntheticQuestion.Histogram histogram -> histogram(histogram, windows);
+      case SyntheticQuestion.Conversations _ -> conversations(windows);
       case SyntheticQuestion.Lookup lookup ->
           windows.parallelStream().flatMap(window -> sighting(lookup, window)).toList();
     };
@@ -85,6 +90,36 @@ public final class Reference {
           }
         });
     return bytes;
+  }
+
+  /**
+   * Tells conversations apart by a hash. Among 50 million, two share one with a chance of 1 in
+   * 15,000.
+   */
+  private static List<List<?>> conversations(List<Window> windows) {
+    LongAdder bytes = new LongAdder();
+    long[] hashes =
+        windows.parallelStream()
+            .flatMapToLong(
+                window -> {
+                  LongStream.Builder ofSite = LongStream.builder();
+                  window.flows(
+                      row -> {
+                        bytes.add(row.bytes());
+                        long ends = SplitMix.at(SplitMix.at(row.source(), 0), row.destination());
+                        ofSite.add(
+                            SplitMix.at(
+                                SplitMix.at(ends, row.sourcePort()), row.destinationPort()));
+                      });
+                  return ofSite.build();
+                })
+            .toArray();
+    Arrays.parallelSort(hashes);
+    long different =
+        IntStream.range(0, hashes.length)
+            .filter(place -> place == 0 || hashes[place] != hashes[place - 1])
+            .count();
+    return List.of(List.of(different, (long) hashes.length, bytes.sum()));
   }
 
   private static List<List<?>> histogram(

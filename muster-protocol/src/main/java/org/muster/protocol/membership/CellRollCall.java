@@ -50,7 +50,7 @@ final class CellRollCall {
     Cell cell = new Cell(waiter.request().getCellBits(), waiter.request().getCell());
     // The cell's size is limited, or a coordinator that knows few members would have this peer dial
     // much of the pact.
-    int fewestBits = Math.max(1, Cells.of(overlay.roster()).bits() - 1);
+    int fewestBits = Math.max(0, Cells.of(overlay.roster()).bits() - 1);
     if (cell.bits() < fewestBits
         || cell.bits() > Cells.MOST_BITS
         || cell.number() != new Cells(overlay.roster(), cell.bits()).cellOf(requests.ownId())) {

@@ -27,6 +27,7 @@ final class AttackRecipes {
           case Lookup lookup -> new Recipe(List.of(new Step(SITES, "seen", lookup.sql())), "site");
           case HotJoin join -> hotJoin(join);
           case SkewedJoin join -> skewedJoin(join);
+          case SyntheticQuestion.Conversations _ -> conversations();
         };
     return recipe.map(sql -> sql.replace("{recent}", "ts >= " + question.windowStart()));
   }
@@ -78,6 +79,24 @@ final class AttackRecipes {
         "SELECT bucket, sum(n), sum(size), sum(ms)::DOUBLE / sum(timed) FROM parts GROUP BY ALL";
     return new Recipe(
         List.of(new Step(SITES, "parts", parts), new Step(ONCE, "series", series)), "bucket");
+  }
+
+  private static Recipe conversations() {
+    String parts =
+        """
+     SELECT src_ip, dst_ip, src_port, dst_port, count(*) AS n, sum(bytes) AS size
+     FROM flows WHERE {recent} GROUP BY ALL""";
+    String groups =
+        """
+     SELECT count(*) AS found, sum(n) AS n, sum(size) AS size
+     FROM (SELECT src_ip, dst_ip, src_port, dst_port, sum(n) AS n, sum(size) AS size
+           FROM parts GROUP BY ALL)""";
+    return new Recipe(
+        List.of(
+            new Step(SITES, "parts", parts),
+            new Step(PARTITIONS, "totals", groups),
+            new Step(ONCE, "whole", "SELECT sum(found), sum(n), sum(size) FROM totals")),
+        "");
   }
 
   private static Recipe hotJoin(HotJoin question) {

@@ -14,7 +14,9 @@ public enum QuestionKind {
   LOOKUP(20),
   HOT_JOIN(10),
   /** Not in the attack's mix: it rehashes nearly every flow. */
-  SKEWED_JOIN(0);
+  SKEWED_JOIN(0),
+  /** Not in the mix either: each site sends megabytes. */
+  CONVERSATIONS(0);
 
   private final int percent;
 
@@ -23,7 +25,7 @@ public enum QuestionKind {
   }
 
   public static Set<QuestionKind> ofAttack() {
-    return EnumSet.complementOf(EnumSet.of(SKEWED_JOIN));
+    return EnumSet.complementOf(EnumSet.of(SKEWED_JOIN, CONVERSATIONS));
   }
 
   int percent() {
@@ -36,7 +38,7 @@ public enum QuestionKind {
       case TOP_TALKERS -> QuestionClass.RANKING;
       case HISTOGRAM -> QuestionClass.BREAKDOWN;
       case LOOKUP, HOT_JOIN -> QuestionClass.LOOKUP;
-      case SKEWED_JOIN -> QuestionClass.HEAVY;
+      case SKEWED_JOIN, CONVERSATIONS -> QuestionClass.HEAVY;
     };
   }
 

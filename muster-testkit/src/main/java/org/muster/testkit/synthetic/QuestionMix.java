@@ -72,6 +72,7 @@ public final class QuestionMix implements Supplier<SyntheticQuestion> {
               window, random.nextInt(4) == 0 ? attacker() : population.scanner(random.nextLong()));
       case HOT_JOIN -> new SyntheticQuestion.HotJoin(window, attacker(), pick(OneWayEvent.PORTS));
       case SKEWED_JOIN -> new SyntheticQuestion.SkewedJoin(window, pick(OneWayEvent.PORTS));
+      case CONVERSATIONS -> new SyntheticQuestion.Conversations(window);
     };
   }
 

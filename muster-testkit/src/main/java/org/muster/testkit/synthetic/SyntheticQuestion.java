@@ -154,4 +154,23 @@ public sealed interface SyntheticQuestion extends BenchQuestion {
           .formatted(windowStart(), port);
     }
   }
+
+  /**
+   * How many different conversations were there? Nearly every flow is one, and must be rehashed.
+   */
+  record Conversations(int windowSeconds) implements SyntheticQuestion {
+    @Override
+    public QuestionKind shape() {
+      return QuestionKind.CONVERSATIONS;
+    }
+
+    @Override
+    public String sql() {
+      return """
+      SELECT count(*) AS conversations, sum(flow_count) AS flow_count, sum(size) AS total_bytes
+      FROM (SELECT count(*) AS flow_count, sum(bytes) AS size FROM flows WHERE ts >= %s
+            GROUP BY src_ip, dst_ip, src_port, dst_port) c"""
+          .formatted(windowStart());
+    }
+  }
 }

@@ -47,7 +47,12 @@ public final class Pact {
   public Pact(World world, PactSize profile) {
     this.world = world;
     this.profile = profile;
-    keys = new SeededPact("simulation", profile.enrolment().founders(), Pact::details);
+    keys =
+        new SeededPact(
+            "simulation",
+            profile.enrolment().founders(),
+            Pact::details,
+            profile.enrolment().cellSize());
     world.network().setWeigher(new Ballast());
     RandomGenerator random = world.newRandom();
     for (int number = 0; number < profile.sites(); number++) {

@@ -1,0 +1,226 @@
+package org.muster.lab.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.muster.client.Answer;
+import org.muster.core.query.Outcome;
+import org.muster.core.query.Terms;
+import org.muster.core.roster.Directory;
+import org.muster.core.roster.Member;
+import org.muster.engine.LocalPact;
+import org.muster.engine.SiteProfile;
+import org.muster.lab.reference.Reference;
+import org.muster.lab.reference.RowComparison;
+import org.muster.protocol.ProtocolStack;
+import org.muster.protocol.answers.AnswerCodec;
+import org.muster.protocol.answers.AnswerLimits;
+import org.muster.protocol.dataflow.asking.PlannedQuestion;
+import org.muster.protocol.dataflow.transfer.Limits;
+import org.muster.protocol.recovery.OwnBatches;
+import org.muster.sql.Planner;
+import org.muster.testkit.ModelNotary;
+import org.muster.testkit.SeededPact;
+import org.muster.testkit.synthetic.Feeder;
+import org.muster.testkit.synthetic.LogDesign;
+import org.muster.testkit.synthetic.SyntheticQuestion;
+import org.muster.testkit.world.Host;
+import org.muster.testkit.world.SimulatedDisk;
+import org.muster.testkit.world.World;
+
+/**
+ * Runs the real planner and the real engine on the simulated network, so that real rows meet faults
+ * that a seed can repeat. The rows of each answer are compared with a reference that runs no SQL.
+ */
+class RealRowsTest {
+  private static final int SITES = 12;
+  private static final int SEEDS = 6;
+  private static final int LONGEST_OUTAGE_MILLIS = 3_000;
+  private static final SeededPact PACT = SeededPact.of(SITES);
+
+  /** The logs end in the future, so no batch is due while the test runs. */
+  private static final Instant AS_OF = Instant.parse("2100-01-01T00:00:00Z");
+
+  private static final LogDesign LOGS = new LogDesign(1, 0.02, AS_OF.toEpochMilli(), 15);
+  private static final Terms TERMS =
+      Terms.newBuilder().setMinCoverage(0.5).setDeadlineMillis(20_000).build();
+
+  /**
+   * So small that these rows are chunked, spilled and sealed in parts, and that cells are split.
+   */
+  private static final Limits LIMITS = new Limits(8_000, 60_000, 30_000, 20_000);
+
+  private static final List<SyntheticQuestion> QUESTIONS =
+      List.of(
+          new SyntheticQuestion.Flagship(900, 2, false, 100),
+          new SyntheticQuestion.Flagship(900, 2, true, 100),
+          new SyntheticQuestion.TopTalkers(900, 22, 50),
+          new SyntheticQuestion.Histogram(900, 60, 6),
+          new SyntheticQuestion.SkewedJoin(900, 22),
+          new SyntheticQuestion.Conversations(900));
+
+  private final Reference reference = new Reference(LOGS);
+  private final Multiset<String> pathsTaken = HashMultiset.create();
+
+  @Test
+  void everyAnswerIsExactThoughPeersFailInTheMiddleOfIt(@TempDir Path folder) throws Exception {
+    List<SiteProfile> profiles =
+        PACT.roster().members().stream()
+            .sorted(Comparator.comparing(Member::site))
+            .map(member -> new SiteProfile(member.site(), member.kind(), member.region()))
+            .toList();
+    try (LocalPact engines = new LocalPact(folder, profiles)) {
+      for (int site = 0; site < SITES; site++) {
+        Feeder.start(engines.store(site), LOGS, SeededPact.siteName(site)).close();
+      }
+      for (int seed = 1; seed <= SEEDS; seed++) {
+        new Simulation(seed, engines).run();
+      }
+    }
+    assertThat(pathsTaken.elementSet())
+        .contains(
+            "aggregator_failovers",
+            "reducer_failovers",
+            "root_failovers",
+            "groups_split",
+            "spilled_bytes");
+  }
+
+  /** One seed's pact. The first site asks, and any other may fail. */
+  private final class Simulation {
+    private final int seed;
+    private final LocalPact engines;
+    private final World world;
+    private final RandomGenerator random;
+    private final List<Host> hosts = new ArrayList<>();
+    private final SortedMap<Integer, ProtocolStack> peers = new TreeMap<>();
+
+    Simulation(int seed, LocalPact engines) {
+      this.seed = seed;
+      this.engines = engines;
+      this.world = new World(seed);
+      this.random = world.newRandom();
+      for (int site = 0; site < SITES; site++) {
+        hosts.add(world.addHost(SeededPact.siteName(site)));
+        start(site);
+      }
+    }
+
+    void run() throws IOException {
+      for (SyntheticQuestion question : QUESTIONS) {
+        world.runFor(30_000);
+        assertThat(peers.values()).allMatch(ProtocolStack::isReady);
+        for (int fault = 0; fault < 3; fault++) {
+          int victim = 1 + (random.nextInt(3) + 4 * fault + seed) % (SITES - 1);
+          world.schedule(random.nextInt(2_000), () -> strike(victim));
+        }
+        PlannedQuestion planned =
+            new PlannedQuestion(
+                question.sql(),
+                new Planner().plan(question.sql(), AS_OF),
+                AS_OF.toEpochMilli(),
+                TERMS,
+                "analyst");
+        Outcome outcome =
+            world.await(21_000, done -> peers.firstEntry().getValue().ask(planned, 20_000, done));
+        check(question, outcome);
+        peers
+            .values()
+            .forEach(
+                peer ->
+                    peer.counters()
+                        .forEach((name, count) -> pathsTaken.add(name, Long.signum(count))));
+      }
+    }
+
+    private void check(SyntheticQuestion question, Outcome outcome) throws IOException {
+      assertThat(outcome.hasAnswer()).as("seed %d, %s: %s", seed, question, outcome).isTrue();
+      Answer answer = Answer.parse(AnswerCodec.open(outcome.getAnswer()).toStringUtf8());
+      SortedMap<String, Long> sequences = new TreeMap<>();
+      answer.manifest().covered().forEach(site -> sequences.put(site.site(), site.sequence()));
+      assertThat(answer.rows()).isNotEmpty();
+      assertThat(
+              RowComparison.difference(reference.rows(question, AS_OF, sequences), answer.rows()))
+          .as("seed %d, %s", seed, question)
+          .isEmpty();
+    }
+
+    private void strike(int site) {
+      Host host = hosts.get(site);
+      int outage = random.nextInt(LONGEST_OUTAGE_MILLIS);
+      if (!host.isUp() || host.isPaused()) {
+        return;
+      }
+      switch (random.nextInt(3)) {
+        case 0 -> {
+          host.losePower();
+          world.schedule(
+              outage,
+              () -> {
+                host.restart();
+                start(site);
+              });
+        }
+        case 1 -> {
+          host.pause();
+          world.schedule(outage, host::resume);
+        }
+        default -> world.schedule(outage, world.network().partition(List.of(host.site()))::cancel);
+      }
+    }
+
+    private void start(int site) {
+      Host host = hosts.get(site);
+      SimulatedDisk disk = host.disk();
+      var storage =
+          new ProtocolStack.Storage(
+              disk.folder("roster"),
+              disk.folder("answers"),
+              disk.folder("recovery"),
+              new UnchangingLogs(),
+              AnswerLimits.DEFAULT,
+              LIMITS);
+      try {
+        ProtocolStack peer =
+            new ProtocolStack(
+                host.loop(),
+                host.transport(),
+                new Directory(host.site(), PACT.roster()),
+                ModelNotary.of(PACT.roster(), host.site()),
+                new SteppedEngine(engines.engine(site), host.loop()),
+                storage);
+        peers.put(site, peer);
+        peer.start(List.of());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  /** No site ingests or loses anything here, so its witnesses have nothing to remember. */
+  private record UnchangingLogs() implements OwnBatches {
+    @Override
+    public Mark newest() {
+      return new Mark(0, ByteString.EMPTY);
+    }
+
+    @Override
+    public boolean contradicts(Mark earlier) {
+      return false;
+    }
+  }
+}
