@@ -118,7 +118,7 @@ class UpgradeIT {
     }
   }
 
-  /** Its command becomes {@code muster peer}, from {@code muster cluster peer}. */
+  /** Runs the site as {@code muster peer}, which has none of the hooks of {@code test-peer}. */
   private static PactSite onThisRelease(PactSite site) {
     return new PactSite(
         site.site(),
@@ -131,7 +131,7 @@ class UpgradeIT {
         site.stateDir(),
         site.pidFile(),
         site.logFile(),
-        site.command().stream().filter(word -> !word.equals("cluster")).toList());
+        site.command().stream().map(word -> word.equals("test-peer") ? "peer" : word).toList());
   }
 
   private static Map<Path, HashCode> contents(Path root) throws IOException {

@@ -248,7 +248,7 @@ class RecoveryTest {
     Site site = startPact();
     site.ingest();
     site.wipe();
-    replaceKeyOf(site);
+    replaceFirstSitesKey();
     assertThat(site.restart()).isEqualTo(RECOVERING);
     assertThat(site.accept()).isTrue();
     assertThat(site.restart()).isEqualTo(INTACT);
@@ -266,7 +266,7 @@ class RecoveryTest {
   void aWitnessCannotInventANoteOnceANewKeyHasBeenChecked() {
     Site site = startPact();
     site.ingest();
-    replaceKeyOf(site);
+    replaceFirstSitesKey();
     assertThat(site.restart()).isEqualTo(INTACT);
     world.runFor(Announcer.REPEAT_EVERY_MILLIS);
     site.witnesses().getFirst().inventNotes();
@@ -313,7 +313,7 @@ class RecoveryTest {
     return first;
   }
 
-  private void replaceKeyOf(Site site) {
+  private void replaceFirstSitesKey() {
     SeededPact stewards = SeededPact.of(sites.size());
     SigningKey key = stewards.key("a new key");
     SiteDetails details =
