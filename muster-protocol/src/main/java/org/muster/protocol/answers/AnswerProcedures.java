@@ -17,7 +17,7 @@ import org.muster.protocol.overlay.RenewalPolicy;
 final class AnswerProcedures {
   /** Asks a coordinator to send a new copy to its replicas. */
   static final Procedure<KeepRequest, Kept> PLACE =
-      new Procedure<>("place", KeepRequest.parser(), Kept.parser(), RenewalPolicy.CLOSE).inAHurry();
+      new Procedure<>("place", KeepRequest.parser(), Kept.parser(), RenewalPolicy.CLOSE);
 
   /** Asks a replica to store a copy. The reply holds its receipt, or nothing if it declines. */
   static final Procedure<KeepRequest, Kept> KEEP =
