@@ -185,7 +185,7 @@ class Faults:
 
 
 class HeavyFaults(Faults):
-    """Also strikes the peers that hold others' rows just then. They are the reducers and the carriers too."""
+    """Also strikes the peers that hold others' rows just then. Those are the aggregators of the queries in flight."""
 
     def kinds(self):
         return super().kinds() + [self.pause_aggregators, self.kill_aggregators] * 2 + [self.strike_thin_sites]

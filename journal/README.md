@@ -116,12 +116,13 @@ Entries keep the words of their day. This table gives the present ones. Some of 
 | `Patience` | `TimeoutEstimator` |
 | `Vigilance` | `RenewalPolicy` |
 | `Dealer`, to deal | `HashPartitioner`, to partition |
-| `Sifting`, `Sieve` | `PreFilter`, `GroupFilter`: applying HAVING and LIMIT before the hand-over to DuckDB |
+| `Sifting`, `Sieve` | `PreFilter` and `GroupFilter`, which applied HAVING and LIMIT before the hand-over to DuckDB. The in-memory engine now does that |
 | `JoinKeys` | `DynamicFilter` |
-| `CellSeat`, `Seats` | `CellTracker`, `CellTrackers` |
-| `Appointee` | `AggregatorAttempt` |
+| `CellSeat`, `Seats` | `CellTracker` and `CellTrackers`, since replaced by `GroupTracker` |
+| `Appointee` | `AggregatorAttempt`, since replaced by `Holder` |
 | `Turnout` | `ContributionTracker` |
 | `Lineup` | `ShuffleAttempt` |
+| slice | block: the rows that one step has for one partition |
 | `DuckDbEngine` | `LocalEngine` |
 | `Convener`, `Delegate`, `Gathering` | `RollCallCoordinator`, `CellRollCall`, `ScatterGather` |
 | `Pulls`, `Vetting`, `Strays` | `RepairFetcher`, `CopyValidator`, `HandoffCleanup` |

@@ -22,10 +22,13 @@ import org.muster.core.query.Receipt;
  * that an answer can be checked years later from its JSON alone.
  */
 public record Claim(String purpose, ByteString digest) {
-  /** Enough against a second preimage, which is all that evidence fixed by a signature needs. */
+  /**
+   * The length of the hash that stands for a seal's receipts. A signature fixes that hash, so it
+   * only has to resist a second preimage, and 128 bits are enough for that.
+   */
   public static final int EVIDENCE_BYTES = 16;
 
-  /** "These rows are my snapshot's part of this question." */
+  /** Returns a site's claim that these rows are its snapshot's part of the question. */
   public static Claim ofContribution(Subject subject, CoveredSite snapshot, ByteString rowsDigest) {
     Hasher hasher = about(subject);
     put(hasher, snapshot);
@@ -33,7 +36,7 @@ public record Claim(String purpose, ByteString digest) {
     return new Claim("contribution", finish(hasher));
   }
 
-  /** "This question fails on my logs." */
+  /** Returns a site's claim that the question fails on its logs. */
   public static Claim ofFailure(Subject subject, String message) {
     Hasher hasher = about(subject);
     put(hasher, message);
@@ -64,7 +67,7 @@ public record Claim(String purpose, ByteString digest) {
     return new Claim("step", finish(hasher));
   }
 
-  /** "These rows are the answer over this manifest." */
+  /** Returns the root's claim that these rows are the answer over this manifest. */
   public static Claim ofAnswer(Subject subject, Manifest manifest, ByteString rows) {
     Hasher hasher = about(subject);
     put(hasher, rows);
@@ -86,7 +89,7 @@ public record Claim(String purpose, ByteString digest) {
     return finish(hasher);
   }
 
-  /** What a seal names in place of its sites' signatures. */
+  /** Returns the hash of the receipts, which a seal holds in place of its sites' signatures. */
   public static ByteString evidenceOf(List<Receipt> receipts) {
     Hasher hasher = Hashing.sha256().newHasher();
     receipts.forEach(receipt -> put(hasher, receipt.getSignature()));
@@ -101,7 +104,9 @@ public record Claim(String purpose, ByteString digest) {
     return notary.verify(publicKey, purpose, digest, signature);
   }
 
-  /** For a reader who has no key of their own. */
+  /**
+   * Checks a signature on this claim without a {@code Notary}, for a reader who has no private key.
+   */
   public boolean isSigned(ByteString publicKey, ByteString signature) {
     return Signatures.verify(publicKey, purpose, digest, signature);
   }
