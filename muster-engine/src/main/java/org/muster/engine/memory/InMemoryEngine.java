@@ -50,13 +50,17 @@ public final class InMemoryEngine {
 
   /** Whether the sort has a small limit, and a first key that is a whole number or a time. */
   public static boolean canFindLeading(Sort sort, List<Type> types) {
-    int column = sort.getKeysCount() == 0 ? -1 : sort.getKeys(0).getColumn();
+
     return sort.hasLimit()
         && Math.min(sort.getLimit(), sort.getOffset()) >= 0
         && Math.max(sort.getLimit(), sort.getOffset()) <= MOST_LEADING
-        && column >= 0
-        && column < types.size()
-        && RANKED.contains(types.get(column).getKind());
+        && sort.getKeysCount() > 0
+        && canRankBy(sort.getKeys(0), types);
+  }
+
+  static boolean canRankBy(SortKey key, List<Type> types) {
+    int column = key.getColumn();
+    return column >= 0 && column < types.size() && RANKED.contains(types.get(column).getKind());
   }
 
   /** Rows that can be read without failing. Plain columns of the logs stay off the heap. */
@@ -91,9 +95,14 @@ public final class InMemoryEngine {
     return new Pipeline.Held(pipeline.types(), rows);
   }
 
-  public Pipeline aggregate(Pipeline input, Grouping grouping) {
-    Rows groups = new Aggregation(input, grouping, resources).run();
-    return Pipeline.of(new Pipeline.Held(grouping.combiner().resultTypes(), HeldRows.of(groups)));
+  /** Each grouping reads the result of the one before. */
+  public Pipeline aggregate(Pipeline input, List<Grouping> steps) {
+    Pipeline rows = input;
+    for (Grouping grouping : steps) {
+      HeldRows groups = HeldRows.of(new Aggregation(rows, grouping, resources).run());
+      rows = Pipeline.of(new Pipeline.Held(grouping.combiner().resultTypes(), groups));
+    }
+    return rows;
   }
 
   public Pipeline join(Pipeline left, Pipeline right, HashJoin join) {
@@ -157,6 +166,10 @@ public final class InMemoryEngine {
     Expression isNull = Expressions.condition(Call.Operator.IS_NULL, column);
     return input.filter(
         List.of(neverNull ? within : Expressions.condition(Call.Operator.OR, within, isNull)));
+  }
+
+  public Pipeline leading(Pipeline input, GroupLeaders leaders) {
+    return leaders.run(input, resources);
   }
 
   private static void offer(Vector vector, long inversion, LongPriorityQueue best, int count) {

@@ -68,9 +68,24 @@ public final class NarrowVector {
     long base = least;
     long bits = mask;
     int power = widthPower;
+    if (bits == -1 && count == source.length) {
+      for (int i = 0; i < count; i++) {
+        values[first + i] = base + source[i];
+      }
+      return;
+    }
     for (int i = 0; i < count; i++) {
       int bit = rows[i] << power;
       values[first + i] = base + ((source[bit >>> 6] >>> bit) & bits);
+    }
+  }
+
+  /** The same for a vector of zeros and ones, which takes one bit for each row. */
+  private void getMarks(int[] rows, int count, boolean[] marks, int first) {
+    long[] source = words;
+    int base = (int) least;
+    for (int i = 0; i < count; i++) {
+      marks[first + i] = (base | ((int) (source[rows[i] >>> 6] >>> rows[i]) & 1)) != 0;
     }
   }
 
@@ -125,13 +140,13 @@ public final class NarrowVector {
 
   /** Appends the first {@code count} rows named. */
   public void appendTo(Vector target, int[] rows, int count) {
+    if (least == greatest && nulls == null && field != Field.VARCHAR) {
+      target.repeat(least, count);
+      return;
+    }
     int first = target.grow(count);
     if (nulls != null) {
-      nulls.get(rows, count, target.values(), first);
-      boolean[] marks = target.allNulls();
-      for (int i = first; i < first + count; i++) {
-        marks[i] = target.values()[i] != 0;
-      }
+      nulls.getMarks(rows, count, target.allNulls(), first);
     }
     get(rows, count, target.values(), first);
 

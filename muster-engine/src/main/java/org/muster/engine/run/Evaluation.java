@@ -23,6 +23,7 @@ import org.muster.core.plan.Type;
 import org.muster.core.plan.Values;
 import org.muster.core.runtime.Interruption;
 import org.muster.engine.duckdb.sql.Statements;
+import org.muster.engine.memory.GroupLeaders;
 import org.muster.engine.memory.Grouping;
 import org.muster.engine.memory.HashJoin;
 import org.muster.engine.memory.InMemoryEngine;
@@ -141,6 +142,9 @@ final class Evaluation {
     }
     checkPlan(!relation.hasReceive(), "a stage reads an exchange that it does not receive");
     Optional<DynamicFilter> keysBelow = keys.flatMap(wanted -> wanted.below(relation));
+    if (relation.getFilter().getInput().hasWindow()) {
+      return evaluateRanking(relation);
+    }
     if (relation.hasJoin()) {
       return evaluateJoin(relation, keysBelow);
     }
@@ -194,8 +198,8 @@ final class Evaluation {
       case PhysicalPlanner.Operator.Extend(Pipeline pipeline) -> node.apply(pipeline);
       case PhysicalPlanner.Operator.FilterInPart(Pipeline pipeline, List<Expression> rest) ->
           new Node(Optional.empty(), () -> Trees.filter(node.apply(pipeline).forDuckDb(), rest));
-      case PhysicalPlanner.Operator.Group(Grouping grouping) ->
-          node.apply(engine.aggregate(below.getFirst(), grouping));
+      case PhysicalPlanner.Operator.Group(List<Grouping> steps) ->
+          node.apply(engine.aggregate(below.getFirst(), steps));
       case PhysicalPlanner.Operator.Match(HashJoin join) ->
           node.apply(engine.join(below.getFirst(), below.getLast(), join));
       case PhysicalPlanner.Operator.Concatenate _ -> node.apply(engine.union(below));
@@ -214,6 +218,19 @@ final class Evaluation {
             && leading.rows().count() <= sort.getLimit()
         ? ofInput(rows)
         : new Node(Optional.empty(), () -> RelationTrees.withInputs(relation, List.of(rows)));
+  }
+
+  /** A filter above a window, which may ask only for the first rows of each partition. */
+  private Node evaluateRanking(Relation filter) {
+    Relation window = filter.getFilter().getInput();
+    Node all = evaluate(window.getWindow().getInput());
+    Optional<Pipeline> leaders =
+        all.pipeline.flatMap(
+            rows ->
+                GroupLeaders.of(filter, rows.types())
+                    .flatMap(wanted -> attempt(() -> engine.leading(rows, wanted))));
+    Node input = leaders.isPresent() ? new Node(leaders, all::forDuckDb) : all;
+    return apply(filter, List.of(apply(window, List.of(input))));
   }
 
   private Node evaluateJoin(Relation relation, Optional<DynamicFilter> keys) {

@@ -58,7 +58,7 @@ public final class PhysicalPlanner {
     /** The pipeline tests some conjuncts of a filter, and DuckDB tests the rest. */
     record FilterInPart(Pipeline pipeline, List<Expression> rest) implements Operator {}
 
-    record Group(Grouping grouping) implements Operator {}
+    record Group(List<Grouping> steps) implements Operator {}
 
     record Match(HashJoin join) implements Operator {}
 
@@ -112,8 +112,8 @@ public final class PhysicalPlanner {
                   .filter(outputs -> !outputs.isEmpty() && inputs.getFirst().supports(outputs))
                   .map(outputs -> new Operator.Extend(inputs.getFirst().project(outputs)));
           case AGGREGATE ->
-              Grouping.of(relation.getAggregate(), inputs.getFirst().types())
-                  .filter(grouping -> inputs.getFirst().supports(grouping.columns()))
+              Grouping.stepsOf(relation.getAggregate(), inputs.getFirst().types())
+                  .filter(steps -> inputs.getFirst().supports(steps.getFirst().columns()))
                   .map(Operator.Group::new);
           case JOIN ->
               HashJoin.of(relation.getJoin(), inputs.getFirst().types(), inputs.getLast().types())
@@ -216,8 +216,8 @@ public final class PhysicalPlanner {
     try {
       return switch (choose(relation, inputs, site)) {
         case Operator.Extend(Pipeline pipeline) -> Optional.of(pipeline);
-        case Operator.Group(Grouping grouping) ->
-            Optional.of(of(grouping.combiner().resultTypes()));
+        case Operator.Group(List<Grouping> steps) ->
+            Optional.of(of(steps.getLast().combiner().resultTypes()));
         case Operator.Match _ ->
             Optional.of(of(typesOf(join, inputs.getFirst(), inputs.getLast())));
         case Operator.Concatenate _ -> Optional.of(of(inputs.getFirst().types()));

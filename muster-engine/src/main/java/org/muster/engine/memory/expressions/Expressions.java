@@ -30,6 +30,10 @@ public final class Expressions {
         .build();
   }
 
+  public static Expression truth() {
+    return literal(Type.Kind.BOOLEAN, Literal.newBuilder().setBoolean(true));
+  }
+
   public static Expression text(String text) {
     return literal(Type.Kind.TEXT, Literal.newBuilder().setText(text));
   }

@@ -11,6 +11,8 @@ import static org.muster.core.plan.Type.Kind.INTERVAL;
 import static org.muster.core.plan.Type.Kind.TEXT;
 import static org.muster.core.plan.Type.Kind.TIMESTAMP;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -119,8 +121,11 @@ final class Kernels {
   private Kernel among() {
     List<Literal> listed =
         call.getArgumentsList().stream().skip(1).map(Expression::getLiteral).toList();
-    KeyTable candidates = new KeyTable(Field.of(types.getFirst()));
-    candidates.add(Constants.column(listed, types.getFirst()).vectors(), new int[listed.size()]);
+    // The table keeps only as many bits as its type has, so it takes the widest.
+    Type widest =
+        Collections.max(types, Comparator.comparingInt(each -> WHOLE.indexOf(each.getKind())));
+    KeyTable candidates = new KeyTable(Field.of(widest));
+    candidates.add(Constants.column(listed, widest).vectors(), new int[listed.size()]);
     return Logic.among(candidates);
   }
 

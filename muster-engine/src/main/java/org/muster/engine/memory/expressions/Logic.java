@@ -77,7 +77,6 @@ final class Logic {
 
   /** Gives -1, 0 or 1 by the first field that differs. Of texts it tells only whether they do. */
   private static void compare(List<Vector> left, List<Vector> right, long[] orders, int size) {
-    Arrays.fill(orders, 0, size, 0);
     for (int field = left.size() - 1; field >= 0; field--) {
       Vector one = left.get(field);
       long[] ones = one.narrowValues();
@@ -86,11 +85,20 @@ final class Logic {
               ? right.get(field).placesIn(one::placeOf)
               : right.get(field).narrowValues();
       long flip = one.field() == Field.UBIGINT ? Long.MIN_VALUE : 0;
+      long later = field == left.size() - 1 ? 0 : -1;
       for (int row = 0; row < size; row++) {
-        long order = Long.compare(ones[row] ^ flip, others[row] ^ flip);
-        orders[row] = order | (orders[row] & ((order & 1) - 1));
+        long order =
+            isLess(others[row] ^ flip, ones[row] ^ flip)
+                - isLess(ones[row] ^ flip, others[row] ^ flip);
+        orders[row] = order | (orders[row] & later & ((order & 1) - 1));
       }
     }
+  }
+
+  /** One or zero, without a branch that the processor would mispredict. */
+  private static long isLess(long left, long right) {
+    long difference = left - right;
+    return (difference ^ ((left ^ right) & (difference ^ left))) >>> 63;
   }
 
   static Kernel among(KeyTable candidates) {

@@ -39,6 +39,14 @@ public final class Page {
     return this;
   }
 
+  /** Keeps only some of this page's rows, given their places in it. The array is overwritten. */
+  public Page narrowTo(int[] places, int count) {
+    for (int i = 0; i < count; i++) {
+      places[i] = rows[places[i]];
+    }
+    return turnTo(block, places, count);
+  }
+
   public int size() {
     return size;
   }

@@ -18,27 +18,36 @@ public final class KeyTable {
   /** A key's NULLs are the bits of one number. */
   public static final int MOST_FIELDS = Long.SIZE;
 
+  /** Keys are stored in chunks of this many, so that none is copied when the table grows. */
+  private static final int CHUNK = 512;
+
   /** Whoever sends packets chooses the keys, so they must not know which ones collide. */
   private final long seed = ThreadLocalRandom.current().nextLong();
 
   /** An empty vector for each field, which holds the dictionary if the field is text. */
   private final Rows dictionaries;
 
-  /** The numbers that a key takes: one for each field, and one for its NULLs. */
+  private final KeyLayout layout;
+
+  /** The number of words that a key takes. */
   private final int width;
 
   /** Each is zero, or 32 bits of a key's hash above its number plus one. At most half are used. */
   private long[] slots = new long[256];
 
-  private long[] keys;
+  private long[][] chunks = new long[1][];
   private int count;
+
+  // The rows at hand: their packed words, their hashes, and what their first slots hold.
+  private long[][] words;
   private long[] hashes = {};
-  private long[] nullBits = {};
+  private long[] entries = {};
 
   public KeyTable(List<Field> fields) {
     dictionaries = Rows.empty(fields);
-    width = fields.size() + 1;
-    keys = new long[width * capacity()];
+    layout = new KeyLayout(fields);
+    width = layout.words();
+    words = new long[width][0];
   }
 
   /** Whether equal values of these types have equal bits. */
@@ -59,77 +68,80 @@ public final class KeyTable {
   }
 
   public long bytes() {
-    return (long) Long.BYTES * (slots.length + keys.length + 2L * hashes.length)
+    return (long) Long.BYTES
+            * (slots.length + (long) width * capacity() + (2L + width) * hashes.length)
         + dictionaries.bytes();
   }
 
   /** Writes the number of each row's key, and gives new keys the next numbers. */
   public void add(List<Vector> fields, int[] numbers) {
-    long[][] lanes = lanesOf(fields, true);
-    for (int row = 0, size = fields.getFirst().size(); row < size; row++) {
-      int slot = slotOf(lanes, row);
-      int number = (int) slots[slot] - 1;
-      numbers[row] = number >= 0 ? number : insert(lanes, row, slot);
+    int size = prepare(fields, true);
+    for (int row = 0; row < size; row++) {
+      int number = (int) entries[row] - 1;
+      if (!matches(entries[row], row)) {
+        int slot = slotOf(row);
+        number = slots[slot] == 0 ? insert(row, slot) : (int) slots[slot] - 1;
+      }
+      numbers[row] = number;
     }
   }
 
   /** Writes the number of each row's key, or -1 if it is not in the table. */
   public void find(List<Vector> fields, int[] numbers) {
-    long[][] lanes = lanesOf(fields, false);
-    for (int row = 0, size = fields.getFirst().size(); row < size; row++) {
-      numbers[row] = (int) slots[slotOf(lanes, row)] - 1;
+    int size = prepare(fields, false);
+    for (int row = 0; row < size; row++) {
+      long entry = entries[row];
+      numbers[row] = (int) (entry == 0 || matches(entry, row) ? entry : slots[slotOf(row)]) - 1;
     }
   }
 
   /** A copy of the keys with these numbers. */
   public List<Vector> keys(int[] numbers) {
-    Rows copy = Rows.empty(dictionaries.fields());
-    long[][] lanes = new long[width - 1][];
-    for (int field = 0; field < lanes.length; field++) {
-      copy.vector(field).grow(numbers.length);
-      dictionaries.vector(field).dictionary().forEach(copy.vector(field)::intern);
-      lanes[field] = copy.vector(field).values();
+    long[][] packed = new long[width][numbers.length];
+    for (int word = 0; word < width; word++) {
+      long[] target = packed[word];
+      for (int row = 0; row < numbers.length; row++) {
+        target[row] = chunks[numbers[row] / CHUNK][numbers[row] % CHUNK * width + word];
+      }
     }
-    for (int row = 0; row < numbers.length; row++) {
-      int start = numbers[row] * width;
-      for (int field = 0; field < lanes.length; field++) {
-        lanes[field][row] = keys[start + field];
-      }
-      for (long nulls = keys[start + width - 1]; nulls != 0; nulls &= nulls - 1) {
-        copy.vector(Long.numberOfTrailingZeros(nulls)).setNull(row);
-      }
+    Rows copy = Rows.empty(dictionaries.fields());
+    for (int field = 0; field < copy.vectors().size(); field++) {
+      dictionaries.vector(field).dictionary().forEach(copy.vector(field)::intern);
+      layout.unpack(field, packed, numbers.length, copy.vector(field));
     }
     return copy.vectors();
   }
 
-  /** The rows as {@link #width} arrays of numbers. It also computes their hashes. */
-  private long[][] lanesOf(List<Vector> fields, boolean adding) {
+  /** Makes these the rows at hand, and says how many they are. */
+  private int prepare(List<Vector> fields, boolean adding) {
     Interruption.check();
     int size = fields.getFirst().size();
     if (hashes.length < size) {
       hashes = new long[size];
-      nullBits = new long[size];
+      entries = new long[size];
+      words = new long[width][size];
     }
-    Arrays.fill(nullBits, 0, size, 0);
-    Arrays.fill(hashes, 0, size, seed);
-    long[][] lanes = new long[width][];
+    for (long[] word : words) {
+      Arrays.fill(word, 0, size, 0);
+    }
     for (int field = 0; field < fields.size(); field++) {
       Vector vector = fields.get(field);
       Vector dictionary = dictionaries.vector(field);
-      lanes[field] =
+      long[] values =
           vector.field() == Field.VARCHAR
               ? vector.placesIn(adding ? dictionary::intern : dictionary::placeOf)
               : vector.narrowValues();
-      boolean[] nulls = vector.nulls();
-      for (int row = 0; nulls != null && row < size; row++) {
-        nullBits[row] |= (nulls[row] ? 1L : 0) << field;
-      }
+      layout.pack(field, values, vector.nulls(), size, words);
     }
-    lanes[width - 1] = nullBits;
-    for (long[] lane : lanes) {
-      mixIn(lane, hashes, size);
+    Arrays.fill(hashes, 0, size, seed);
+    for (long[] word : words) {
+      mixIn(word, hashes, size);
     }
-    return lanes;
+    // In a loop without branches, the processor waits for many cache misses at once.
+    for (int row = 0; row < size; row++) {
+      entries[row] = slots[(int) (hashes[row] >>> Integer.SIZE) & (slots.length - 1)];
+    }
+    return size;
   }
 
   private static void mixIn(long[] lane, long[] hashes, int size) {
@@ -140,33 +152,39 @@ public final class KeyTable {
   }
 
   /** The slot that holds the row's key, or the empty one where it belongs. */
-  private int slotOf(long[][] lanes, int row) {
-    long hash = hashes[row] >>> Integer.SIZE;
+  private int slotOf(int row) {
     int mask = slots.length - 1;
-    int slot = (int) hash & mask;
-    for (long entry = slots[slot]; entry != 0; entry = slots[slot]) {
-      if (entry >>> Integer.SIZE == hash && holds((int) entry - 1, lanes, row)) {
-        break;
-      }
+    int slot = (int) (hashes[row] >>> Integer.SIZE) & mask;
+    while (slots[slot] != 0 && !matches(slots[slot], row)) {
       slot = (slot + 1) & mask;
     }
     return slot;
   }
 
-  private boolean holds(int number, long[][] lanes, int row) {
-    int start = number * width;
-    long differences = (keys[start] ^ lanes[0][row]) | (keys[start + 1] ^ lanes[1][row]);
-    for (int lane = 2; lane < width; lane++) {
-      differences |= keys[start + lane] ^ lanes[lane][row];
+  /** Whether what a slot holds is the row's key. */
+  private boolean matches(long entry, int row) {
+    if (entry == 0 || (entry ^ hashes[row]) >>> Integer.SIZE != 0) {
+      return false;
+    }
+    int number = (int) entry - 1;
+    long[] chunk = chunks[number / CHUNK];
+    int start = number % CHUNK * width;
+    long differences = chunk[start] ^ words[0][row];
+    for (int word = 1; word < width; word++) {
+      differences |= chunk[start + word] ^ words[word][row];
     }
     return differences == 0;
   }
 
-  private int insert(long[][] lanes, int row, int slot) {
-    for (int lane = 0; lane < width; lane++) {
-      keys[count * width + lane] = lanes[lane][row];
+  private int insert(int row, int slot) {
+    if (count % CHUNK == 0) {
+      chunks[count / CHUNK] = new long[CHUNK * width];
     }
-    slots[slot] = (hashes[row] & -1L << Integer.SIZE) | ++count;
+    long[] chunk = chunks[count / CHUNK];
+    for (int word = 0; word < width; word++) {
+      chunk[count % CHUNK * width + word] = words[word][row];
+    }
+    slots[slot] = (hashes[row] & (-1L << Integer.SIZE)) | ++count;
     if (count == capacity()) {
       grow();
     }
@@ -185,6 +203,6 @@ public final class KeyTable {
       }
     }
     slots = larger;
-    keys = Arrays.copyOf(keys, Math.multiplyExact(width, capacity()));
+    chunks = Arrays.copyOf(chunks, Math.ceilDiv(capacity(), CHUNK));
   }
 }
