@@ -202,6 +202,7 @@ final class Aggregation {
         change(hashed(page), subtracting);
       } else {
         index.numbersOf(segments.get(place)).getSmall(rows, count, groups);
+        makeRoom(index.keyCount());
         change(page, subtracting);
       }
     }
@@ -211,13 +212,14 @@ final class Aggregation {
   private Page hashed(Page page) {
     if (!keyColumns.isEmpty()) {
       table.add(keys.evaluate(page), groups);
-      makeRoom(table.capacity());
     }
+    makeRoom(Math.max(1, table.count()));
     return page;
   }
 
   private void makeRoom(int groupCount) {
-    long needed = table.bytes() + (long) groupCount * combiner.bytesPerGroup();
+    // The totals' own bytes include the values that DISTINCT measures have seen.
+    long needed = table.bytes() + totals.bytes() + (long) groupCount * combiner.bytesPerGroup();
     if (needed > reservedBytes) {
       Fallback.unless(resources.reserveHeap(needed - reservedBytes, 1));
       reservedBytes = needed;

@@ -3,7 +3,6 @@ package org.muster.engine.memory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.muster.core.plan.Aggregate;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
@@ -23,56 +22,8 @@ import org.muster.engine.rows.operators.KeyTable;
  * @param combiner the same aggregate, over those columns
  */
 public record Grouping(List<Expression> columns, int keyCount, Combiner combiner) {
-  /**
-   * The groupings that compute an aggregate, one after the other. Empty unless its measures are
-   * counts, whole sums and extremes, and its keys can be hashed.
-   */
-  public static Optional<List<Grouping>> stepsOf(Aggregate aggregate, List<Type> types) {
-    return aggregate.getMeasuresList().stream().anyMatch(Measure::getDistinct)
-        ? withDistinct(aggregate, types)
-        : of(aggregate, types).map(List::of);
-  }
-
-  /**
-   * If every DISTINCT measure reads the same column, a first step groups by that column too. The
-   * second step sees each of its values once, and merges the first's totals of the other measures.
-   */
-  private static Optional<List<Grouping>> withDistinct(Aggregate aggregate, List<Type> types) {
-    List<Measure> distinct =
-        aggregate.getMeasuresList().stream().filter(Measure::getDistinct).toList();
-    List<Integer> argument = distinct.getFirst().getArgumentsList();
-    if (argument.size() != 1
-        || distinct.stream()
-            .anyMatch(each -> each.hasFilter() || !each.getArgumentsList().equals(argument))) {
-      return Optional.empty();
-    }
-    int keys = aggregate.getKeysCount();
-    Aggregate.Builder first = aggregate.toBuilder().clearMeasures().addAllKeys(argument);
-    Aggregate.Builder second = Aggregate.newBuilder();
-    IntStream.range(0, keys).forEach(second::addKeys);
-    for (Measure measure : aggregate.getMeasuresList()) {
-      Measure.Builder merge =
-          second.addMeasuresBuilder().setFunction(measure.getFunction()).setType(measure.getType());
-      if (measure.getDistinct()) {
-        merge.addArguments(keys);
-      } else if (measure.getFunction() == Measure.Function.COUNT && keys == 0) {
-        // The count of no rows is zero, but the sum of no counts would be NULL.
-        return Optional.empty();
-      } else {
-        merge.addArguments(keys + 1 + first.getMeasuresCount());
-        merge.setFunction(
-            measure.getFunction() == Measure.Function.COUNT
-                ? Measure.Function.SUM
-                : measure.getFunction());
-        first.addMeasures(measure);
-      }
-    }
-    return of(first.build(), types)
-        .flatMap(
-            one -> of(second.build(), one.combiner.resultTypes()).map(two -> List.of(one, two)));
-  }
-
-  private static Optional<Grouping> of(Aggregate aggregate, List<Type> types) {
+  /** Empty unless the measures are counts, whole sums and extremes, and the keys can be hashed. */
+  public static Optional<Grouping> of(Aggregate aggregate, List<Type> types) {
     List<Expression> columns = new ArrayList<>();
     Aggregate.Builder simple = Aggregate.newBuilder();
     for (int key : aggregate.getKeysList()) {

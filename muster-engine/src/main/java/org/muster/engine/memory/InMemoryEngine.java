@@ -65,6 +65,10 @@ public final class InMemoryEngine {
 
   /** Rows that can be read without failing. Plain columns of the logs stay off the heap. */
   public RowSource rows(Pipeline pipeline) {
+    if (pipeline.source() instanceof Pipeline.Streamed streamed
+        && pipeline.equals(Pipeline.of(streamed))) {
+      return streamed.rows();
+    }
     if (!pipeline.readsLogs() || pipeline.outputs().stream().anyMatch(Expression::hasCall)) {
       return hold(pipeline).rows();
     }
@@ -91,18 +95,21 @@ public final class InMemoryEngine {
       return project(held, pipeline.outputs());
     }
     HeldRows rows = new HeldRows();
-    RowSource.copy(computed(pipeline), 0, Field.of(pipeline.types()), rows);
+    List<Field> fields = Field.of(pipeline.types());
+    long expected = 0;
+    if (pipeline.source() instanceof Pipeline.Streamed streamed
+        && pipeline.conditions().isEmpty()) {
+      // Rows that will not fit should not be unpacked in vain.
+      expected = streamed.rows().count();
+      Fallback.unless(resources.reserveHeap(expected, Long.BYTES * fields.size()));
+    }
+    RowSource.copy(computed(pipeline, expected), expected, fields, rows);
     return new Pipeline.Held(pipeline.types(), rows);
   }
 
-  /** Each grouping reads the result of the one before. */
-  public Pipeline aggregate(Pipeline input, List<Grouping> steps) {
-    Pipeline rows = input;
-    for (Grouping grouping : steps) {
-      HeldRows groups = HeldRows.of(new Aggregation(rows, grouping, resources).run());
-      rows = Pipeline.of(new Pipeline.Held(grouping.combiner().resultTypes(), groups));
-    }
-    return rows;
+  public Pipeline aggregate(Pipeline input, Grouping grouping) {
+    Rows groups = new Aggregation(input, grouping, resources).run();
+    return Pipeline.of(new Pipeline.Held(grouping.combiner().resultTypes(), HeldRows.of(groups)));
   }
 
   public Pipeline join(Pipeline left, Pipeline right, HashJoin join) {
@@ -136,7 +143,8 @@ public final class InMemoryEngine {
    * The rows that could be within the sort's limit, to judge by its first key. One scan of that key
    * finds the last value that is, and a filter then keeps its ties and every NULL as well.
    */
-  public Pipeline leading(Pipeline input, Sort sort) {
+  public Pipeline leading(Pipeline rows, Sort sort) {
+    Pipeline input = toReadTwice(rows);
     SortKey key = sort.getKeys(0);
     Expression column = Expressions.column(key.getColumn());
     Pipeline keys = input.project(List.of(column));
@@ -169,7 +177,12 @@ public final class InMemoryEngine {
   }
 
   public Pipeline leading(Pipeline input, GroupLeaders leaders) {
-    return leaders.run(input, resources);
+    return leaders.run(toReadTwice(input), resources);
+  }
+
+  /** Unpacking received rows again would cost more than holding them does. */
+  private Pipeline toReadTwice(Pipeline input) {
+    return input.source() instanceof Pipeline.Streamed ? Pipeline.of(hold(input)) : input;
   }
 
   private static void offer(Vector vector, long inversion, LongPriorityQueue best, int count) {
@@ -198,7 +211,7 @@ public final class InMemoryEngine {
       Rows added = Rows.empty(Field.of(madeTypes));
       if (!made.isEmpty()) {
         Fallback.unless(resources.reserveHeap(run.size(), Long.BYTES * added.vectors().size()));
-        new HeldPages(new Pipeline.Held(held.types(), HeldRows.of(run)), List.of(), resources)
+        new RunPages(held.types(), HeldRows.of(run), List.of(), resources)
             .read()
             .forEachRemaining(page -> added.append(new Rows(scalars.evaluate(page))));
       }
@@ -212,14 +225,17 @@ public final class InMemoryEngine {
             outputs.stream().map(each -> each.hasColumn() ? each.getColumn() : next[0]++).toList());
   }
 
-  /** The pipeline's pages, each of which is counted against the heap as it is read. */
-  private Iterator<Rows> computed(Pipeline pipeline) {
+  /** The pipeline's pages. Rows beyond those already reserved are counted against the heap. */
+  private Iterator<Rows> computed(Pipeline pipeline, long reservedRows) {
     Scalar outputs = outputsOf(pipeline);
     return Iterators.transform(
         Pages.of(pipeline, resources).read(),
         page -> {
           Rows rows = new Rows(outputs.evaluate(page));
-          Fallback.unless(resources.reserveHeap(page.size(), Long.BYTES * rows.vectors().size()));
+          long textBytes = rows.vectors().stream().mapToLong(Vector::textBytes).sum();
+          long numberBytes =
+              reservedRows > 0 ? 0 : (long) Long.BYTES * page.size() * rows.vectors().size();
+          Fallback.unless(resources.reserveHeap(numberBytes + textBytes, 1));
           return rows;
         });
   }

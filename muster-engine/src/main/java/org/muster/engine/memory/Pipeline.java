@@ -15,6 +15,7 @@ import org.muster.engine.memory.expressions.Interpreter;
 import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.HeldRows;
+import org.muster.engine.rows.RowSource;
 import org.muster.engine.rows.Rows;
 
 /**
@@ -37,6 +38,9 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
       return Schema.ingestedColumns(table).stream().map(Column::getType).toList();
     }
   }
+
+  /** Rows that are unpacked each time they are read, as those from an exchange are. */
+  public record Streamed(List<Type> types, RowSource rows) implements Source {}
 
   /** Rows that are on the heap. */
   public record Held(List<Type> types, HeldRows rows) implements Source {

@@ -143,6 +143,11 @@ public final class Vector {
     return (long) Math.max(size, values.length) * Long.BYTES + textBytes;
   }
 
+  /** The part of {@link #bytes} that the dictionary takes. */
+  public long textBytes() {
+    return textBytes;
+  }
+
   /** Adds rows that hold zero, and gives the first of them. */
   public int grow(int rows) {
     spellOut();

@@ -97,8 +97,8 @@ final class AfterExchange implements Place {
   }
 
   /**
-   * Empty unless the aggregate is simple and fits on the heap. Then it is left to DuckDB, which can
-   * spill.
+   * Merges sorted batches a range at a time. Empty unless they are sorted by a key, and the
+   * aggregate is simple and fits on the heap.
    */
   private Optional<Pipeline.Held> merge(Aggregate aggregate) {
     int exchange = aggregate.getInput().getReceive();
@@ -107,6 +107,7 @@ final class AfterExchange implements Place {
       return Optional.empty();
     }
     return Combiner.of(aggregate, plan.getExchanges(exchange).getTypesList())
+        .filter(combiner -> combiner.streams(batches))
         .filter(combiner -> workspace.reserveHeap(batches.count(), combiner.bytesPerRow(batches)))
         .map(
             combiner -> {

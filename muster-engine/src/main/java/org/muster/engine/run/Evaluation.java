@@ -177,7 +177,7 @@ final class Evaluation {
   }
 
   private Node ofInput(Relation input) {
-    return new Node(inputs.held(input).map(Pipeline::of), () -> input);
+    return new Node(inputs.source(input).map(Pipeline::of), () -> input);
   }
 
   /** Computes a relation from what has been made of its inputs. */
@@ -198,8 +198,8 @@ final class Evaluation {
       case PhysicalPlanner.Operator.Extend(Pipeline pipeline) -> node.apply(pipeline);
       case PhysicalPlanner.Operator.FilterInPart(Pipeline pipeline, List<Expression> rest) ->
           new Node(Optional.empty(), () -> Trees.filter(node.apply(pipeline).forDuckDb(), rest));
-      case PhysicalPlanner.Operator.Group(List<Grouping> steps) ->
-          node.apply(engine.aggregate(below.getFirst(), steps));
+      case PhysicalPlanner.Operator.Group(Grouping grouping) ->
+          node.apply(engine.aggregate(below.getFirst(), grouping));
       case PhysicalPlanner.Operator.Match(HashJoin join) ->
           node.apply(engine.join(below.getFirst(), below.getLast(), join));
       case PhysicalPlanner.Operator.Concatenate _ -> node.apply(engine.union(below));

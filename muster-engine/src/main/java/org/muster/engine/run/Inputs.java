@@ -28,31 +28,37 @@ final class Inputs {
     return add(new Input.OfRows(sources.size() - 1, types));
   }
 
-  /** The relation's rows, if it is an input that is on the heap. */
+  /** The relation's rows, if it is an input. */
+  Optional<Pipeline.Source> source(Relation relation) {
+    if (!relation.hasReceive()
+        || !(inputs.get(relation.getReceive())
+            instanceof Input.OfRows(int number, List<Type> types))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        sources.get(number) instanceof HeldRows rows
+            ? new Pipeline.Held(types, rows)
+            : new Pipeline.Streamed(types, sources.get(number)));
+  }
+
+  /** The same, if they are on the heap. */
   Optional<Pipeline.Held> held(Relation relation) {
-    return relation.hasReceive()
-            && inputs.get(relation.getReceive())
-                instanceof Input.OfRows(int number, List<Type> types)
-            && sources.get(number) instanceof HeldRows rows
-        ? Optional.of(new Pipeline.Held(types, rows))
-        : Optional.empty();
+    return source(relation).filter(Pipeline.Held.class::isInstance).map(Pipeline.Held.class::cast);
   }
 
   /** Gives a target its rows without a statement, if they are an input just as it is. */
   boolean handOver(Target target) {
-    if (!target.relation().hasReceive()
-        || !(inputs.get(target.relation().getReceive())
-            instanceof Input.OfRows(int number, List<Type> types))
-        || !withoutNullability(types).equals(withoutNullability(target.types()))) {
-      return false;
+    Optional<Pipeline.Source> source =
+        source(target.relation())
+            .filter(
+                rows ->
+                    withoutNullability(rows.types()).equals(withoutNullability(target.types())));
+    if (source.orElse(null) instanceof Pipeline.Held held) {
+      held.rows().read().forEachRemaining(target.sink()::accept);
+    } else if (source.orElse(null) instanceof Pipeline.Streamed(List<Type> types, RowSource rows)) {
+      RowSource.copy(rows.read(), rows.count(), Field.of(types), target.sink());
     }
-    if (sources.get(number) instanceof HeldRows rows) {
-      rows.read().forEachRemaining(target.sink()::accept);
-    } else {
-      RowSource source = sources.get(number);
-      RowSource.copy(source.read(), source.count(), Field.of(types), target.sink());
-    }
-    return true;
+    return source.isPresent();
   }
 
   Relation add(NetworkSet networks) {

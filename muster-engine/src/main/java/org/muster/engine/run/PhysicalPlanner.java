@@ -34,7 +34,6 @@ import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
-import org.muster.engine.rows.operators.Combiner;
 
 /**
  * Chooses the engine for each relation of a plan. The in-memory engine takes every relation that it
@@ -58,7 +57,7 @@ public final class PhysicalPlanner {
     /** The pipeline tests some conjuncts of a filter, and DuckDB tests the rest. */
     record FilterInPart(Pipeline pipeline, List<Expression> rest) implements Operator {}
 
-    record Group(List<Grouping> steps) implements Operator {}
+    record Group(Grouping grouping) implements Operator {}
 
     record Match(HashJoin join) implements Operator {}
 
@@ -112,8 +111,8 @@ public final class PhysicalPlanner {
                   .filter(outputs -> !outputs.isEmpty() && inputs.getFirst().supports(outputs))
                   .map(outputs -> new Operator.Extend(inputs.getFirst().project(outputs)));
           case AGGREGATE ->
-              Grouping.stepsOf(relation.getAggregate(), inputs.getFirst().types())
-                  .filter(steps -> inputs.getFirst().supports(steps.getFirst().columns()))
+              Grouping.of(relation.getAggregate(), inputs.getFirst().types())
+                  .filter(grouping -> inputs.getFirst().supports(grouping.columns()))
                   .map(Operator.Group::new);
           case JOIN ->
               HashJoin.of(relation.getJoin(), inputs.getFirst().types(), inputs.getLast().types())
@@ -196,10 +195,8 @@ public final class PhysicalPlanner {
 
   /** A pipeline without rows that stands for the relation, if no part of it needs DuckDB. */
   private Optional<Pipeline> foresee(Relation relation) {
-    Relation grouped = relation.getAggregate().getInput();
-    if (grouped.hasReceive()) {
-      List<Type> received = plan.getExchanges(grouped.getReceive()).getTypesList();
-      return Combiner.of(relation.getAggregate(), received).map(merge -> of(merge.resultTypes()));
+    if (relation.hasReceive()) {
+      return Optional.of(of(plan.getExchanges(relation.getReceive()).getTypesList()));
     }
     if (relation.hasShared()) {
       return shared.get(relation.getShared());
@@ -216,8 +213,8 @@ public final class PhysicalPlanner {
     try {
       return switch (choose(relation, inputs, site)) {
         case Operator.Extend(Pipeline pipeline) -> Optional.of(pipeline);
-        case Operator.Group(List<Grouping> steps) ->
-            Optional.of(of(steps.getLast().combiner().resultTypes()));
+        case Operator.Group(Grouping grouping) ->
+            Optional.of(of(grouping.combiner().resultTypes()));
         case Operator.Match _ ->
             Optional.of(of(typesOf(join, inputs.getFirst(), inputs.getLast())));
         case Operator.Concatenate _ -> Optional.of(of(inputs.getFirst().types()));

@@ -25,6 +25,8 @@ public final class Combiner {
   private static final Set<Field> SIGNED =
       EnumSet.of(Field.BOOLEAN, Field.INTEGER, Field.BIGINT, Field.DATE, Field.TIMESTAMP);
 
+  private static final int BYTES_PER_DISTINCT_VALUE = 96;
+
   private final List<Field> fields;
   private final int[] keys;
   private final FirstColumn firstColumn;
@@ -68,15 +70,23 @@ public final class Combiner {
 
   /** The same for each row of the batches, which may all have to be read and sorted at once. */
   public int bytesPerRow(Batches batches) {
+    int bytesOfSets =
+        (int) steps.stream().filter(step -> !step.distinct().isEmpty()).count()
+            * BYTES_PER_DISTINCT_VALUE;
     return streams(batches)
-        ? Long.BYTES * (keys.length + steps.size())
-        : bytesPerGroup() + Long.BYTES * (3 + fields.size());
+        ? Long.BYTES * (keys.length + steps.size()) + bytesOfSets
+        : bytesPerGroup() + Long.BYTES * (3 + fields.size()) + bytesOfSets;
   }
 
-  /** Whether rows that were added can be taken out again, as they cannot from an extreme. */
+  /**
+   * Whether rows that were added can be taken out again, as they cannot from an extreme or a set.
+   */
   public boolean isReversible() {
     return steps.stream()
-        .allMatch(step -> step.kind() == Totals.Kind.COUNT || step.kind() == Totals.Kind.SUM);
+        .allMatch(
+            step ->
+                step.distinct().isEmpty()
+                    && (step.kind() == Totals.Kind.COUNT || step.kind() == Totals.Kind.SUM));
   }
 
   /** Equal for combiners that keep the same totals of the same input. */
@@ -89,7 +99,7 @@ public final class Combiner {
   }
 
   /** Whether {@link #combine} will need only a part of these rows on the heap at a time. */
-  private boolean streams(Batches batches) {
+  public boolean streams(Batches batches) {
     return groupsByFirstColumn && batches.areSorted();
   }
 
@@ -116,7 +126,18 @@ public final class Combiner {
   }
 
   private boolean add(Measure measure, List<Type> inputTypes) {
-    if (measure.getDistinct() || measure.hasFilter() || measure.getArgumentsCount() > 1) {
+    List<Type> distinct =
+        measure.getDistinct()
+            ? measure.getArgumentsList().stream()
+                .filter(column -> column >= 0 && column < inputTypes.size())
+                .map(inputTypes::get)
+                .toList()
+            : List.of();
+    // Equal values of 128 bits would need their carries compared too.
+    if (measure.hasFilter()
+        || measure.getArgumentsCount() > 1
+        || !KeyTable.suits(distinct)
+        || Field.of(distinct).contains(Field.HUGEINT)) {
       return false;
     }
     int[] argument = Field.positions(inputTypes, measure.getArgumentsList());
@@ -136,7 +157,7 @@ public final class Combiner {
           default -> null;
         };
     if (kind != null) {
-      steps.add(new Totals.Step(kind, field, result));
+      steps.add(new Totals.Step(kind, field, result, Field.of(distinct)));
       resultTypes.add(measure.getType());
     }
     return kind != null;

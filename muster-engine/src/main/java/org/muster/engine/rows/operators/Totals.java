@@ -20,8 +20,11 @@ public final class Totals {
     GREATEST
   }
 
-  /** A count of rows has a negative field. */
-  record Step(Kind kind, int field, Field result) {}
+  /**
+   * @param field the first field of the argument, which is negative for a count of rows
+   * @param distinct all the fields of the argument if only its distinct values count, or else none
+   */
+  record Step(Kind kind, int field, Field result, List<Field> distinct) {}
 
   private final List<Total> totals = new ArrayList<>();
   private int[] rowCounts = {};
@@ -34,12 +37,17 @@ public final class Totals {
   /** Makes room for this many groups, and for some more, since each batch of logs brings a few. */
   public void makeRoom(int groups) {
     if (groups > rowCounts.length) {
-      resize(groups + groups / 8);
+      resize(Math.max(groups + groups / 8, rowCounts.length * 3 / 2));
     }
   }
 
   public long bytes() {
-    return (long) rowCounts.length * (Integer.BYTES + totals.size() * (Long.BYTES + Integer.BYTES));
+    long bytes =
+        (long) rowCounts.length * (Integer.BYTES + totals.size() * (Long.BYTES + Integer.BYTES));
+    for (Total total : totals) {
+      bytes += total.firstOccurrences == null ? 0 : total.firstOccurrences.bytes();
+    }
+    return bytes;
   }
 
   /** Row i of the input belongs to {@code groups[i]}. Fields that no measure reads may be empty. */
@@ -96,7 +104,7 @@ public final class Totals {
     }
     for (Total total : totals) {
       if (total.step.field >= 0) {
-        total.change(groups, count, input.vector(total.step.field), sign);
+        total.change(groups, count, total.argument(groups, count, input), sign);
       }
     }
   }
@@ -104,11 +112,22 @@ public final class Totals {
   private final class Total {
     private final Step step;
     private final Vector results;
+    private final @Nullable FirstOccurrences firstOccurrences;
     private int @Nullable [] nullCounts;
 
     Total(Step step) {
       this.step = step;
       results = new Vector(step.result);
+      firstOccurrences = step.distinct.isEmpty() ? null : new FirstOccurrences(step.distinct);
+    }
+
+    Vector argument(int[] groups, int count, Rows input) {
+      return firstOccurrences == null
+          ? input.vector(step.field)
+          : firstOccurrences.of(
+              groups,
+              count,
+              input.vectors().subList(step.field, step.field + step.distinct.size()));
     }
 
     void resize(int groups) {

@@ -6,27 +6,34 @@ import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Expression;
+import org.muster.core.plan.Type;
 import org.muster.engine.memory.expressions.Interpreter;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
+import org.muster.engine.rows.RowSource;
 import org.muster.engine.rows.Rows;
 
-/** The pages of rows that are on the heap. Each condition sees what those before it have passed. */
-final class HeldPages implements Pages {
-  private final Pipeline.Held held;
+/**
+ * The pages of rows that come in runs of vectors. Each condition sees what those before it have
+ * passed.
+ */
+final class RunPages implements Pages {
+  private final List<Type> types;
+  private final RowSource source;
   private final List<Scalar> conditions;
 
-  HeldPages(Pipeline.Held held, List<Expression> conditions, Resources resources) {
-    this.held = held;
-    Interpreter interpreter = new Interpreter(held.types(), resources);
+  RunPages(List<Type> types, RowSource source, List<Expression> conditions, Resources resources) {
+    this.types = types;
+    this.source = source;
+    Interpreter interpreter = new Interpreter(types, resources);
     this.conditions = conditions.stream().map(interpreter::compile).toList();
   }
 
   @Override
   public Iterator<Page> read() {
-    Page page = new Page(held.types());
+    Page page = new Page(types);
     int[] rows = new int[Page.MOST_ROWS];
-    return Iterators.concat(Iterators.transform(held.rows().read(), run -> read(run, page, rows)));
+    return Iterators.concat(Iterators.transform(source.read(), run -> read(run, page, rows)));
   }
 
   private Iterator<Page> read(Rows run, Page page, int[] rows) {
