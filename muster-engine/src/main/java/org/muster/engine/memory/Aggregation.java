@@ -120,14 +120,14 @@ final class Aggregation {
     } else {
       long rows = pages.count();
       worthKeeping = rows >= LEAST_ROWS_TO_KEEP;
-      if (rows >= LEAST_ROWS_FOR_INDEX) {
+      if (!Boolean.getBoolean("noIndex") && rows >= LEAST_ROWS_FOR_INDEX) {
         indexOf(pages).ifPresent(this::use);
       }
       change(pages, Position.START, end, pages.window(), false);
     }
     Rows result = result();
     // A table never loses a key, so it is dropped once most of its keys have left the window.
-    if (worthKeeping && table.count() <= 2 * result.size() + Page.MOST_ROWS) {
+    if (!Boolean.getBoolean("noTotals") && worthKeeping && table.count() <= 2 * result.size() + Page.MOST_ROWS) {
       Object numbering = index == null ? table : index.lineage();
       long bytesOfName =
           Stream.concat(name.conditions.stream(), name.columns.stream())
