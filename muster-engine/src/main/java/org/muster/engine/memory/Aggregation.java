@@ -8,6 +8,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Expression;
+import org.muster.core.plan.Type;
 import org.muster.engine.memory.expressions.Interpreter;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
@@ -120,14 +121,14 @@ final class Aggregation {
     } else {
       long rows = pages.count();
       worthKeeping = rows >= LEAST_ROWS_TO_KEEP;
-      if (!Boolean.getBoolean("noIndex") && rows >= LEAST_ROWS_FOR_INDEX) {
+      if (rows >= LEAST_ROWS_FOR_INDEX) {
         indexOf(pages).ifPresent(this::use);
       }
       change(pages, Position.START, end, pages.window(), false);
     }
     Rows result = result();
     // A table never loses a key, so it is dropped once most of its keys have left the window.
-    if (!Boolean.getBoolean("noTotals") && worthKeeping && table.count() <= 2 * result.size() + Page.MOST_ROWS) {
+    if (worthKeeping && table.count() <= 2 * result.size() + Page.MOST_ROWS) {
       Object numbering = index == null ? table : index.lineage();
       long bytesOfName =
           Stream.concat(name.conditions.stream(), name.columns.stream())
@@ -170,9 +171,11 @@ final class Aggregation {
     return same.isPresent();
   }
 
-  /** A site indexes its logs by single columns, since those are few and are asked for again. */
+  /** A site indexes its logs by each address, since hashing and sorting those costs the most. */
   private Optional<KeyIndex> indexOf(StoredPages pages) {
-    return keyColumns.size() == 1 && keyColumns.getFirst().hasColumn()
+    return keyColumns.size() == 1
+            && keyColumns.getFirst().hasColumn()
+            && input.types().getFirst().getKind() == Type.Kind.INET
         ? resources
             .index(pages.table(), keyColumns.getFirst().getColumn(), pages.window().from())
             .filter(found -> found.rows().equals(pages.recent()))

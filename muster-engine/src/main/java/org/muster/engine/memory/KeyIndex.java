@@ -1,6 +1,8 @@
 package org.muster.engine.memory;
 
 import com.google.common.collect.Lists;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
@@ -13,6 +15,7 @@ import org.muster.engine.rows.NarrowVector;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.Totals;
+import org.muster.engine.rows.ordering.FirstColumn;
 import org.muster.engine.rows.ordering.Groups;
 
 /**
@@ -22,8 +25,11 @@ import org.muster.engine.rows.ordering.Groups;
  * one.
  */
 public final class KeyIndex {
-  private static final int MOST_KEYS = 600_000;
+  private static final int MOST_KEYS = 3_000_000;
   private static final int SEGMENTS_AT_A_TIME = 64;
+
+  /** An address is three numbers, and is never NULL in a log. */
+  private static final FirstColumn ADDRESS = new FirstColumn(3);
 
   private final int column;
   private final Object lineage;
@@ -126,27 +132,31 @@ public final class KeyIndex {
     return Optional.of(index);
   }
 
-  /** Sorts the known keys together with the segments'. Adds to the map, which is not yet shared. */
+  /**
+   * Sorts the segments' keys, and merges the new ones among the known. It adds to the map, which is
+   * not yet shared.
+   */
   private KeyIndex numbering(List<Segment> segments, boolean fresh) {
-    Rows all = Rows.empty(sortedKeys.fields());
-    int count = keyCount() + segments.stream().mapToInt(Segment::size).sum();
-    all.vectors().forEach(vector -> vector.reserve(count));
-    all.append(sortedKeys);
-    segments.forEach(segment -> appendKeys(segment, all));
-    Groups groups = Groups.of(all, Rows.numbers(0, all.vectors().size()));
-
+    Rows added = Rows.empty(sortedKeys.fields());
+    segments.forEach(segment -> appendKeys(segment, added));
+    Groups groups = Groups.of(added, Rows.numbers(0, added.vectors().size()));
     int[] numberOfGroup = new int[groups.keys().size()];
-    Arrays.fill(numberOfGroup, -1);
-    int row = 0;
-    for (; row < keyCount(); row++) {
-      numberOfGroup[groups.groupOfRow()[row]] = numberOfSorted[row];
+    // For each new key: its group, and how many known keys come before it.
+    IntList newGroups = new IntArrayList();
+    IntList places = new IntArrayList();
+    for (int group = 0, place = 0; group < numberOfGroup.length; group++) {
+      long[] key = ADDRESS.valueAt(groups.keys(), group);
+      place = firstNotBefore(key, place);
+      if (place < keyCount() && ADDRESS.compare(sortedKeys, place, key) == 0) {
+        numberOfGroup[group] = numberOfSorted[place];
+      } else {
+        numberOfGroup[group] = keyCount() + newGroups.size();
+        newGroups.add(group);
+        places.add(place);
+      }
     }
-    int next = keyCount();
-    for (int group = 0; group < numberOfGroup.length; group++) {
-      numberOfGroup[group] = numberOfGroup[group] < 0 ? next++ : numberOfGroup[group];
-    }
-    groups.keys().vectors().forEach(Vector::spellOut);
     Vector ofSegment = new Vector(Field.INTEGER);
+    int row = 0;
     for (Segment segment : segments) {
       ofSegment.clear();
       ofSegment.grow(segment.size());
@@ -155,9 +165,59 @@ public final class KeyIndex {
       }
       numbers.put(segment, new NarrowVector(ofSegment));
     }
+    return inserting(
+        groups.keys().pick(newGroups.toIntArray(), newGroups.size()), places.toIntArray(), fresh);
+  }
 
-    return new KeyIndex(
-        column, lineage, rows, numbers, groups.keys(), numberOfGroup, fresh ? next : keysAtFirst);
+  /** Searches from a place that is known not to be too late, in steps that double. */
+  private int firstNotBefore(long[] key, int from) {
+    int low = from;
+    int high = from;
+    for (int step = 1; high < keyCount() && ADDRESS.compare(sortedKeys, high, key) < 0; step *= 2) {
+      low = high + 1;
+      high = Math.min(keyCount(), high + step);
+    }
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (ADDRESS.compare(sortedKeys, middle, key) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** This index with more keys, each of which goes before the known key at its place. */
+  private KeyIndex inserting(Rows newKeys, int[] places, boolean fresh) {
+    int count = keyCount() + places.length;
+    Rows keys = Rows.empty(sortedKeys.fields());
+    for (int field = 0; field < keys.vectors().size(); field++) {
+      keys.vector(field).grow(count);
+      long[] merged = keys.vector(field).values();
+      spread(sortedKeys.vector(field).values(), places, merged);
+      for (int i = 0; i < places.length; i++) {
+        merged[places[i] + i] = newKeys.vector(field).value(i);
+      }
+    }
+    int[] merged = new int[count];
+    spread(numberOfSorted, places, merged);
+    for (int i = 0; i < places.length; i++) {
+      merged[places[i] + i] = keyCount() + i;
+    }
+    return new KeyIndex(column, lineage, rows, numbers, keys, merged, fresh ? count : keysAtFirst);
+  }
+
+  /**
+   * Copies an array with a value for each known key, and leaves a gap before each of the places.
+   */
+  private void spread(Object known, int[] places, Object target) {
+    int from = 0;
+    for (int gaps = 0; gaps <= places.length; gaps++) {
+      int to = gaps < places.length ? places[gaps] : keyCount();
+      System.arraycopy(known, from, target, from + gaps, to - from);
+      from = to;
+    }
   }
 
   private void appendKeys(Segment segment, Rows target) {

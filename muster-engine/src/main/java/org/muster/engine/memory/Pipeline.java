@@ -24,7 +24,7 @@ import org.muster.engine.rows.Rows;
  */
 public record Pipeline(Source source, List<Expression> conditions, List<Expression> outputs) {
   /** Writing projections into one another can make an expression grow exponentially. */
-  private static final int MOST_EXPRESSION_BYTES = 4 << 20;
+  private static final int MOST_EXPRESSION_BYTES = 512 << 10;
 
   /** Where the rows come from. */
   public sealed interface Source {

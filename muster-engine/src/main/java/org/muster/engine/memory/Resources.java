@@ -6,8 +6,6 @@ import org.muster.engine.memory.expressions.Interpreter;
 
 /** What the in-memory engine needs from the place where a step runs. */
 public interface Resources extends Interpreter.Delegate {
-  /** Whether this many more rows may be held on the heap until the step ends. */
-  boolean reserveHeap(long rows, int bytesPerRow);
 
   /** What the site keeps between queries. Empty after the first stage. */
   default Optional<Memory> memory() {

@@ -1,7 +1,4 @@
 package org.muster.engine.memory;
-import org.muster.engine.memory.expressions.Expressions;
-import org.muster.engine.rows.Field;
-import org.muster.engine.rows.NarrowVector;
 
 import java.util.List;
 import java.util.Optional;
@@ -24,10 +21,7 @@ final class StoredCondition {
   /** If other conjuncts have left fewer rows of a segment, only those rows are tested. */
   private static final int FEW_ROWS = Segment.MOST_ROWS / 16;
 
-  private static final boolean CACHE = !Boolean.getBoolean("noCache");
-private static final boolean DICTIONARY = Boolean.getBoolean("dictionary");
-
-private record Name(Object lineage, Expression condition) {}
+  private record Name(Object lineage, Expression condition) {}
 
   /** The rows that pass, among the first so many of a segment. The last segment grows. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -39,8 +33,7 @@ private record Name(Object lineage, Expression condition) {}
   private final List<Segment> segments;
   private final Scalar test;
   private final Optional<AddressSieve> sieve;
-  private final int[] fields;
-private final Page page;
+  private final Page page;
   private final Cache cache;
   private final int[] rows = new int[Segment.MOST_ROWS];
 
@@ -50,7 +43,6 @@ private final Page page;
     test = interpreter.compile(condition);
     sieve = AddressSieve.of(condition, recent.types());
     this.page = page;
-fields = Field.positions(recent.types(), Expressions.columnsOf(condition));
     cache = cacheOf(new Name(recent.lineage(), condition), memory);
   }
 
@@ -63,19 +55,10 @@ fields = Field.positions(recent.types(), Expressions.columnsOf(condition));
   long[] narrow(int place, long[] bitmap) {
     Segment segment = segments.get(place);
     Known known = cache.bitmaps.get(place);
-    if (CACHE && known != null && known.size >= segment.size()) {
+    if (known != null && known.size >= segment.size()) {
       return Bitmaps.and(bitmap, known.bitmap);
     }
-    Optional<NarrowVector> domain = DICTIONARY && fields.length == 1 ? segment.vector(fields[0]).domain() : Optional.empty();
-    if (domain.isPresent()) {
-      NarrowVector stored = segment.vector(fields[0]);
-      int size = (int) (stored.greatest() - stored.least()) + (stored.hasNulls() ? 2 : 1);
-      page.turnTo((_, target, picks, count) -> domain.get().appendTo(target, picks, count), Segment.EVERY_ROW, size);
-      long[] all = stored.lookUp(Bitmaps.ofRows(rows, test.select(page, Segment.EVERY_ROW, rows)), segment.size(), Bitmaps.WORDS);
-      cache.bitmaps.set(place, new Known(segment.size(), all));
-      return Bitmaps.and(bitmap, all);
-    }
-    if ((!CACHE && sieve.isEmpty()) || Bitmaps.count(bitmap) < Math.min(FEW_ROWS, segment.size())) {
+    if (Bitmaps.count(bitmap) < Math.min(FEW_ROWS, segment.size())) {
       return passing(segment, bitmap);
     }
     long[] candidates =

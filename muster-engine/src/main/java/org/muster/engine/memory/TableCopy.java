@@ -1,12 +1,12 @@
 package org.muster.engine.memory;
 
 import com.google.common.base.Ticker;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
@@ -37,7 +37,7 @@ public final class TableCopy {
   private static final long SMALL_BYTES = 1 << 20;
   private static final long SMALL_MARGIN_MICROS = 8 * SPAN_STEP_MICROS;
   private static final Duration TRIM_PERIOD = Duration.ofMinutes(5);
-  private static final int MOST_INDEXES = 12;
+
   private static final long NOTHING = Long.MAX_VALUE;
 
   /** Reads parts of a snapshot's rows. A time may be {@link TimeWindow#ALWAYS}. */
@@ -72,12 +72,7 @@ public final class TableCopy {
   private final Ticker ticker;
 
   /** Columns whose index is too large have an empty entry. Written only under the lock. */
-  private final Map<Integer, Optional<KeyIndex>> indexes =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumSize(MOST_INDEXES)
-          .<Integer, Optional<KeyIndex>>build()
-          .asMap();
+  private final Map<Integer, Optional<KeyIndex>> indexes = new ConcurrentHashMap<>();
 
   // These are written only under the lock.
   private final Lock updating = new ReentrantLock();
@@ -114,7 +109,9 @@ public final class TableCopy {
     return ready.isPresent() ? ready : update(() -> bringUpTo(wanted, head, reader));
   }
 
-  /** The same rows, indexed by a stored column. Also empty if it has too many values. */
+  /**
+   * The same rows, indexed by a stored column of addresses. Also empty if it has too many values.
+   */
   @SuppressWarnings("ReferenceEquality") // An index is of one particular copy of the rows.
   public Optional<KeyIndex> indexed(int column, long fromMicros, Head head, Reader reader)
       throws SQLException {

@@ -1,6 +1,4 @@
 package org.muster.engine.rows;
-import java.util.Optional;
-import java.util.Arrays;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class NarrowVector {
   private static final int FEW_TEXTS = 32;
 
-private final Field field;
+  private final Field field;
   private final List<String> dictionary;
   private final @Nullable NarrowVector nulls;
   private final long least;
@@ -142,44 +140,6 @@ private final Field field;
     return kept;
   }
 
-  public boolean hasNulls() { return nulls != null; }
-
-/** Every value from the least to the greatest, and then NULL. Empty unless they are few. */
-  public Optional<NarrowVector> domain() {
-    if (greatest - least < 0 || greatest - least >= 256) {
-      return Optional.empty();
-    }
-    Vector values = new Vector(field);
-    dictionary.forEach(values::intern);
-    values.grow((int) (greatest - least) + (nulls == null ? 1 : 2));
-    Arrays.setAll(values.values(), row -> least + row);
-    if (nulls != null) {
-      values.setNull(values.size() - 1);
-    }
-    return Optional.of(new NarrowVector(values));
-  }
-
-  /** A bitmap of the first so many rows, given one of the rows of the {@link #domain}. */
-  public long[] lookUp(long[] ofDomain, int count, int bitmapWords) {
-    long[] bitmap = new long[bitmapWords];
-    long[] source = words;
-    for (int first = 0; first < count; first += Long.SIZE) {
-      long word = 0;
-      for (int row = first, end = Math.min(count, first + Long.SIZE); row < end; row++) {
-        int bit = row << widthPower;
-        int value = (int) ((source[bit >>> 6] >>> bit) & mask);
-        word |= ((ofDomain[value >>> 6] >>> value) & 1) << row;
-      }
-      if (nulls != null) {
-        int place = (int) (greatest - least) + 1;
-        long marks = nulls.words[first >>> 6] | -nulls.least;
-        word = (word & ~marks) | (marks & -((ofDomain[place >>> 6] >>> place) & 1));
-      }
-      bitmap[first >>> 6] = count - first < Long.SIZE ? word & ~(-1L << count) : word;
-    }
-    return bitmap;
-  }
-
   /** Appends the first {@code count} rows named. */
   public void appendTo(Vector target, int[] rows, int count) {
     if (least == greatest && nulls == null && field != Field.VARCHAR) {
@@ -195,6 +155,8 @@ private final Field field;
     if (field == Field.VARCHAR && first == 0 && dictionary.size() <= FEW_TEXTS) {
       // An empty vector gives the texts the places that they have here.
       dictionary.forEach(target::intern);
-    } else if (field == Field.VARCHAR) { target.translateTexts(dictionary, first); }
+    } else if (field == Field.VARCHAR) {
+      target.translateTexts(dictionary, first);
+    }
   }
 }

@@ -296,8 +296,11 @@ public final class Vector {
     return nulls;
   }
 
-  /** Most columns of text have few values, so a few translations are remembered. */
-  void translateTexts(List<String> theirDictionary, int firstRow) {
+  /**
+   * Turns places in another dictionary into places in this one, from a row on. Most columns of text
+   * have few values, so a few translations are remembered.
+   */
+  public void translateTexts(List<String> theirDictionary, int firstRow) {
     long[] theirs = new long[REMEMBERED];
     long[] ours = new long[REMEMBERED];
     Arrays.fill(theirs, -1);

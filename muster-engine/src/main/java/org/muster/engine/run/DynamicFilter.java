@@ -1,5 +1,6 @@
 package org.muster.engine.run;
 
+import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Optional;
 import org.muster.core.plan.Call;
@@ -8,6 +9,8 @@ import org.muster.core.plan.Join;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Type;
 import org.muster.engine.memory.Pipeline;
+import org.muster.engine.memory.expressions.Constants;
+import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.operators.GroupFilter;
 
@@ -18,6 +21,8 @@ import org.muster.engine.rows.operators.GroupFilter;
 record DynamicFilter(int column, Pipeline.Held keys, int keyColumn) {
   /** With more keys than this share of the rows, too few would be dropped. */
   private static final int LEAST_ROWS_PER_KEY = 4;
+
+  private static final int MOST_LISTED = 2_000;
 
   /** For the left side of a join that needs a match, if the join equates two columns. */
   static Optional<DynamicFilter> of(Join join, int leftWidth, Pipeline.Held right) {
@@ -75,6 +80,24 @@ record DynamicFilter(int column, Pipeline.Held keys, int keyColumn) {
         .filter(
             rows -> place.reserveHeap(rows.count(), Long.BYTES * Field.of(input.types()).size()))
         .map(rows -> new Pipeline.Held(input.types(), rows));
+  }
+
+  /** A scan of a site's logs that looks up the keys, if they are a short list of addresses. */
+  Optional<Pipeline> narrow(Pipeline scan) {
+    if (!scan.readsLogs()
+        || keys.rows().count() > MOST_LISTED
+        || keys.types().get(keyColumn).getKind() != Type.Kind.INET
+        || atColumn(scan.types()).filter(type -> type.getKind() == Type.Kind.INET).isEmpty()) {
+      return Optional.empty();
+    }
+    List<Expression> operands = Lists.newArrayList(Expressions.column(column));
+    keys.columns(List.of(keyColumn))
+        .rows()
+        .read()
+        .forEachRemaining(run -> operands.addAll(Constants.addresses(run)));
+    return Optional.of(Expressions.condition(Call.Operator.IN, operands.toArray(Expression[]::new)))
+        .filter(scan::supportsCondition)
+        .map(listed -> scan.filter(List.of(listed)));
   }
 
   private DynamicFilter on(int otherColumn) {

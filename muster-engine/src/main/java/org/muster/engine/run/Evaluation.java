@@ -142,6 +142,12 @@ final class Evaluation {
     }
     checkPlan(!relation.hasReceive(), "a stage reads an exchange that it does not receive");
     Optional<DynamicFilter> keysBelow = keys.flatMap(wanted -> wanted.below(relation));
+    if (relation.hasScan()) {
+      Node all = apply(relation, List.of());
+      return new Node(
+          keys.flatMap(wanted -> all.pipeline.flatMap(wanted::narrow)).or(() -> all.pipeline),
+          all::forDuckDb);
+    }
     if (relation.getFilter().getInput().hasWindow()) {
       return evaluateRanking(relation);
     }

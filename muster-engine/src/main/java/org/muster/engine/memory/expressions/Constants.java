@@ -1,8 +1,13 @@
 package org.muster.engine.memory.expressions;
 
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.muster.core.plan.Expression;
 import org.muster.core.plan.Literal;
+import org.muster.core.plan.Network;
 import org.muster.core.plan.Type;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
@@ -11,7 +16,7 @@ import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 
-/** Turns literals into vectors. */
+/** Turns literals into vectors, and back. */
 public final class Constants {
   private Constants() {}
 
@@ -47,6 +52,25 @@ public final class Constants {
     Rows rows = Rows.empty(Field.of(type));
     literals.forEach(literal -> append(literal, rows.vectors(), 1));
     return rows;
+  }
+
+  /** A literal for each row of a column of addresses that is not NULL. */
+  public static List<Expression> addresses(Rows column) {
+    List<Expression> literals = new ArrayList<>();
+    for (int row = 0; row < column.size(); row++) {
+      if (!column.vector(0).isNull(row)) {
+        ByteBuffer bytes =
+            ByteBuffer.allocate(16)
+                .putLong(column.vector(1).value(row))
+                .putLong(column.vector(2).value(row));
+        int length = column.vector(0).value(row) == 4 ? 4 : 16;
+        Network.Builder address =
+            Network.newBuilder()
+                .setAddress(ByteString.copyFrom(bytes.array(), 16 - length, length));
+        literals.add(Expressions.literal(Type.Kind.INET, Literal.newBuilder().setNetwork(address)));
+      }
+    }
+    return literals;
   }
 
   /** Appends a plain literal so many times. */

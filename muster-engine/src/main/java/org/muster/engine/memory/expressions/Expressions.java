@@ -81,8 +81,16 @@ public final class Expressions {
     return columnsOf(expression).stream().allMatch(column -> column >= 0 && column < width);
   }
 
+  static int countCalls(Expression expression) {
+    int count = expression.hasCall() ? 1 : 0;
+    for (Expression argument : expression.getCall().getArgumentsList()) {
+      count += countCalls(argument);
+    }
+    return count;
+  }
+
   /** In ascending order, and each once. */
-  public static List<Integer> columnsOf(Expression expression) {
+  static List<Integer> columnsOf(Expression expression) {
     Set<Integer> columns = new TreeSet<>();
     addColumns(expression, columns);
     return List.copyOf(columns);

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
+import org.muster.core.runtime.Interruption;
 import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.RowSink;
@@ -22,21 +23,23 @@ import org.muster.engine.rows.operators.KeyTable;
  * logs, such as a LIKE on the action, is computed by DuckDB, once for each distinct value.
  */
 public final class Interpreter {
-  /** Each operation owns room for a page of its results, so a hostile plan must not have many. */
-  private static final int MOST_OPERATIONS = 400;
+  /** It bounds the depth of an expression into which many projections have been written. */
+  private static final int MOST_CALLS = 300;
 
   /** With more, the calls to DuckDB would cost more than one statement over all the rows. */
   private static final int MOST_DISTINCT_VALUES = 50_000;
 
-  /** Computes what has no kernel. */
+  /** What an interpreter needs from the place where it runs. */
   public interface Delegate {
-    /** The expression's value for each of the rows, in order. May throw {@link Fallback}. */
+    /** Whether this many more rows may be held on the heap until the step ends. */
+    boolean reserveHeap(long rows, int bytesPerRow);
+
+    /** DuckDB's value of the expression for each row, in order. May throw {@link Fallback}. */
     Rows evaluate(Expression expression, List<Type> types, Rows rows);
   }
 
   private final List<Type> columns;
   private final Delegate delegate;
-  private int operations;
 
   public Interpreter(List<Type> columns, Delegate delegate) {
     this.columns = columns;
@@ -45,6 +48,12 @@ public final class Interpreter {
 
   /** Whether it can be compiled. Only the texts of logs are known to have few distinct values. */
   public static boolean supports(Expression expression, List<Type> columns, boolean ofLogs) {
+    return Expressions.countCalls(expression) <= MOST_CALLS
+        && isSupported(expression, columns, ofLogs);
+  }
+
+  private static boolean isSupported(Expression expression, List<Type> columns, boolean ofLogs) {
+    Interruption.check();
     return switch (expression.getKindCase()) {
       case COLUMN -> true;
       case LITERAL -> Constants.isPlain(expression.getLiteral(), expression.getType());
@@ -52,7 +61,7 @@ public final class Interpreter {
           (ofLogs && readsOnlyTexts(expression, columns))
               || (kernelOf(expression, columns).isPresent()
                   && operands(expression).stream()
-                      .allMatch(operand -> supports(operand, columns, ofLogs)));
+                      .allMatch(operand -> isSupported(operand, columns, ofLogs)));
       case KIND_NOT_SET -> false;
     };
   }
@@ -67,13 +76,13 @@ public final class Interpreter {
     };
   }
 
-  /** Throws {@link Fallback} if it is not supported, or is too large. */
+  /** The scalar throws {@link Fallback} where DuckDB might fail, or if the heap has no room. */
   public Scalar compile(Expression expression) {
     if (expression.hasColumn()) {
       int[] fields = Field.positions(columns, List.of(expression.getColumn()));
       return page -> Arrays.stream(fields).mapToObj(page::field).toList();
     }
-    Fallback.unless(++operations <= MOST_OPERATIONS);
+
     Rows result = Rows.empty(Field.of(expression.getType()));
     if (expression.hasLiteral()) {
       return page -> {
@@ -82,12 +91,19 @@ public final class Interpreter {
         return result.vectors();
       };
     }
-    if (!supports(expression, columns, false) && readsOnlyTexts(expression, columns)) {
+    if (!isSupported(expression, columns, false) && readsOnlyTexts(expression, columns)) {
       return forEachDistinctValue(expression, result);
     }
     Kernel kernel = kernelOf(expression, columns).orElseThrow(Fallback::new).get();
     List<Scalar> operands = operands(expression).stream().map(this::compile).toList();
+    int[] room = {0};
     return page -> {
+      if (page.size() > room[0]) {
+        // Each call keeps its own results, and so does each constant among its operands.
+        int fields = result.vectors().size() + operands.size();
+        Fallback.unless(delegate.reserveHeap(page.size() - room[0], 2 * Long.BYTES * fields));
+        room[0] = page.size();
+      }
       List<List<Vector>> arguments = new ArrayList<>(operands.size());
       operands.forEach(operand -> arguments.add(operand.evaluate(page)));
       result.clear();

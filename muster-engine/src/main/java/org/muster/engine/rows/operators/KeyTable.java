@@ -106,8 +106,11 @@ public final class KeyTable {
     }
     Rows copy = Rows.empty(dictionaries.fields());
     for (int field = 0; field < copy.vectors().size(); field++) {
-      dictionaries.vector(field).dictionary().forEach(copy.vector(field)::intern);
-      layout.unpack(field, packed, numbers.length, copy.vector(field));
+      Vector vector = copy.vector(field);
+      layout.unpack(field, packed, numbers.length, vector);
+      if (vector.field() == Field.VARCHAR) {
+        vector.translateTexts(dictionaries.vector(field).dictionary(), 0);
+      }
     }
     return copy.vectors();
   }
