@@ -6,21 +6,24 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.muster.protocol.answers.wire.Offer;
 import org.muster.protocol.answers.wire.OfferReply;
-import org.muster.protocol.overlay.Calls;
+import org.muster.protocol.dht.Dht;
 import org.muster.protocol.overlay.Overlay;
 
 /**
- * Keeps every answer on enough disks. Each holder offers digests of its ranges to their replicas,
- * and a replica whose digest differs fetches what it lacks.
+ * Keeps every answer on enough disks, by anti-entropy. Each holder offers digests of its ranges to
+ * their replicas, and a replica whose digest differs fetches what it lacks.
  *
- * <p>That one exchange serves a lost disk, a damaged file, a new replica and a stand-in handing
- * back. The receiver fetches, rather than the holders sending, so that fifteen holders do not each
- * send the same copy.
+ * <p>That one exchange serves a lost disk, a damaged file, a new replica, and the return of a copy
+ * after hinted handoff. The receiver fetches, rather than the holders sending, so that fifteen
+ * holders do not each send the same copy.
  */
 final class Repair {
   private static final long TURN_MILLIS = 20_000;
 
-  /** Among many holders, each may leave most replicas to the others for a turn or two. */
+  /**
+   * A holder offers a range to only some replicas in each turn, and to all within this many turns.
+   * Other holders cover the rest meanwhile.
+   */
   private static final int TURNS_TO_OFFER_TO_ALL = 3;
 
   private static final int OFFERED_TO_ALL_UP_TO = 8;
@@ -31,7 +34,10 @@ final class Repair {
   private final ReplicaStore replicaStore;
   private final Scrubber scrubber;
 
-  /** Those that did not take all of this peer's last offer, and so cannot be counted on. */
+  /**
+   * The members that did not take all of this peer's last offer, and so cannot be counted as
+   * replicas.
+   */
   private final Set<String> declining = new HashSet<>();
 
   private long turns;
@@ -41,8 +47,8 @@ final class Repair {
     this.placement = placement;
     this.replicaStore = replicaStore;
     this.scrubber = new Scrubber(replicaStore);
-    Calls calls = overlay.calls();
-    calls.serve(
+    Dht dht = placement.dht();
+    dht.subscribe(
         AnswerProcedures.OFFER,
         (offer, responder) -> {
           responder.reply(
@@ -51,11 +57,11 @@ final class Repair {
                   .build());
           fetcher.pull(responder.caller(), offer, _ -> {});
         });
-    calls.serve(
+    dht.subscribe(
         AnswerProcedures.ASK_FOR_OFFER,
         (_, responder) ->
             responder.reply(offers().getOrDefault(responder.caller(), Offer.newBuilder()).build()));
-    calls.serve(
+    dht.subscribe(
         AnswerProcedures.LIST,
         (request, responder) -> replicaStore.list(request, LOCATORS_PER_PAGE, responder::reply));
   }

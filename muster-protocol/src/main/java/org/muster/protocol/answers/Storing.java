@@ -13,10 +13,10 @@ import org.muster.core.runtime.Scope;
 import org.muster.protocol.answers.wire.Copy;
 import org.muster.protocol.answers.wire.Kept;
 import org.muster.protocol.answers.wire.StorageReceipt;
+import org.muster.protocol.dht.Key;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.ReplyListener;
-import org.muster.protocol.overlay.Succession;
 
 /**
  * The asking peer's part in storing its answer. The answer is safe once this peer has verified
@@ -30,7 +30,10 @@ import org.muster.protocol.overlay.Succession;
 final class Storing implements Cancellable {
   private static final int MOST_REMOTE_COORDINATORS = 2;
 
-  /** A coordinator gets this long, and the time that the copy would take on a thin link. */
+  /**
+   * How long a coordinator has before a second one is tried. The time that the copy would take on a
+   * slow link is added.
+   */
   private static final long HEDGE_MILLIS = 1_000;
 
   private static final long BYTES_PER_MILLISECOND = 1_000;
@@ -43,7 +46,8 @@ final class Storing implements Cancellable {
   private final long order;
   private final Consumer<Boolean> done;
   private final int range;
-  private final Succession coordinators;
+  private final Key coordinators;
+  private final Set<String> tried = new HashSet<>();
   private final Set<String> confirmed = new HashSet<>();
   private final Scope scope = new Scope();
   private int remoteLeft;
@@ -69,13 +73,17 @@ final class Storing implements Cancellable {
     Cells cells = Cells.of(overlay.roster());
     List<String> replicas = placement.nearest(range, Placement.COPIES);
     int cell = replicas.isEmpty() ? 0 : cells.cellOf(replicas.getFirst());
-    this.coordinators = new Succession(overlay, cells.bits(), ownSlot(cells), cell);
+    this.coordinators = Key.inCell(cells.bits(), cell, ownSlot(cells));
     this.remoteLeft = canCoordinate(replicas) ? 0 : MOST_REMOTE_COORDINATORS;
   }
 
   void start() {
-    Optional<String> remote = remoteLeft-- > 0 ? coordinators.next(_ -> false) : Optional.empty();
+    Optional<String> remote =
+        remoteLeft-- > 0
+            ? placement.dht().choose(coordinators, site -> !tried.contains(site))
+            : Optional.empty();
     String coordinator = remote.orElse(overlay.self());
+    tried.add(coordinator);
     var request = signatures.request(copy, digest, coordinator, order);
     if (coordinator.equals(overlay.self())) {
       Placing placing =
@@ -95,7 +103,7 @@ final class Storing implements Cancellable {
       long patience = HEDGE_MILLIS + copy.getSerializedSize() / BYTES_PER_MILLISECOND;
       scope.add(overlay.loop().schedule(patience, listener::silent));
       scope.add(
-          overlay.calls().call(coordinator, AnswerProcedures.PLACE, request, order, listener));
+          placement.dht().call(coordinator, AnswerProcedures.PLACE, request, order, listener));
     }
   }
 
@@ -104,7 +112,10 @@ final class Storing implements Cancellable {
     scope.cancel();
   }
 
-  /** A peer that owns no slot always uses the same one, so that its links are used again. */
+  /**
+   * Returns the slot that this peer owns. A peer that owns none always picks the same one, so that
+   * it can reuse its links.
+   */
   private long ownSlot(Cells cells) {
     int home = cells.cellOf(overlay.self());
     return IntStream.range(0, cells.slots())
@@ -141,13 +152,17 @@ final class Storing implements Cancellable {
     }
   }
 
-  /** The call stays open after the next coordinator has been called, since either may succeed. */
+  /**
+   * One call to a coordinator. It stays open after the next coordinator has been called, since
+   * either may succeed.
+   */
   private final class Remote implements ReplyListener<Kept> {
     private boolean followed;
 
     @Override
     public void replied(Kept reply) {
-      // A coordinator could otherwise collect receipts from its accomplices all over the pact.
+      // Only receipts from the nearest ranks count. Otherwise a coordinator could collect them from
+      // accomplices anywhere in the pact.
       Set<String> rightful = new HashSet<>(placement.nearest(range, Placement.RIGHTFUL_RANKS));
       for (StorageReceipt receipt : reply.getReceiptsList()) {
         if (rightful.remove(receipt.getSite())

@@ -5,6 +5,7 @@ import java.util.random.RandomGenerator;
 import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
 import org.muster.lab.simulation.model.Shape;
+import org.muster.lab.simulation.pact.Pact;
 import org.muster.lab.simulation.pact.SimulatedChurn;
 import org.muster.lab.simulation.pact.Site;
 import org.muster.lab.simulation.promises.AnswersWhenItCan;
@@ -27,7 +28,12 @@ final class MixedFaults {
   static ScenarioReport run(Run run) {
     RandomGenerator random = run.random();
     int drawnSize = drawSize(random);
-    Trial trial = run.found(run.sites(drawnSize), SCALES[random.nextInt(SCALES.length)], 1 / 3.0);
+    Trial trial =
+        run.found(
+            run.sites(drawnSize),
+            SCALES[random.nextInt(SCALES.length)],
+            1 / 3.0,
+            run.setup().seed() % 3 == 0 ? Pact::shrinkLimits : _ -> {});
     drawFateOfFounders(trial, random);
     trial.clients.reportTo(new AnswersWhenItCan(trial.pact));
     List<Cancellable> activities =
@@ -40,7 +46,10 @@ final class MixedFaults {
     return trial.healAndFinish();
   }
 
-  /** A pact outlives its founders. They may be dead, or expelled and still running, or both. */
+  /**
+   * Draws what has become of the founders, since a pact outlives them. They may be dead, or
+   * expelled and still running, or both.
+   */
   private static void drawFateOfFounders(Trial trial, RandomGenerator random) {
     List<Site> sites = trial.pact.sites();
     if (sites.size() < SITES_TO_SPARE_FOUNDERS) {
@@ -58,7 +67,10 @@ final class MixedFaults {
     }
   }
 
-  /** Mostly small: they are cheap, and there each fault hits a peer with a role. */
+  /**
+   * Draws the pact's size. Most are small, because those are cheap to run, and in them each fault
+   * hits a peer that has a role.
+   */
   private static int drawSize(RandomGenerator random) {
     int draw = random.nextInt(1_000);
     if (draw < 400) {
