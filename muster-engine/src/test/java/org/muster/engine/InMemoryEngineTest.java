@@ -104,6 +104,28 @@ class InMemoryEngineTest {
     assertThat(agreed(recent(sql)).hasRows()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM flows WHERE %s AND dst_port IN (4294967318, 443)",
+        "SELECT count(*) FROM flows WHERE %s AND (src_ip <<= '::/0' OR dst_ip <<= '128.0.0.0/1')",
+        "SELECT count(*) FROM flows WHERE %s AND src_ip > '8000::' AND -dst_port < -22",
+        "SELECT count(*) FROM flows WHERE %s AND (tcp_flags = 2 OR reply) IS NULL",
+        "SELECT sum(bytes::numeric * bytes * 1000000), sum(-packets / 2) FROM flows WHERE %s",
+        "SELECT upper(rule), count(*) FROM firewall WHERE %s AND rule LIKE '%%1%%' GROUP BY 1",
+        "SELECT site, tcp_flags, count(DISTINCT direction), sum(DISTINCT packets) FROM flows WHERE %s GROUP BY 1, 2",
+        "SELECT * FROM flows WHERE %s ORDER BY tcp_flags DESC LIMIT 7",
+        "SELECT * FROM flows WHERE %s ORDER BY tcp_flags NULLS LAST LIMIT 7",
+        """
+        SELECT * FROM (
+          SELECT proto, tcp_flags, rank() OVER (PARTITION BY site, proto ORDER BY tcp_flags DESC) AS place
+          FROM flows WHERE %s) ranked
+        WHERE place < 3"""
+      })
+  void oddValuesMeanTheSameInBoth(String sql) {
+    assertThat(agreed(recent(sql)).hasRows()).isTrue();
+  }
+
   /** The second pass finds the totals of the first, and extremes cannot be taken out of those. */
   @ParameterizedTest
   @ValueSource(strings = {"src_ip", "src_ip, dst_port", "direction, subnet(dst_ip, 24)"})

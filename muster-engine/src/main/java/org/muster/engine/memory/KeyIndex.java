@@ -20,9 +20,9 @@ import org.muster.engine.rows.ordering.Groups;
 
 /**
  * Gives every recent row the number of its group, once, for all the queries that group by the same
- * column. Whatever their windows, filters and measures, they then only add into arrays, and read
- * the groups out in order. Immutable; a number keeps its meaning in the indexes that follow this
- * one.
+ * column of addresses. Whatever their windows, filters and measures, they then only add into
+ * arrays, and read the groups out in order. Immutable; a number keeps its meaning in the indexes
+ * that follow this one.
  */
 public final class KeyIndex {
   private static final int MOST_KEYS = 3_000_000;

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Many fields hold one number throughout: an address's family, the high half of IPv4 addresses,
  * a site's count of 1. Such a vector only notes the number, until its {@link #values} are asked
- * for. So even reading may change a vector, and one that threads share must be spelled out first.
+ * for. So even reading may change a vector, and one that threads share must have been asked for
+ * them.
  */
 public final class Vector {
   private static final long[] NONE = {};
@@ -88,7 +89,7 @@ public final class Vector {
   }
 
   /** Gives each row its own value. */
-  public void spellOut() {
+  private void spellOut() {
     if (repeats) {
       repeats = false;
       values = values.length < size ? new long[size] : values;
