@@ -50,7 +50,7 @@ public record Grouping(List<Expression> columns, int keyCount, Combiner combiner
   private static Expression argumentOf(Measure measure, List<Type> types) {
     Expression argument =
         measure.getArgumentsCount() == 0
-            ? Expressions.literal(Type.Kind.BOOLEAN, Literal.newBuilder().setBoolean(true))
+            ? Expressions.truth()
             : column(measure.getArguments(0), types);
     if (!measure.hasFilter()) {
       return argument;
