@@ -22,7 +22,7 @@ final class SampleJoin {
   private final SampledRows right;
   private final Outlook outlook;
 
-  /** Each sampled left row beside an unrelated right row. */
+  /** Each sampled row of the larger side, or of the kept one, beside an unrelated row. */
   private final SampledRows paired;
 
   private final List<SampledColumn> leftKey = new ArrayList<>();
@@ -42,10 +42,11 @@ final class SampleJoin {
     this.left = left;
     this.right = right;
     this.outlook = outlook;
-    int[] beside = IntStream.range(0, left.size()).map(row -> (row + 1) % right.size()).toArray();
-    List<SampledColumn> columns = new ArrayList<>(left.columns());
-    right.columns().forEach(column -> columns.add(column.pick(beside)));
-    paired = left.withColumns(columns);
+    boolean overRight = kind == Join.Kind.INNER && right.count() > left.count();
+SampledRows base = overRight ? right : left;
+List<SampledColumn> columns = new ArrayList<>(overRight ? beside(base, left) : left.columns());
+columns.addAll(overRight ? right.columns() : beside(base, right));
+paired = base.withColumns(columns);
     join.getConditionsList().forEach(this::classify);
 
     double leftKeys = Math.max(1, left.distinct(leftKey, outlook));
@@ -76,7 +77,8 @@ final class SampleJoin {
       case FULL ->
           paired.withCount(Math.max(matches.count() + left.count() - matched, right.count()));
       case SEMI -> left.thinned(matched / Math.max(left.count(), 1e-9));
-      case ANTI -> left.thinned(outlook.unknownSelectivity);
+      // Matching keys say too little of the keys that do not match.
+case ANTI -> left.thinned(leftKey.isEmpty() ? 1 - matched / Math.max(left.count(), 1e-9) : outlook.unknownSelectivity);
       case MARK, UNRECOGNIZED -> {
         List<SampledColumn> columns = new ArrayList<>(left.columns());
         columns.add(new SampledColumn(left.keys(leftKey), Meaning.OPAQUE, 0, 2));
@@ -101,7 +103,12 @@ final class SampleJoin {
         && pairsTried() > 10 * rowsHandled();
   }
 
-  private void classify(Expression condition) {
+  private static List<SampledColumn> beside(SampledRows base, SampledRows other) {
+int[] rows = IntStream.range(0, base.size()).map(row -> (row + 1) % other.size()).toArray();
+return other.columns().stream().map(column -> column.pick(rows)).toList();
+}
+
+private void classify(Expression condition) {
     List<Expression> sides = condition.getCall().getArgumentsList();
     Operator operator = condition.getCall().getOperator();
     boolean keyed =

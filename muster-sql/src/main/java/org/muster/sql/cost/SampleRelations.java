@@ -1,4 +1,5 @@
 package org.muster.sql.cost;
+import org.muster.core.plan.WindowCall;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
@@ -44,7 +45,11 @@ final class SampleRelations {
   /** Grouping is several times as fast while the groups fit in the processor's cache. */
   private static final int GROUPS_IN_CACHE = 100_000;
 
-  private static final int TIME_COLUMN = 1;
+  // Shares of a blocklist. A sample does not keep the lengths of its networks.
+private static final double NETWORKS_HOLDING_AN_ADDRESS = 1e-4;
+private static final double WIDE_NETWORKS = 0.05;
+
+private static final int TIME_COLUMN = 1;
 
   private final Setting setting;
   private final Outlook outlook;
@@ -200,7 +205,13 @@ final class SampleRelations {
     if (equality && expressions.compute(test.getArguments(0)).meaning() == Meaning.SITE) {
       return Math.min(1, (test.getArgumentsCount() - 1.0) / setting.sites);
     }
-    boolean lenient =
+    if (test.getOperator() == Operator.IP_IN && test.getArguments(0).hasLiteral()) {
+return NETWORKS_HOLDING_AN_ADDRESS;
+}
+if (test.getArgumentsCount() == 2 && test.getArguments(0).getCall().getOperator() == Operator.MASKLEN && !outlook.isHopeful()) {
+return test.getOperator() == Operator.LESS ? WIDE_NETWORKS : 1 - WIDE_NETWORKS;
+}
+boolean lenient =
         test.getOperator() == Operator.NOT_EQUAL || test.getOperator() == Operator.NOT;
     boolean comparesSites =
         test.getArgumentsCount() == 2
@@ -223,10 +234,10 @@ final class SampleRelations {
               && isColumn(test.getArguments(0), rows.columns().size() - 1)
               && test.getArguments(1).hasLiteral();
       if (cutsOff) {
-        List<Integer> partition = window.getCallsList().getLast().getPartitionByList();
-        long ranks = Math.max(0, test.getArguments(1).getLiteral().getInteger());
-        rows =
-            rows.groupedBy(rows.at(partition), outlook).times((double) ranks).atMost(rows.count());
+        WindowCall call = window.getCallsList().getLast();
+long ranks = Math.max(0, test.getArguments(1).getLiteral().getInteger());
+boolean oneRank = test.getOperator() == Operator.EQUAL;
+rows = oneRank && call.getPartitionByCount() == 0 && call.getOrderByCount() > 0 ? rows.nth(call.getOrderBy(0), ranks) : rows.groupedBy(rows.at(call.getPartitionByList()), outlook).times(oneRank ? 1 : (double) ranks).atMost(rows.count());
       } else {
         rows = where(rows, List.of(condition));
       }

@@ -1,4 +1,6 @@
 package org.muster.sql.cost;
+import java.util.Comparator;
+import org.muster.core.plan.SortKey;
 
 import java.util.Arrays;
 import java.util.List;
@@ -100,7 +102,15 @@ record SampledRows(List<SampledColumn> columns, double[] weights, Origin origin)
         new Origin(origin.population * passed.length / size(), origin.meanToOwn, origin.sites));
   }
 
-  /** A hash of these columns for each sampled row. */
+  /** The one row that has this place in an order, if there are that many. */
+SampledRows nth(SortKey key, long place) {
+SampledColumn column = columns.get(key.getColumn());
+Comparator<Integer> order = Comparator.comparingLong(column::at);
+int row = IntStream.range(0, size()).boxed().sorted(key.getDescending() ? order.reversed() : order).toList().get((int) Math.min(size() - 1, size() * (place / count())));
+return evenly(columns.stream().map(each -> each.pick(new int[] {row})).toList(), 1, count() < (double) place ? 0 : 1, origin);
+}
+
+/** A hash of these columns for each sampled row. */
   long[] keys(List<SampledColumn> key) {
     long[] hashes = new long[size()];
     for (SampledColumn column : key) {

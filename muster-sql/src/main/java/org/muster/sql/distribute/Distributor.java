@@ -11,6 +11,6 @@ public final class Distributor {
   public static Plan distribute(QueryTree query) {
     Node placed = Placer.placeResult(query.root());
     Node atSites = SharedScans.shareAtSites(SiteConstant.apply(SharedScans.shareExchanges(placed)));
-    return Stages.of(query.withRoot(UnequalPairs.subtract(atSites)));
+    return Stages.of(query.withRoot(BandJoins.bucket(UnequalPairs.subtract(atSites))));
   }
 }

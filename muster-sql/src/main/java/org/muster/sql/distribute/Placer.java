@@ -24,9 +24,7 @@ final class Placer {
   /** One more than an answer may have, so that too long an answer still fails as such. */
   private static final long ENOUGH_TO_FAIL = 100_001;
 
-  private static final Set<WindowCall.Function> RANKS =
-      EnumSet.of(
-          WindowCall.Function.ROW_NUMBER, WindowCall.Function.RANK, WindowCall.Function.DENSE_RANK);
+  
 
   private final Shipping shipping;
 
@@ -155,7 +153,7 @@ final class Placer {
   /** A row's rank among some rows is at most its rank among all, so a cut-off can apply early. */
   private static Optional<Term> cutOff(Node.Window window, Term filter) {
     if (window.functions().size() != 1
-        || !RANKS.contains(window.functions().values().iterator().next().function())) {
+        || !window.functions().values().iterator().next().isRank()) {
       return Optional.empty();
     }
     Variable rank = window.outputs().getLast();

@@ -9,7 +9,7 @@ import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
 import org.muster.sql.tree.Variable;
 
-/** Tests a key against a constant list before grouping, so that unlisted groups never travel. */
+/** Tests a key against a constant list before grouping or ranking, so that unlisted groups never travel. */
 final class PushListTestThroughAggregate implements Rule {
   @Override
   public Node apply(Node node) {
@@ -25,7 +25,8 @@ final class PushListTestThroughAggregate implements Rule {
           case Node.Filter filter -> Terms.identity(filter.outputs());
           case Node.Aggregate aggregate when aggregate.step() == Node.Aggregate.Step.GROUPED ->
               aggregate.keys();
-          default -> ImmutableMap.of();
+          case Node.Window window -> Terms.identity(window.partition());
+default -> ImmutableMap.of();
         };
     Set<Variable> read = Terms.variables(join.conditions());
     read.retainAll(join.left().outputs());

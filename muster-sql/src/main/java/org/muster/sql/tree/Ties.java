@@ -89,9 +89,7 @@ public final class Ties {
   /** A frame with the call's meaning that more keys do not change; empty if none is to be added. */
   private static Optional<WindowFunction.Frame> frameByPosition(WindowFunction call) {
     WindowFunction.Frame frame = call.frame();
-    boolean fromStart = frame.lower().equals(UNBOUNDED);
-    boolean whole =
-        (fromStart && frame.upper().equals(UNBOUNDED)) || (call.order().isEmpty() && !frame.rows());
+    boolean whole = call.seesWholePartition();
     boolean asIfWhole =
         whole
             || (call.function() == WindowCall.Function.FIRST_VALUE

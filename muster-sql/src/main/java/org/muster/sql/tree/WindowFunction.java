@@ -46,7 +46,16 @@ public record WindowFunction(
         frame);
   }
 
-  public Variable newColumn() {
+  public boolean isRank() {
+return function == WindowCall.Function.ROW_NUMBER || function == WindowCall.Function.RANK || function == WindowCall.Function.DENSE_RANK;
+}
+
+/** Whether the frame is the same for every row. */
+public boolean seesWholePartition() {
+return (frame.lower.kind == WindowCall.Bound.Kind.UNBOUNDED && frame.upper.kind == WindowCall.Bound.Kind.UNBOUNDED) || (order.isEmpty() && !frame.rows);
+}
+
+public Variable newColumn() {
     return new Variable(function.name().toLowerCase(Locale.ROOT), type, Variety.MANY);
   }
 }
