@@ -1,0 +1,86 @@
+-- Templates for RewritesTest. A line "# NAME: TEXT" begins a rewrite, and EXPLAIN shows that text, a regular
+-- expression, when the rewrite has been applied. «a¦b» is a choice. «X=a¦b» also names it, for «X» to repeat.
+-- Some choices make near misses, to which the rewrite must not be applied.
+
+# local extremes: Join \(semi\) on .*(max|min)\(.*\n.*\n(.*\n)*Stage 1
+SELECT site, ts, src_ip, bytes FROM flows WHERE «W=true¦proto = 6¦ts >= now() - INTERVAL '10 minutes'» «¦¦AND packets < 10»
+  AND «V=ts¦bytes¦duration_ms¦dst_port¦1000 - bytes¦src_ip» «=¦=¦IN¦>=¦<>» (SELECT «max¦min»(«V») «¦¦¦FILTER (WHERE packets = 1)»
+  FROM «flows¦flows¦flows¦(SELECT * FROM flows WHERE site <> 'site-0001') g» WHERE «W» «¦¦¦AND packets > 1»);
+SELECT f.site, f.ts, f.bytes, m.n FROM flows f «JOIN¦JOIN¦LEFT JOIN¦RIGHT JOIN»
+  (SELECT «K=src_ip¦dst_port¦reply» AS k, «max¦min»(«V=ts¦bytes¦duration_ms») AS v, count(*) AS n FROM flows
+   GROUP BY 1 «¦¦, proto» «¦HAVING count(*) > 2») m
+  ON «f.«K» = m.k¦f.«K» = m.k¦f.«K» IS NOT DISTINCT FROM m.k¦true» AND f.«V» = m.v;
+SELECT site, ts, src_ip FROM «T=flows¦firewall» f
+  WHERE ts = (SELECT «max¦min»(ts) FROM ««T»¦«T»¦flows» g WHERE g.«K=src_ip¦dst_port» = f.««K»¦«K»¦«K»»);
+SELECT count(*), sum(packets) FROM flows WHERE (proto, bytes) «¦¦NOT» IN (SELECT proto, «max¦min»(bytes) FROM flows GROUP BY 1);
+
+# cut-off at a site's own matches: Join \(anti\) on \(.* [<>] .*\n(.*\n)*.*row_number
+SELECT «V=ts¦bytes¦duration_ms¦1000 - bytes¦dst_port», site, src_ip, packets FROM flows f WHERE «¦¦¦NOT» EXISTS
+  («SELECT 1 FROM blocklist b WHERE f.src_ip <<= b.network «¦AND reason = 'scanner'¦AND b.site <> f.site»¦SELECT 1 FROM firewall w WHERE w.dst_port = f.dst_port «¦AND action = 'deny'¦AND w.ts < f.ts AND w.src_port > f.src_port»»)
+  ORDER BY 1 «¦DESC¦NULLS FIRST¦DESC NULLS LAST», 2, 3, 4 LIMIT «1¦2¦3¦5¦40» «¦¦OFFSET 2»;
+SELECT «V=ts¦bytes¦duration_ms» FROM flows WHERE src_ip IN (SELECT src_ip FROM firewall «¦WHERE action <> 'deny'»)
+  ORDER BY 1 «¦DESC» LIMIT «1¦2¦4» «¦OFFSET 3»;
+
+# first rows before their ranks: Window .*\n *First
+SELECT «rank¦dense_rank»() OVER (ORDER BY «M=count(*)¦sum(bytes)¦sum(duration_ms)¦sum(100 - bytes)» «D=DESC¦DESC¦ASC¦DESC NULLS LAST») AS r, src_ip, «M» FROM flows
+  GROUP BY «src_ip¦src_ip, dst_port» ORDER BY «r, 2, 3¦3 «D», 2¦r DESC, 2, 3¦3, 2¦2, 3¦3 «D», r, 2» LIMIT «1¦3¦7» «¦¦OFFSET 2»;
+SELECT row_number() OVER w AS n, sum(total) OVER (w «ROWS UNBOUNDED PRECEDING¦ROWS 1 PRECEDING¦ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING¦»), src_ip
+  FROM (SELECT src_ip, «count(*)¦sum(duration_ms)» AS total FROM flows GROUP BY 1) t WINDOW w AS (ORDER BY total «D=DESC¦ASC», src_ip)
+  ORDER BY «n¦n¦total «D», src_ip¦n DESC» LIMIT «2¦5» «¦OFFSET 1»;
+SELECT bytes, rank() OVER (ORDER BY bytes «D=DESC¦ASC»), «dense_rank() OVER (ORDER BY bytes «D»)¦count(*) OVER (ORDER BY bytes «D»)¦cume_dist() OVER (ORDER BY bytes «D»)¦rank() OVER (ORDER BY bytes)¦1»
+  FROM flows WHERE «true¦packets > 1» ORDER BY bytes «D» LIMIT «3¦12»;
+
+# totals joined to each row: Join \(left\)\n
+SELECT src_ip, «M=count(*)¦sum(bytes)¦sum(duration_ms)¦max(duration_ms)¦count(tcp_flags)¦sum(50 - packets)¦count(DISTINCT site)» AS m,
+  «sum¦sum¦max¦min¦count»(«M») «¦¦FILTER (WHERE family(src_ip) = 4)» OVER («¦¦¦ORDER BY src_ip ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING¦ORDER BY src_ip»),
+  «count(*) OVER ()¦rank() OVER (ORDER BY «M» DESC)¦0»
+  FROM flows WHERE «true¦true¦proto = 17¦proto = 99» GROUP BY 1 «¦¦HAVING count(*) > 1» «¦ORDER BY m DESC, 1 LIMIT 4¦ORDER BY m DESC, 1 LIMIT 3 OFFSET 2»;
+SELECT bytes, round(100.0 * bytes / nullif(sum(bytes) OVER (), 0), 4) AS share FROM flows WHERE packets > «1¦2» ORDER BY «bytes¦share» DESC, 1 LIMIT 5;
+
+# totals of rows and not of groups: Aggregate: (sum|max|min|count).*\n( *Filter.*\n)? *(Scan|Shared rows)
+WITH t AS (SELECT «src_ip¦dst_port», «count(*)¦sum(bytes)¦sum(duration_ms)¦count(tcp_flags) FILTER (WHERE packets > 1)¦count(*)¦sum(50 - packets)¦max(duration_ms)¦count(DISTINCT proto)» AS m
+  FROM flows WHERE «true¦proto = 1¦proto = 99» GROUP BY 1 «¦¦¦HAVING count(*) > 2»)
+  «SELECT «sum¦sum¦max¦min¦avg»(«¦¦¦DISTINCT» m) FROM t¦SELECT m, (SELECT sum(m) FROM t) FROM t ORDER BY m DESC LIMIT 3»;
+
+# buckets below a series: Group by .*time_bucket.*\n(.*\n)*Stage 1
+SELECT g, count(f.ts), «sum(bytes)¦max(f.ts)¦count(*)¦count(DISTINCT src_ip)¦min(duration_ms)» FROM
+  generate_series(now() - INTERVAL '«20 minutes¦20 minutes¦1190 seconds¦1200001 milliseconds»', now(), INTERVAL '«S=1 minute¦5 minutes¦90 seconds»') g
+  «LEFT JOIN¦LEFT JOIN¦JOIN» flows f ON «f.ts >= g¦f.ts >= g¦f.ts > g¦g <= f.ts¦f.ts >= g - INTERVAL '2 minutes'» AND f.ts «<¦<¦<=» g + INTERVAL '««S»¦«S»¦59999 milliseconds»'
+  «¦AND proto = 6¦AND f.ts <> g» GROUP BY g;
+SELECT g, count(ts), sum(packets) FROM generate_series(now() - INTERVAL '20 minutes', now(), INTERVAL '1 minute') g
+  «LEFT¦FULL¦» JOIN flows ON «date_trunc('minute', ts)¦time_bucket(INTERVAL '5 minutes', ts)» = g GROUP BY g;
+SELECT g, «(SELECT count(*)¦EXISTS (SELECT 1» FROM firewall WHERE ts «>¦>=» g - INTERVAL '3 minutes' AND ts «<¦<=» g)
+  FROM generate_series(now() - INTERVAL '30 minutes', now(), INTERVAL '«1 minute¦2 minutes»') g;
+SELECT action, count(*), sum(bytes) FROM flows f «JOIN¦LEFT JOIN» firewall w
+  ON f.src_ip = w.src_ip AND date_trunc('minute', f.ts) «=¦>» date_trunc('minute', w.ts) GROUP BY 1;
+
+# covariances by site: Stage 0.*\n(  .*\n)*? *(Group by|Aggregate).*covariance
+SELECT «K=proto¦dst_port¦direction¦src_ip¦1 + 1», «corr¦covar_pop¦covar_samp¦regr_slope¦regr_r2»(«X=bytes¦packets¦1000 - bytes», «X») «¦FILTER (WHERE packets > 1)»,
+  «stddev¦var_pop¦variance»(«bytes::float / packets¦duration_ms::float¦-packets::float¦0.5::float¦1e6::float + duration_ms») «¦FILTER (WHERE reply)»,
+  «count(tcp_flags)¦max(ts)¦sum(bytes)¦count(DISTINCT site)» FROM flows WHERE bytes < 1000000 AND «true¦true¦proto = 17» GROUP BY 1;
+SELECT «corr¦covar_samp¦regr_slope¦regr_intercept»(bytes, «duration_ms¦dst_port¦extract(epoch FROM ts) - 3376990000»), stddev(«DISTINCT¦¦» packets::float), count(*)
+  FROM flows WHERE bytes < 1000000 AND «true¦true¦packets > 1¦proto = 99»;
+
+# buckets for a band join: Join .* on \(time_bucket
+SELECT f.site, f.ts, w.ts, w.action FROM «flows f «J=JOIN¦JOIN¦LEFT JOIN¦RIGHT JOIN¦FULL JOIN» firewall w¦firewall w JOIN flows f»
+  ON «w.site = f.site AND w.proto = f.proto¦w.src_ip = f.src_ip¦w.dst_port = f.dst_port» AND
+  «f.ts BETWEEN w.ts AND w.ts + «D=INTERVAL '1 minute'¦INTERVAL '2 minutes'¦INTERVAL '45500 milliseconds'»¦w.ts > f.ts - INTERVAL '1 minute' AND w.ts < f.ts + INTERVAL '2 minutes'¦f.ts - w.ts BETWEEN INTERVAL '-1 minute' AND INTERVAL '1 minute'¦w.ts - f.ts >= INTERVAL '1 minute' AND f.ts + INTERVAL '3 minutes' >= w.ts¦f.ts > w.ts AND f.ts > w.ts - INTERVAL '1 minute'¦f.ts BETWEEN w.ts + INTERVAL '1 minute' AND w.ts»;
+
+# ends of buckets: case\(listed1, min\(
+SELECT a.site, a.ts, a.src_ip FROM «flows¦firewall» a WHERE «¦¦NOT» EXISTS (SELECT 1 FROM flows d WHERE «d.proto = a.proto¦d.src_ip = a.src_ip¦d.dst_port = a.dst_port»
+  «¦AND d.site <> a.site¦AND d.site = a.site» AND d.ts «>¦>=» a.ts - INTERVAL '«1 minute¦2 minutes¦30 seconds¦10 minutes»'
+  AND d.ts «<¦<=» a.ts «¦+ INTERVAL '1 minute'¦- INTERVAL '10 seconds'» «¦¦¦AND d.ts <> a.ts») «¦¦OR a.proto = 1»;
+
+# grouping sets from the finest groups: (?s)\A(?!.*Exchange.*Exchange.*Stage 1).*Union
+SELECT «A=kind¦proto¦direction», «B=region¦reply¦tcp_flags», count(DISTINCT «src_ip¦dst_ip¦duration_ms») «¦FILTER (WHERE reply)», «sum(bytes)¦count(*)¦avg(packets)¦count(DISTINCT proto)¦count(tcp_flags)»
+  FROM flows JOIN sites USING (site) WHERE «true¦true¦packets > 2¦proto = 99» GROUP BY «ROLLUP¦CUBE» (1, 2) «¦¦HAVING count(*) > 3»;
+
+# lists tested before ranking: Stage 0.*\n(  .*\n)*? *Join \(semi\)
+SELECT port, t.* FROM unnest(ARRAY[22, 53, «443¦22¦NULL»]) AS p(port), LATERAL
+  (SELECT site, bytes FROM flows WHERE dst_port = port ORDER BY bytes DESC, site LIMIT «1¦3») t;
+SELECT t.*, l.name FROM (SELECT dst_port, site, bytes, rank() OVER («PARTITION BY dst_port¦PARTITION BY dst_port¦PARTITION BY proto» ORDER BY bytes) FROM flows) t
+  JOIN (VALUES (22, 'a'), (22, 'b'), (445, 'c')) l(port, name) ON t.dst_port = l.port «¦AND rank <= 2»;
+
+# a few addresses among all networks: sends \[network.*by the prefix
+SELECT l.src_ip, count(«DISTINCT b.site¦b.network») FROM (SELECT src_ip FROM flows GROUP BY 1 ORDER BY count(*) DESC, 1 LIMIT «3¦20») l
+  LEFT JOIN blocklist b ON l.src_ip <<= b.network GROUP BY 1;
