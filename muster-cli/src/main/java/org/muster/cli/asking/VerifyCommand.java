@@ -149,8 +149,8 @@ public final class VerifyCommand implements Callable<Integer> {
   }
 
   /**
-   * The members' keys and who of them are founders, as a peer gives them. A charter gives only the
-   * size of cells.
+   * Fetches the members' keys and the founders' names from a peer. If only a charter was given, the
+   * result has only its size of cells.
    */
   private JsonNode roster() throws IOException {
     if (keysFile != null) {
