@@ -1,7 +1,4 @@
 package org.muster.sql.fuzz;
-import org.muster.core.plan.Plan;
-import org.muster.sql.Planner;
-import org.muster.sql.cost.CostEstimator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,7 +18,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.plan.Plan;
 import org.muster.sql.InvalidQueryException;
+import org.muster.sql.Planner;
+import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.reference.LoadedPact;
 import org.muster.sql.reference.Postgres;
 import org.muster.sql.reference.ResultRows;
@@ -173,11 +173,11 @@ final class DifferentialTest {
       return new Trial(seed, query.sql(), Outcome.NO_REFERENCE, "too many rows");
     }
     try {
-Plan plan = new Planner().plan(query.sql(), SampleLogs.AS_OF);
-// Every question is estimated before it is asked, so no plan may make that fail.
-assertThat(CostEstimator.TYPICAL.estimate(plan, SampleLogs.AS_OF).waitSeconds()).isFinite();
-assertThat(CostEstimator.TYPICAL.bestCase(plan, SampleLogs.AS_OF).waitSeconds()).isFinite();
-return pact.run(plan, 1 + seed % 4)
+      Plan plan = new Planner().plan(query.sql(), SampleLogs.AS_OF);
+      // Every question is estimated before it is asked, so no plan may make that fail.
+      assertThat(CostEstimator.TYPICAL.estimate(plan, SampleLogs.AS_OF).waitSeconds()).isFinite();
+      assertThat(CostEstimator.TYPICAL.bestCase(plan, SampleLogs.AS_OF).waitSeconds()).isFinite();
+      return pact.run(plan, 1 + seed % 4)
           .differenceFrom(expected, query.ordered())
           .map(difference -> new Trial(seed, query.sql(), Outcome.DIFFERENT, difference))
           .orElse(

@@ -48,7 +48,10 @@ final class RewritesTest {
       for (int seed = FIRST; seed < FIRST + PACTS; seed++) {
         Random random = new Random(new SplittableRandom(seed).nextLong());
         List<Integer> sites =
-            IntStream.range(0, 6).filter(site -> site == 1 || random.nextInt(5) > 0).boxed().toList();
+            IntStream.range(0, 6)
+                .filter(site -> site == 1 || random.nextInt(5) > 0)
+                .boxed()
+                .toList();
         SampleLogs logs = SampleLogs.draw(seed, sites, 10 + random.nextInt(30));
         try (LoadedPact pact = new LoadedPact(logs);
             Postgres.Session reference = postgres.load(logs)) {
@@ -87,7 +90,8 @@ final class RewritesTest {
   }
 
   private static List<Rewrite> read() throws IOException {
-    String file = Resources.toString(Resources.getResource(RewritesTest.class, "rewrites.sql"), UTF_8);
+    String file =
+        Resources.toString(Resources.getResource(RewritesTest.class, "rewrites.sql"), UTF_8);
     List<Rewrite> rewrites = new ArrayList<>();
     for (String section : Splitter.on("\n# ").splitToStream(file).skip(1).toList()) {
       int colon = section.indexOf(": ");
@@ -96,7 +100,10 @@ final class RewritesTest {
           new Rewrite(
               section.substring(0, colon),
               Pattern.compile(section.substring(colon + 2, end)),
-              Splitter.on(';').trimResults().omitEmptyStrings().splitToList(section.substring(end))));
+              Splitter.on(';')
+                  .trimResults()
+                  .omitEmptyStrings()
+                  .splitToList(section.substring(end))));
     }
     return rewrites;
   }

@@ -51,9 +51,10 @@ public final class AnnouncedRows {
     if (onlyCombines(later) || mostRows(plan) <= LIKELY_LIMIT) {
       return 0;
     }
-    int listed = later.stream().mapToInt(relation -> relation.getValues().getRowsCount()).max().orElse(0);
-// The planner writes lists of two rows itself, and those do not lengthen an answer.
-return FIRST_GUESS + (listed > 2 ? listed : 0);
+    int listed =
+        later.stream().mapToInt(relation -> relation.getValues().getRowsCount()).max().orElse(0);
+    // The planner writes lists of two rows itself, and those do not lengthen an answer.
+    return FIRST_GUESS + (listed > 2 ? listed : 0);
   }
 
   /**

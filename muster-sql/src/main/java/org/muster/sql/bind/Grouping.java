@@ -1,5 +1,4 @@
 package org.muster.sql.bind;
-import org.muster.sql.tree.Preaggregation;
 
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +17,7 @@ import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.Node;
 import org.muster.sql.tree.Nodes;
 import org.muster.sql.tree.Order;
+import org.muster.sql.tree.Preaggregation;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
@@ -95,8 +95,9 @@ final class Grouping {
     outputs.addAll(measures.values());
     outputs.addAll(setNumbers.values());
     Node repeatable = Ties.breakAll(input);
-boolean shared = countsManyValuesInFewGroups();
-    return new Node.Union(outputs, sets.stream().map(set -> branch(repeatable, set, shared)).toList());
+    boolean shared = countsManyValuesInFewGroups();
+    return new Node.Union(
+        outputs, sets.stream().map(set -> branch(repeatable, set, shared)).toList());
   }
 
   /** A term over the input's rows, as a term over the groups. */
@@ -123,29 +124,44 @@ boolean shared = countsManyValuesInFewGroups();
   }
 
   /** Whether every grouping set would send all the values of one column, such as the sources. */
-private boolean countsManyValuesInFewGroups() {
-List<Term> values = measures.keySet().stream().filter(Aggregation::distinct).flatMap(measure -> measure.terms().stream()).filter(term -> Variety.of(term) != Variety.FEW).distinct().toList();
-return values.size() == 1
-  && Variety.of(values.getFirst()).atLeast(Variety.MANY)
-  && Variety.greatest(keys.values()) == Variety.FEW
-  && measures.keySet().stream().allMatch(measure -> measure.isMergeable() || measure.distinct());
-}
+  private boolean countsManyValuesInFewGroups() {
+    List<Term> values =
+        measures.keySet().stream()
+            .filter(Aggregation::distinct)
+            .flatMap(measure -> measure.terms().stream())
+            .filter(term -> Variety.of(term) != Variety.FEW)
+            .distinct()
+            .toList();
+    return values.size() == 1
+        && Variety.of(values.getFirst()).atLeast(Variety.MANY)
+        && Variety.greatest(keys.values()) == Variety.FEW
+        && measures.keySet().stream()
+            .allMatch(measure -> measure.isMergeable() || measure.distinct());
+  }
 
-/**
- * One grouping set, computed from groups by the distinct values and by all the keys. Those groups
- * are the same for every set, so the sites send them once.
- */
-private Node fromFinestGroups(Node.Aggregate set) {
-Preaggregation finest = new Preaggregation(set.input());
-Map<Variable, Aggregation> merged = Nodes.mapValues(set.measures(), measure -> measure.distinct() ? measure.mapTerms(finest::key) : measure.merging(finest.measure(measure)));
-Map<Variable, Term> all = Nodes.mapValues(keys, finest::key);
-all.keySet().retainAll(set.keys().keySet());
-Node.Aggregate parts = finest.build();
-Node groups = new Node.Aggregate(parts.input(), parts.keys(), parts.measures(), Node.Aggregate.Step.GROUPED);
-return Preaggregation.finish(set, groups, all, merged);
-}
+  /**
+   * One grouping set, computed from groups by the distinct values and by all the keys. Those groups
+   * are the same for every set, so the sites send them once.
+   */
+  private Node fromFinestGroups(Node.Aggregate set) {
+    Preaggregation finest = new Preaggregation(set.input());
+    Map<Variable, Aggregation> merged =
+        Nodes.mapValues(
+            set.measures(),
+            measure ->
+                measure.distinct()
+                    ? measure.mapTerms(finest::key)
+                    : measure.merging(finest.measure(measure)));
+    Map<Variable, Term> all = Nodes.mapValues(keys, finest::key);
+    all.keySet().retainAll(set.keys().keySet());
+    Node.Aggregate parts = finest.build();
+    Node groups =
+        new Node.Aggregate(
+            parts.input(), parts.keys(), parts.measures(), Node.Aggregate.Step.GROUPED);
+    return Preaggregation.finish(set, groups, all, merged);
+  }
 
-private Node.Aggregate groupBy(Node input, Map<Variable, Term> by) {
+  private Node.Aggregate groupBy(Node input, Map<Variable, Term> by) {
 
     return new Node.Aggregate(
         input,
@@ -166,7 +182,10 @@ private Node.Aggregate groupBy(Node input, Map<Variable, Term> by) {
       throw new Rejection("a grouping set cannot leave out a constant; select it in a subquery");
     }
     Map<Variable, Variable> renamed = new HashMap<>();
-    Node copy = Nodes.copy(fromFinest ? fromFinestGroups(groupBy(input, chosen)) : groupBy(input, chosen), renamed);
+    Node copy =
+        Nodes.copy(
+            fromFinest ? fromFinestGroups(groupBy(input, chosen)) : groupBy(input, chosen),
+            renamed);
     List<Term> values = new ArrayList<>();
     keys.keySet()
         .forEach(

@@ -13,8 +13,11 @@ import org.muster.sql.cost.Cost.Volume;
 
 /** Follows one plan's rows from the sites, through the aggregators, to each later stage. */
 final class Estimation {
+  // These follow the limits within which the root of a query chooses its layout.
   private static final int MOST_AGGREGATORS_PER_CELL = 8;
   private static final int REDUCERS_PER_CELL = 2;
+
+  private static final int REDUCERS_OF_SMALL_PACT = 16;
 
   /** A cell gets one more aggregator for about this many rows. */
   private static final double ROWS_PER_AGGREGATOR = 2e6;
@@ -41,7 +44,8 @@ final class Estimation {
     this.setting = setting;
     outlook = setting.outlook();
     cells = 1 << Math.round(Math.log(setting.sites()) / Math.log(4));
-    partitions = Math.max(1, Math.min(setting.sites(), REDUCERS_PER_CELL * cells));
+    partitions =
+        Math.max(REDUCERS_PER_CELL * cells, Math.min(REDUCERS_OF_SMALL_PACT, setting.sites() / 4));
     sent = new Volume[plan.getExchangesCount()];
     arriving = new SampledRows[plan.getExchangesCount()];
   }

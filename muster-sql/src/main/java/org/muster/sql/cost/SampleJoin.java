@@ -43,10 +43,10 @@ final class SampleJoin {
     this.right = right;
     this.outlook = outlook;
     boolean overRight = kind == Join.Kind.INNER && right.count() > left.count();
-SampledRows base = overRight ? right : left;
-List<SampledColumn> columns = new ArrayList<>(overRight ? beside(base, left) : left.columns());
-columns.addAll(overRight ? right.columns() : beside(base, right));
-paired = base.withColumns(columns);
+    SampledRows base = overRight ? right : left;
+    List<SampledColumn> columns = new ArrayList<>(overRight ? beside(base, left) : left.columns());
+    columns.addAll(overRight ? right.columns() : beside(base, right));
+    paired = base.withColumns(columns);
     join.getConditionsList().forEach(this::classify);
 
     double leftKeys = Math.max(1, left.distinct(leftKey, outlook));
@@ -78,7 +78,11 @@ paired = base.withColumns(columns);
           paired.withCount(Math.max(matches.count() + left.count() - matched, right.count()));
       case SEMI -> left.thinned(matched / Math.max(left.count(), 1e-9));
       // Matching keys say too little of the keys that do not match.
-case ANTI -> left.thinned(leftKey.isEmpty() ? 1 - matched / Math.max(left.count(), 1e-9) : outlook.unknownSelectivity);
+      case ANTI ->
+          left.thinned(
+              leftKey.isEmpty()
+                  ? 1 - matched / Math.max(left.count(), 1e-9)
+                  : outlook.unknownSelectivity);
       case MARK, UNRECOGNIZED -> {
         List<SampledColumn> columns = new ArrayList<>(left.columns());
         columns.add(new SampledColumn(left.keys(leftKey), Meaning.OPAQUE, 0, 2));
@@ -104,11 +108,11 @@ case ANTI -> left.thinned(leftKey.isEmpty() ? 1 - matched / Math.max(left.count(
   }
 
   private static List<SampledColumn> beside(SampledRows base, SampledRows other) {
-int[] rows = IntStream.range(0, base.size()).map(row -> (row + 1) % other.size()).toArray();
-return other.columns().stream().map(column -> column.pick(rows)).toList();
-}
+    int[] rows = IntStream.range(0, base.size()).map(row -> (row + 1) % other.size()).toArray();
+    return other.columns().stream().map(column -> column.pick(rows)).toList();
+  }
 
-private void classify(Expression condition) {
+  private void classify(Expression condition) {
     List<Expression> sides = condition.getCall().getArgumentsList();
     Operator operator = condition.getCall().getOperator();
     boolean keyed =

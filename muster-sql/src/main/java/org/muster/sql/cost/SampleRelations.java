@@ -1,5 +1,4 @@
 package org.muster.sql.cost;
-import org.muster.core.plan.WindowCall;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
@@ -24,6 +23,7 @@ import org.muster.core.plan.Sort;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Values;
 import org.muster.core.plan.Window;
+import org.muster.core.plan.WindowCall;
 import org.muster.core.runtime.Interruption;
 import org.muster.core.schema.Schema;
 import org.muster.sql.cost.SampledColumn.Meaning;
@@ -46,10 +46,10 @@ final class SampleRelations {
   private static final int GROUPS_IN_CACHE = 100_000;
 
   // Shares of a blocklist. A sample does not keep the lengths of its networks.
-private static final double NETWORKS_HOLDING_AN_ADDRESS = 1e-4;
-private static final double WIDE_NETWORKS = 0.05;
+  private static final double NETWORKS_HOLDING_AN_ADDRESS = 1e-4;
+  private static final double WIDE_NETWORKS = 0.05;
 
-private static final int TIME_COLUMN = 1;
+  private static final int TIME_COLUMN = 1;
 
   private final Setting setting;
   private final Outlook outlook;
@@ -206,12 +206,14 @@ private static final int TIME_COLUMN = 1;
       return Math.min(1, (test.getArgumentsCount() - 1.0) / setting.sites);
     }
     if (test.getOperator() == Operator.IP_IN && test.getArguments(0).hasLiteral()) {
-return NETWORKS_HOLDING_AN_ADDRESS;
-}
-if (test.getArgumentsCount() == 2 && test.getArguments(0).getCall().getOperator() == Operator.MASKLEN && !outlook.isHopeful()) {
-return test.getOperator() == Operator.LESS ? WIDE_NETWORKS : 1 - WIDE_NETWORKS;
-}
-boolean lenient =
+      return NETWORKS_HOLDING_AN_ADDRESS;
+    }
+    if (test.getArgumentsCount() == 2
+        && test.getArguments(0).getCall().getOperator() == Operator.MASKLEN
+        && !outlook.isHopeful()) {
+      return test.getOperator() == Operator.LESS ? WIDE_NETWORKS : 1 - WIDE_NETWORKS;
+    }
+    boolean lenient =
         test.getOperator() == Operator.NOT_EQUAL || test.getOperator() == Operator.NOT;
     boolean comparesSites =
         test.getArgumentsCount() == 2
@@ -235,9 +237,14 @@ boolean lenient =
               && test.getArguments(1).hasLiteral();
       if (cutsOff) {
         WindowCall call = window.getCallsList().getLast();
-long ranks = Math.max(0, test.getArguments(1).getLiteral().getInteger());
-boolean oneRank = test.getOperator() == Operator.EQUAL;
-rows = oneRank && call.getPartitionByCount() == 0 && call.getOrderByCount() > 0 ? rows.nth(call.getOrderBy(0), ranks) : rows.groupedBy(rows.at(call.getPartitionByList()), outlook).times(oneRank ? 1 : (double) ranks).atMost(rows.count());
+        long ranks = Math.max(0, test.getArguments(1).getLiteral().getInteger());
+        boolean oneRank = test.getOperator() == Operator.EQUAL;
+        rows =
+            oneRank && call.getPartitionByCount() == 0 && call.getOrderByCount() > 0
+                ? rows.nth(call.getOrderBy(0), ranks)
+                : rows.groupedBy(rows.at(call.getPartitionByList()), outlook)
+                    .times(oneRank ? 1 : (double) ranks)
+                    .atMost(rows.count());
       } else {
         rows = where(rows, List.of(condition));
       }

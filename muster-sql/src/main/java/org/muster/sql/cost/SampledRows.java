@@ -1,10 +1,10 @@
 package org.muster.sql.cost;
-import java.util.Comparator;
-import org.muster.core.plan.SortKey;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.muster.core.plan.SortKey;
 import org.muster.sql.cost.SampledColumn.Meaning;
 
 /**
@@ -103,14 +103,23 @@ record SampledRows(List<SampledColumn> columns, double[] weights, Origin origin)
   }
 
   /** The one row that has this place in an order, if there are that many. */
-SampledRows nth(SortKey key, long place) {
-SampledColumn column = columns.get(key.getColumn());
-Comparator<Integer> order = Comparator.comparingLong(column::at);
-int row = IntStream.range(0, size()).boxed().sorted(key.getDescending() ? order.reversed() : order).toList().get((int) Math.min(size() - 1, size() * (place / count())));
-return evenly(columns.stream().map(each -> each.pick(new int[] {row})).toList(), 1, count() < (double) place ? 0 : 1, origin);
-}
+  SampledRows nth(SortKey key, long place) {
+    SampledColumn column = columns.get(key.getColumn());
+    Comparator<Integer> order = Comparator.comparingLong(column::at);
+    int row =
+        IntStream.range(0, size())
+            .boxed()
+            .sorted(key.getDescending() ? order.reversed() : order)
+            .toList()
+            .get((int) Math.min(size() - 1, size() * (place / count())));
+    return evenly(
+        columns.stream().map(each -> each.pick(new int[] {row})).toList(),
+        1,
+        count() < (double) place ? 0 : 1,
+        origin);
+  }
 
-/** A hash of these columns for each sampled row. */
+  /** A hash of these columns for each sampled row. */
   long[] keys(List<SampledColumn> key) {
     long[] hashes = new long[size()];
     for (SampledColumn column : key) {

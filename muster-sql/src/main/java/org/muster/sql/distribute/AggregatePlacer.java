@@ -69,16 +69,19 @@ record AggregatePlacer(Placer placer, Shipping shipping) {
   }
 
   /**
- * A first key with many values spreads the groups well enough without further keys that have few.
- * A later step that groups by that key alone then needs no exchange.
- */
-private static Collection<Variable> spreading(Set<Variable> groups) {
-List<Variable> varied = groups.stream().filter(key -> Variety.of(key) != Variety.FEW).toList();
-boolean enough = varied.size() == 1 && Variety.of(varied.getFirst()).atLeast(Variety.MANY) && varied.getFirst().equals(groups.iterator().next());
-return enough ? varied : groups;
-}
+   * A first key with many values spreads the groups well enough without further keys that have few.
+   * A later step that groups by that key alone then needs no exchange.
+   */
+  private static Collection<Variable> spreading(Set<Variable> groups) {
+    List<Variable> varied = groups.stream().filter(key -> Variety.of(key) != Variety.FEW).toList();
+    boolean enough =
+        varied.size() == 1
+            && Variety.of(varied.getFirst()).atLeast(Variety.MANY)
+            && varied.getFirst().equals(groups.iterator().next());
+    return enough ? varied : groups;
+  }
 
-/** Whether no two places can count the same value for one group, as with distinct sites. */
+  /** Whether no two places can count the same value for one group, as with distinct sites. */
   private static boolean isDisjoint(
       Aggregation measure, Node.Aggregate aggregate, PlacedTree input) {
     return adds(measure)

@@ -54,8 +54,9 @@ final class BandJoins {
     Term first = TimeBand.bucket(band.width(), TimeBand.plus(band.right(), band.from()));
     Variable offered = Variable.holding(first);
     // Directly below a join, an exchange would be taken for the side whose hot keys may be spread.
-Node rows = new Node.Project(join.right(), Terms.identity(join.right().outputs()));
-Node twice = new Node.Join(Node.Join.Kind.INNER, rows, steps, List.of())
+    Node rows = new Node.Project(join.right(), Terms.identity(join.right().outputs()));
+    Node twice =
+        new Node.Join(Node.Join.Kind.INNER, rows, steps, List.of())
             .extend(Map.of(offered, Terms.compute(Operator.ADD, first, step)));
     List<Term> conditions = new ArrayList<>(join.conditions());
     conditions.addFirst(

@@ -75,8 +75,13 @@ record JoinPlacer(Shipping shipping, Node.Join join, PlacedTree left, PlacedTree
       boolean onlyRightMoves = copiesRight && isSmall(right) && left.where() == Where.PARTITIONS;
       return onlyRightMoves ? copyingRight() : byEquality(equalities);
     }
-    if (!copiesRight) { return onOnePeer(); }
-return containment(join).filter(_ -> !isSmall(right)).map(this::byContainment).orElseGet(() -> left.isWhole() ? onOnePeer() : copyingRight());
+    if (!copiesRight) {
+      return onOnePeer();
+    }
+    return containment(join)
+        .filter(_ -> !isSmall(right))
+        .map(this::byContainment)
+        .orElseGet(() -> left.isWhole() ? onOnePeer() : copyingRight());
   }
 
   /** An inner join wants on its right the side that is better copied. */

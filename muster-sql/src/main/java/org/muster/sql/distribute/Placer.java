@@ -1,7 +1,6 @@
 package org.muster.sql.distribute;
 
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,7 +8,6 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.muster.core.plan.Call.Operator;
-import org.muster.core.plan.WindowCall;
 import org.muster.sql.distribute.PlacedTree.Where;
 import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.Home;
@@ -23,8 +21,6 @@ import org.muster.sql.tree.Variable;
 final class Placer {
   /** One more than an answer may have, so that too long an answer still fails as such. */
   private static final long ENOUGH_TO_FAIL = 100_001;
-
-  
 
   private final Shipping shipping;
 
@@ -152,8 +148,7 @@ final class Placer {
 
   /** A row's rank among some rows is at most its rank among all, so a cut-off can apply early. */
   private static Optional<Term> cutOff(Node.Window window, Term filter) {
-    if (window.functions().size() != 1
-        || !window.functions().values().iterator().next().isRank()) {
+    if (window.functions().size() != 1 || !window.functions().values().iterator().next().isRank()) {
       return Optional.empty();
     }
     Variable rank = window.outputs().getLast();

@@ -1,10 +1,10 @@
 package org.muster.sql.rewrite;
-import java.util.Optional;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.muster.core.plan.Call.Operator;
 import org.muster.sql.tree.Aggregation;
 import org.muster.sql.tree.Node;
@@ -17,8 +17,8 @@ import org.muster.sql.tree.WindowFunction;
 /**
  * Subtracts each group's least value from the arguments of a covariance or a variance of doubles.
  * That does not change the result, but keeps its precision when the values are large and close
- * together, as epochs are. This is for measures that have all of a group's rows in one place. Those that
- * would have to send their rows there are left to {@link CovariancesBySite}.
+ * together, as epochs are. This is for measures that have all of a group's rows in one place. Those
+ * that would have to send their rows there are left to {@link CovariancesBySite}.
  */
 final class CentreCovariances {
   private final Map<WindowFunction, Variable> minima = new LinkedHashMap<>();
@@ -31,8 +31,10 @@ final class CentreCovariances {
 
   private Node rewrite(Node node) {
     if (node instanceof Node.Aggregate aggregate) {
-Optional<Node> bySite = CovariancesBySite.split(aggregate);
-if (bySite.isPresent()) { return bySite.get(); }
+      Optional<Node> bySite = CovariancesBySite.split(aggregate);
+      if (bySite.isPresent()) {
+        return bySite.get();
+      }
       Map<Variable, Aggregation> measures = Nodes.mapValues(aggregate.measures(), this::centred);
       if (!minima.isEmpty()) {
         Map<Variable, Term> partition = new LinkedHashMap<>();

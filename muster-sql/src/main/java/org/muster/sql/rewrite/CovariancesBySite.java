@@ -73,7 +73,8 @@ final class CovariancesBySite {
 
   private Node build() {
     Map<Variable, Term> partition = new LinkedHashMap<>();
-    Map<Variable, Term> keys = Nodes.mapValues(aggregate.keys(), key -> Terms.assign(partition, key));
+    Map<Variable, Term> keys =
+        Nodes.mapValues(aggregate.keys(), key -> Terms.assign(partition, key));
     Map<Variable, Term> results = Terms.identity(keys.keySet());
     aggregate.measures().forEach((column, measure) -> results.put(column, result(measure)));
 
@@ -86,7 +87,8 @@ final class CovariancesBySite {
             Terms.identity(groupAtSite),
             Aggregation.byColumn(ofSite),
             Node.Aggregate.Step.GROUPED);
-    Node withMeans = new Node.Window(new Node.Window(bySite, group, leastInGroup), group, sumsInGroup);
+    Node withMeans =
+        new Node.Window(new Node.Window(bySite, group, leastInGroup), group, sumsInGroup);
     return new Node.Project(
         new Node.Aggregate(withMeans, keys, Aggregation.byColumn(ofGroup), aggregate.step()),
         results);

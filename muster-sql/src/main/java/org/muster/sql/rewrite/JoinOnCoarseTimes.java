@@ -1,6 +1,5 @@
 package org.muster.sql.rewrite;
 
-import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -56,7 +55,9 @@ final class JoinOnCoarseTimes implements Rule {
     }
     conditions =
         conditions.stream()
-            .map(each -> each.replace(part -> isBucket(part, side) ? Terms.assign(added, part) : null))
+            .map(
+                each ->
+                    each.replace(part -> isBucket(part, side) ? Terms.assign(added, part) : null))
             .toList();
     return join.with(join.left().extend(added), join.right(), conditions);
   }
@@ -89,7 +90,7 @@ final class JoinOnCoarseTimes implements Rule {
         halfOpen &= operator == Operator.GREATER_OR_EQUAL || operator == Operator.LESS;
       }
     }
-    long origin = Iterables.getFirst(points, 0L);
+    long origin = points.stream().findFirst().orElse(0L);
     long width = points.stream().reduce(0L, (gcd, at) -> LongMath.gcd(gcd, Math.abs(at - origin)));
     if (width < LEAST_WIDTH) {
       return conditions;

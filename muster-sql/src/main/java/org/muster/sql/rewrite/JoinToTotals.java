@@ -57,7 +57,8 @@ final class JoinToTotals implements Rule {
       case Node.Aggregate groups -> !Variety.greatest(groups.keys().values()).atLeast(Variety.MANY);
       default ->
           Uniqueness.mostRows(rows) <= FEW_ROWS
-              || !rows.contains(part -> part instanceof Node.Scan scan && scan.table() != Table.SITES);
+              || !rows.contains(
+                  part -> part instanceof Node.Scan scan && scan.table() != Table.SITES);
     };
   }
 }

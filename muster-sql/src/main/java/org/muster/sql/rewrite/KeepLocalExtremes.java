@@ -57,7 +57,8 @@ final class KeepLocalExtremes implements Rule {
     Map<Variable, Variable> twins = twins(other, scan);
     UnaryOperator<Term> overRows = term -> grouped.resolve(term).substitute(twins);
     // The extreme must be taken over all of the left side's rows, and perhaps over more.
-    if (!grouped.conditions.stream().allMatch(each -> rows.conditions.contains(each.substitute(twins)))) {
+    if (!grouped.conditions.stream()
+        .allMatch(each -> rows.conditions.contains(each.substitute(twins)))) {
       return Optional.empty();
     }
     List<Term> keys = new ArrayList<>();

@@ -31,13 +31,13 @@ public final class Optimizer {
       node = PruneColumns.prune(repeat(node, FILTERING), query.columns());
     }
     node = once(node, new JoinToTotals());
-node = once(node, new TotalRowsRatherThanGroups());
-node = once(node, new TakeFirstRowsEarly());
-node = once(node, new CompareWithExtremes());
-node = upward(node, new SearchEndsOfBuckets());
-node = upward(node, new KeepLocalExtremes());
-node = upward(node, new CutOffAtOwnMatches());
-node = upward(node, new JoinOnCoarseTimes());
+    node = once(node, new TotalRowsRatherThanGroups());
+    node = once(node, new TakeFirstRowsEarly());
+    node = once(node, new CompareWithExtremes());
+    node = upward(node, new SearchEndsOfBuckets());
+    node = upward(node, new KeepLocalExtremes());
+    node = upward(node, new CutOffAtOwnMatches());
+    node = upward(node, new JoinOnCoarseTimes());
     node = once(node, new RestrictToListedRows());
     node = repeat(node, List.of(new PushListTestThroughAggregate(), new MergeProjects()));
     node = CentreCovariances.centre(node);
@@ -77,11 +77,11 @@ node = upward(node, new JoinOnCoarseTimes());
   }
 
   /** From the bottom up, so the rule never sees what it has made. */
-private static Node upward(Node node, Rule rule) {
-return rule.apply(node.mapInputs(input -> upward(input, rule)));
-}
+  private static Node upward(Node node, Rule rule) {
+    return rule.apply(node.mapInputs(input -> upward(input, rule)));
+  }
 
-/** From the top down, so the rule also sees what it has just put below a node. */
+  /** From the top down, so the rule also sees what it has just put below a node. */
   private static Node once(Node node, Rule rule) {
     return rule.apply(node).mapInputs(input -> once(input, rule));
   }

@@ -9,7 +9,10 @@ import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
 import org.muster.sql.tree.Variable;
 
-/** Tests a key against a constant list before grouping or ranking, so that unlisted groups never travel. */
+/**
+ * Tests a key against a constant list before grouping or ranking, so that unlisted groups never
+ * travel.
+ */
 final class PushListTestThroughAggregate implements Rule {
   @Override
   public Node apply(Node node) {
@@ -26,7 +29,7 @@ final class PushListTestThroughAggregate implements Rule {
           case Node.Aggregate aggregate when aggregate.step() == Node.Aggregate.Step.GROUPED ->
               aggregate.keys();
           case Node.Window window -> Terms.identity(window.partition());
-default -> ImmutableMap.of();
+          default -> ImmutableMap.of();
         };
     Set<Variable> read = Terms.variables(join.conditions());
     read.retainAll(join.left().outputs());

@@ -16,16 +16,23 @@ import org.muster.sql.tree.Variable;
 final class RestrictToListedRows implements Rule {
   @Override
   public Node apply(Node node) {
-    if (!(node instanceof Node.Join join) || join.kind() == Kind.FULL || join.conditions().isEmpty() || Home.runs(join)) { return node; }
-if (join.kind() == Kind.INNER && Home.isConstant(join.right())) {
-Node.Join restricted = restrictRight(join.with(join.right(), join.left()));
-return join.with(restricted.right(), restricted.left());
-}
-return restrictRight(join);
-}
+    if (!(node instanceof Node.Join join)
+        || join.kind() == Kind.FULL
+        || join.conditions().isEmpty()
+        || Home.runs(join)) {
+      return node;
+    }
+    if (join.kind() == Kind.INNER && Home.isConstant(join.right())) {
+      Node.Join restricted = restrictRight(join.with(join.right(), join.left()));
+      return join.with(restricted.right(), restricted.left());
+    }
+    return restrictRight(join);
+  }
 
-private static Node.Join restrictRight(Node.Join join) {
-if (!Home.isConstant(join.left()) || Home.isConstant(join.right())) { return join; }
+  private static Node.Join restrictRight(Node.Join join) {
+    if (!Home.isConstant(join.left()) || Home.isConstant(join.right())) {
+      return join;
+    }
     Map<Variable, Variable> renamed = new HashMap<>();
     Node list = Nodes.copy(join.left(), renamed);
     Node listed =

@@ -12,8 +12,8 @@ import org.muster.sql.tree.Uniqueness;
 import org.muster.sql.tree.WindowFunction;
 
 /**
- * Takes the first N rows before they are ranked, or joined to a single row such as a total. A
- * row's rank depends only on the rows before it, so one peer need then hold only N rows.
+ * Takes the first N rows before they are ranked, or joined to a single row such as a total. A row's
+ * rank depends only on the rows before it, so one peer need then hold only N rows.
  */
 final class TakeFirstRowsEarly implements Rule {
   @Override
@@ -70,7 +70,8 @@ final class TakeFirstRowsEarly implements Rule {
     for (WindowFunction call : window.functions().values()) {
       List<Order> own = call.order().stream().distinct().toList();
       int common = Math.min(own.size(), longest.size());
-      if (!readsOnlyEarlierRows(call) || !own.subList(0, common).equals(longest.subList(0, common))) {
+      if (!readsOnlyEarlierRows(call)
+          || !own.subList(0, common).equals(longest.subList(0, common))) {
         return Optional.empty();
       }
       longest = own.size() > longest.size() ? own : longest;
@@ -84,6 +85,7 @@ final class TakeFirstRowsEarly implements Rule {
     return call.isRank()
         || (call.function() == WindowCall.Function.MEASURE
             && call.frame().rows()
-            && (end == WindowCall.Bound.Kind.CURRENT_ROW || end == WindowCall.Bound.Kind.PRECEDING));
+            && (end == WindowCall.Bound.Kind.CURRENT_ROW
+                || end == WindowCall.Bound.Kind.PRECEDING));
   }
 }

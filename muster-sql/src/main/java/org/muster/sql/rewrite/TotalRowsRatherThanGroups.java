@@ -34,7 +34,8 @@ final class TotalRowsRatherThanGroups implements Rule {
       if (inner == null || !combines(outer, inner)) {
         return node;
       }
-      Term value = Terms.cast(overRows.computeIfAbsent(inner, Aggregation::newColumn), outer.type());
+      Term value =
+          Terms.cast(overRows.computeIfAbsent(inner, Aggregation::newColumn), outer.type());
       if (inner.kind() == Aggregation.Kind.COUNT) {
         // Without rows there are no groups, and the sum of their counts is NULL.
         Term rows = overRows.computeIfAbsent(Aggregation.COUNT_ROWS, Aggregation::newColumn);

@@ -1,7 +1,6 @@
 package org.muster.sql.tree;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,7 +37,8 @@ public record TimeBand(Variable left, Variable right, long from, long to, List<T
     /** The same test, turned round if its second term is the given one. */
     public Comparison withFirst(Term term) {
       return second.equals(term)
-          ? new Comparison(second, MIRRORED.getOrDefault(operator, operator), first)
+          ? new Comparison(
+              /* first= */ second, MIRRORED.getOrDefault(operator, operator), /* second= */ first)
           : this;
     }
   }
@@ -90,8 +90,9 @@ public record TimeBand(Variable left, Variable right, long from, long to, List<T
         || sum.signs.size() != 2) {
       return Optional.empty();
     }
-    Variable one = Iterables.get(sum.signs.keySet(), 0);
-    Variable other = Iterables.get(sum.signs.keySet(), 1);
+    List<Variable> times = List.copyOf(sum.signs.keySet());
+    Variable one = times.getFirst();
+    Variable other = times.getLast();
     Variable left = Equality.spans(join, one, other) ? one : other;
     Variable right = left.equals(one) ? other : one;
     int sign = sum.signs.getOrDefault(left, 0);

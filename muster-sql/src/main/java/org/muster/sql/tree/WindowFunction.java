@@ -47,15 +47,19 @@ public record WindowFunction(
   }
 
   public boolean isRank() {
-return function == WindowCall.Function.ROW_NUMBER || function == WindowCall.Function.RANK || function == WindowCall.Function.DENSE_RANK;
-}
+    return function == WindowCall.Function.ROW_NUMBER
+        || function == WindowCall.Function.RANK
+        || function == WindowCall.Function.DENSE_RANK;
+  }
 
-/** Whether the frame is the same for every row. */
-public boolean seesWholePartition() {
-return (frame.lower.kind == WindowCall.Bound.Kind.UNBOUNDED && frame.upper.kind == WindowCall.Bound.Kind.UNBOUNDED) || (order.isEmpty() && !frame.rows);
-}
+  /** Whether the frame is the same for every row. */
+  public boolean seesWholePartition() {
+    return (frame.lower.kind == WindowCall.Bound.Kind.UNBOUNDED
+            && frame.upper.kind == WindowCall.Bound.Kind.UNBOUNDED)
+        || (order.isEmpty() && !frame.rows);
+  }
 
-public Variable newColumn() {
+  public Variable newColumn() {
     return new Variable(function.name().toLowerCase(Locale.ROOT), type, Variety.MANY);
   }
 }
