@@ -34,18 +34,18 @@ public enum Shape {
       6,
       List.of(
           fromSites(HASH, 4, new Volume(4_500, 15_500, 0), 80_000),
-          fromStage(1, HASH, 16, 0.001),
-          fromStage(2, GATHER, 16, 0.2)),
-      List.of(everywhere(0), everywhere(1), once(2))),
+          fromSites(HASH, 6, new Volume(1_500, 1_400, 0), 36_000),
+          fromStage(1, GATHER, 16, 0.0002)),
+      List.of(everywhere(0, 1), once(2))),
   FLAGSHIP_ANY_BLOCKLIST(
       20,
       5,
       List.of(
           fromSites(HASH, 6, new Volume(4_500, 15_500, 0), 80_000),
           fromSites(HASH, 4, new Volume(16_000, 2_000, 0), 36_000).sameAtEverySite(),
-          fromStage(1, HASH, 16, 0.001),
-          fromStage(2, GATHER, 16, 0.2)),
-      List.of(everywhere(0, 1), everywhere(2), once(3))),
+          fromSites(BROADCAST, 4, new Volume(1_150, 0, 0), 2_300).sameAtEverySite(),
+          fromStage(1, GATHER, 16, 0.0002)),
+      List.of(everywhere(0, 1, 2), once(3))),
   TOP_TALKERS(
       15,
       4,
@@ -84,6 +84,16 @@ public enum Shape {
           fromStage(1, BROADCAST, 16, 1),
           fromStage(2, GATHER, 16, 0.0003)),
       List.of(once(0), everywhere(1, 2, 3), once(0, 4))),
+  /** The reducers rehash their rows among themselves, as for a second grouping by another key. */
+  REGROUPED(
+      0,
+      6,
+      List.of(
+          fromSites(HASH, 4, new Volume(4_500, 15_500, 0), 80_000),
+          fromStage(1, HASH, 16, 0.001),
+          fromStage(2, GATHER, 16, 0.2)),
+      List.of(everywhere(0), everywhere(1), once(2))),
+
   /** Uses an operator whose meaning differs between the previous plan version and this one. */
   CHANGED_OPERATOR(
       0,
