@@ -27,7 +27,7 @@ import org.muster.testkit.synthetic.SyntheticQuestion;
 public final class LargeRowsDrill implements Drill {
   public static final int CELL_SIZE = 47;
 
-  private static final SyntheticQuestion QUESTION = new SyntheticQuestion.Conversations(900);
+  private static final SyntheticQuestion QUESTION = new SyntheticQuestion.Conversations(1_800);
   private static final double LEAST_MEGABYTES = 5;
   private static final Duration UNDISTURBED = Duration.ofSeconds(30);
   private static final Duration DISTURBED = Duration.ofSeconds(60);

@@ -198,7 +198,7 @@ public final class Aggregator implements BlockStore.Listener {
     }
     List<ContributionTracker.Arrival> arrivals = sites.arrivals();
     if (!merging && !arrivals.isEmpty() && shouldMerge(arrivals, awaited.size())) {
-      merge(arrivals);
+      merge(firstSealOf(arrivals));
     }
   }
 
@@ -241,6 +241,17 @@ public final class Aggregator implements BlockStore.Listener {
     long last = sites.lastArrivalAt();
     return sites.contributed() >= awaited
         && job.hasReached(last + Math.max(SHORTEST_PAUSE_MILLIS, (last - startedAt) / 2));
+  }
+
+  /** The engine merges a seal's worth in memory, and any more than that many times more slowly. */
+  private List<ContributionTracker.Arrival> firstSealOf(
+      List<ContributionTracker.Arrival> arrivals) {
+    long room = context.transfers().limits().sealBytes();
+    int count = 0;
+    while (count < arrivals.size() && room > 0) {
+      room -= arrivals.get(count++).bytes();
+    }
+    return arrivals.subList(0, count);
   }
 
   private void merge(List<ContributionTracker.Arrival> arrivals) {

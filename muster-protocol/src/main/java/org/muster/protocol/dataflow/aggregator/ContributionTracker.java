@@ -198,17 +198,19 @@ final class ContributionTracker implements Cancellable {
     long expected = known.getCount() + in(State.AWAITED).filter(site -> site.bytes == 0).count();
     // A contribution goes whole to one aggregator, so no split helps with the largest.
     double projected = (double) (known.getSum() - known.getMax()) * expected / known.getCount();
-    long wasted =
+    long credited =
         sites.values().stream().filter(site -> site.hasCredit).mapToLong(site -> site.bytes).sum();
     long limit = job.context().transfers().limits().groupBytes();
     int bitsLeft = Groups.bitsLeft(group, job.query().getCellBits());
-    if (projected <= limit + wasted || bitsLeft == 0) {
+    // Small sites reply first, so the projection grows. Once most rows have come, it is too late.
+    if (projected <= Math.max(limit, 1.5 * credited) || bitsLeft == 0) {
       offering.forEach(Site::giveCredit);
       return 0;
     }
+    // One bit more than is needed now allows for the larger sites that have yet to reply.
     return 4 * known.getCount() < expected
         ? 0
-        : Math.min(bitsLeft, DoubleMath.log2(projected / limit, RoundingMode.CEILING));
+        : Math.min(bitsLeft, DoubleMath.log2(projected / limit, RoundingMode.CEILING) + 1);
   }
 
   private Stream<Site> in(State state) {

@@ -11,6 +11,6 @@ package org.muster.protocol.dataflow.transfer;
  */
 public record Limits(int chunkBytes, long sealBytes, long groupBytes, long heapBytes) {
   public static Limits forHeap(long heapBytes) {
-    return new Limits(1 << 20, 24 << 20, 64 << 20, heapBytes / 10);
+    return new Limits(1 << 20, 12 << 20, 32 << 20, heapBytes / 10);
   }
 }
