@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.muster.lab.testpact.Launcher;
 import org.muster.lab.testpact.Launcher.Result;
 
-/** Logs on their whole way: from files and exporters, through a real peer, into answers. */
+/** Follows logs all the way from files and exporters, through a real peer, into answers. */
 class RealLogsIT {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 

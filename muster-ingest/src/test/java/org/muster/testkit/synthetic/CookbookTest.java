@@ -193,7 +193,7 @@ class CookbookTest {
         .buildOrThrow();
   }
 
-  /** The column holds this attacker, and nobody who is harmless. */
+  /** Checks that the column holds this attacker, and nobody who is harmless. */
   private static Consumer<ResultRows> accuses(String column, String attacker) {
     return rows ->
         assertThat(column(rows, column)).contains(attacker).allMatch(ATTACKERS::contains);
@@ -203,7 +203,10 @@ class CookbookTest {
     return rows -> assertThat(column(rows, column)).containsOnly(address(attack.outsider()));
   }
 
-  /** The sources include this attacker, and no host that only answered or belongs to a site. */
+  /**
+   * Checks that the sources include this attacker, and no host that only answered or that belongs
+   * to a site.
+   */
   private static Consumer<ResultRows> ranks(String attacker) {
     return rows ->
         assertThat(column(rows, "src_ip"))
@@ -211,7 +214,10 @@ class CookbookTest {
             .allMatch(source -> ATTACKERS.contains(source) || VISITORS.contains(source));
   }
 
-  /** The column holds the compromised host of each listed site. The first four sites have one. */
+  /**
+   * Checks that the column holds the compromised host of each listed site. The first four sites
+   * have one.
+   */
   private static Consumer<ResultRows> points(String column, int host) {
     return rows -> {
       List<String> sites = column(rows, "site");

@@ -21,9 +21,7 @@ import org.muster.lab.fleet.LocalFleet;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.testkit.synthetic.LogDesign;
 
-/**
- * A short chaos run. It holds the pact to the promises that no slowness of this machine excuses.
- */
+/** A short chaos run. It checks the promises that must hold however slow this machine is. */
 class ChaosIT {
   @TempDir Path folder;
 

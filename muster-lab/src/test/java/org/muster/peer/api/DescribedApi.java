@@ -22,7 +22,7 @@ import java.util.Locale;
 import java.util.stream.Stream;
 import org.muster.lab.testpact.PactSite;
 
-/** Calls a peer over plain HTTP, and holds each reply against the description that it serves. */
+/** Calls a peer over plain HTTP, and checks each reply against the description that it serves. */
 final class DescribedApi {
   private static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();

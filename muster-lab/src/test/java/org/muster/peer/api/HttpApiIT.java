@@ -22,7 +22,10 @@ import org.muster.lab.testpact.RunningPact;
 import org.muster.peer.api.DescribedApi.Reply;
 import org.muster.sql.Cookbook;
 
-/** The HTTP calls, on real processes. Tests share the pact, so each has a protocol of its own. */
+/**
+ * The HTTP calls, on real processes. Tests share the pact, so each writes flows with an IP protocol
+ * number of its own.
+ */
 class HttpApiIT {
   private static final String FLOWS =
       "ts,duration_ms,src_ip,dst_ip,src_port,dst_port,proto,packets,bytes,tcp_flags\n";
@@ -180,7 +183,7 @@ class HttpApiIT {
     awaitNoRoles();
   }
 
-  /** While a site is down, it would wait ten minutes. */
+  /** Returns a question that would wait for ten minutes while a site is down. */
   private static String hopeless() {
     return question(totalOf(6)).put("deadline_ms", 600_000).toString();
   }

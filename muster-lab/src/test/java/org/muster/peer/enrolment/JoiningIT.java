@@ -33,7 +33,10 @@ import org.muster.core.roster.SiteRecords;
 import org.muster.core.roster.Steward;
 import org.muster.lab.testpact.Launcher;
 
-/** The awkward ways into a pact, on real processes. The guide's test has the usual one. */
+/**
+ * Tests the awkward ways of joining a pact, on real processes. {@code OperatingGuideIT} covers the
+ * usual one.
+ */
 class JoiningIT {
   private static final Duration PATIENCE = Duration.ofSeconds(90);
 

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.lab.testpact.Launcher;
 
-/** Runs the guide's commands in one shell, and holds their output against what the guide shows. */
+/** Runs the guide's commands in one shell, and compares their output with what the guide shows. */
 class OperatingGuideIT {
   private static final Pattern STEP =
       Pattern.compile(

@@ -55,7 +55,7 @@ class PostgresClientsIT {
       Instant.now().minusSeconds(120).truncatedTo(ChronoUnit.MINUTES);
   private static final String PLAIN_FLAGSHIP = FLAGSHIP.formatted("TIMESTAMP '" + END + "'", 2, 20);
 
-  @SuppressWarnings("NullAway.Init") // By startWithOneSiteDown.
+  @SuppressWarnings("NullAway.Init") // The field is set by startWithOneSiteDown.
   @AutoClose
   private static TestPact pact;
 
@@ -150,7 +150,9 @@ class PostgresClientsIT {
     assertThat(seen.at("/refusal/detail").asText()).contains("site-0004");
   }
 
-  /** In the forms that its health check, its editor and its time macros give them. */
+  /**
+   * The statements have the forms that Grafana's health check, editor and time macros give them.
+   */
   @Test
   void grafanasStatementsAreAnswered() throws IOException {
     String onSearchPath =

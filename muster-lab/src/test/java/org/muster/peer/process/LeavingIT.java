@@ -21,7 +21,7 @@ class LeavingIT {
   private static final String BLOCKLIST = "network,reason,added_at\n10.0.0.0/8,,\n";
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
-  /** The first thing that a leaving peer does is to say so, and here that never returns. */
+  /** A leaving peer first writes a line to its log, and in this test that write never returns. */
   @Test
   void aPeerWhoseLogIsBlockedStillEndsAndKeepsWhatItAcknowledged(@TempDir Path folder)
       throws Exception {

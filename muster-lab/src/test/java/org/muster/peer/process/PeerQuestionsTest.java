@@ -164,7 +164,7 @@ class PeerQuestionsTest {
     }
   }
 
-  /** Its world never runs, so none of its timers fires. */
+  /** Makes a stack whose simulated world never runs, so that none of its timers fires. */
   private static ProtocolStack frozenStack() throws IOException {
     SeededPact pact = SeededPact.of(MEMBERS);
     String name = SeededPact.siteName(0);

@@ -10,7 +10,10 @@ import org.junit.jupiter.api.Test;
 class OldGarbageTest {
   private static final long MEGABYTE = 1 << 20;
 
-  /** As a calm test peer's log of collections showed it: 35 MB alive, and 1.5 promoted each 8 s. */
+  /**
+   * The figures are from a calm test peer's collection log: 35 MB of live data, and 1.5 MB promoted
+   * every 8 s.
+   */
   @Test
   void aCalmPeersHeapNeverGrows() {
     SerialHeap heap = new SerialHeap(68, 1_000);

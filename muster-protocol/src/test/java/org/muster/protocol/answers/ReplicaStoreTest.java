@@ -170,7 +170,7 @@ class ReplicaStoreTest {
     return name.refersTo(null);
   }
 
-  /** On one of three ranges. */
+  /** Makes a locator in one of three ranges. */
   private static String locator(int number) {
     return "%03x%037x".formatted(number % 3, number + 1);
   }

@@ -116,7 +116,10 @@ class BootstrapTest {
     assertThat(careful.membership.hasOutdatedContacts()).isFalse();
   }
 
-  /** Some 3 MB of records. The size of a message must not depend on how many there are. */
+  /**
+   * The roster has some 3 MB of records. The size of a message must not depend on how many there
+   * are.
+   */
   @Test
   void anOldRosterIsCopiedInMessagesOfBoundedSize() {
     pact = RosterPeers.founded(2, 3);

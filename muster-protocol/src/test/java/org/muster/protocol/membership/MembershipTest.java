@@ -108,11 +108,11 @@ class MembershipTest {
     assertThat(forgetful.knows(newcomer)).isTrue();
   }
 
-  /** The asker must not take it that it now has the roster that it was told of. */
+  /** The asker must not conclude that it now has the roster that it was told of. */
   @Test
   void aSourceThatLosesItsDiskWhileBeingAskedMisleadsNobody() {
     RosterPeers pact = RosterPeers.founded(10, 5);
-    // Cell-mates, since only neighbours gossip.
+    // The two are cell-mates, because only neighbours gossip.
     Cells cells = Cells.of(pact.pact.roster());
     List<Replica> mates =
         pact.all().stream()

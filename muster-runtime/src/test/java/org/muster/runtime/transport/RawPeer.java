@@ -28,7 +28,7 @@ public final class RawPeer implements AutoCloseable {
   private final ByteString certificate;
   private final Socket socket;
 
-  /** Needs no key of the pact: anyone gets as far as TLS. */
+  /** Connects without any key of the pact, since anyone can get as far as TLS. */
   public RawPeer(InetSocketAddress target) throws IOException, GeneralSecurityException {
     KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
     generator.initialize(256);

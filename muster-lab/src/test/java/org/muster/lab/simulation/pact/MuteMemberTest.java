@@ -73,7 +73,7 @@ class MuteMemberTest {
     }
   }
 
-  /** It owns a slot, so it is also called on as root and as aggregator. */
+  /** The mute member owns a slot, so it is also called on as root and as aggregator. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void holdsUpNoAnswerForLongOnceItIsKnown(boolean onlyItsEngineHangs) {

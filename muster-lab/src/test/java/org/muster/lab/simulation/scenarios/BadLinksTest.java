@@ -15,7 +15,7 @@ import org.muster.lab.simulation.pact.SeenAnswer;
 import org.muster.lab.simulation.pact.Site;
 import org.muster.testkit.world.Flakiness;
 
-/** Aimed blows at what random storms found only once in thousands of seeds. */
+/** Directed tests of link faults that random runs hit only once in thousands of seeds. */
 class BadLinksTest {
   private static final Terms EVERYONE = Trial.TERMS.toBuilder().setMinCoverage(1).build();
 
@@ -87,7 +87,10 @@ class BadLinksTest {
     assertThat(replies).hasSize(20).allMatch(Reply.Answered.class::isInstance);
   }
 
-  /** Its cell-mates are down, so every root has to call it, over a link that has backed off. */
+  /**
+   * The site's cell-mates are down, so every root has to call it, over a link whose TCP has backed
+   * off.
+   */
   @Test
   void aSiteThatIsAloneInItsCellIsCoveredSoonAfterItsCutHeals() {
     Site alone = trial.anyServing();

@@ -19,7 +19,7 @@ class BurstTest {
   private final Trial trial = new Run(Setup.of(1), _ -> {}, false).found(SITES, 1);
   private final List<Reply> replies = new ArrayList<>();
 
-  /** As when its first peer has died, and the client asks another. */
+  /** This happens when a client's first peer has died, and it asks another. */
   @Test
   void aQuestionWithLittleTimeLeftGoesAhead() {
     burst();

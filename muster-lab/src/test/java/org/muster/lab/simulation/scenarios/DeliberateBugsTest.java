@@ -173,7 +173,9 @@ first -> job.<List<Bundle>>compute(
             .under(Scenario.JOIN_KEY_SKEW));
   }
 
-  /** Each takes out one defence, which only a hostile member can show to be missing. */
+  /**
+   * Lists changes that each remove one defence. Only a hostile member can show that it is missing.
+   */
   static Stream<Bug> missingDefences() {
     return Stream.of(
             Bug.of(
@@ -302,7 +304,10 @@ first -> job.<List<Bundle>>compute(
     }
   }
 
-  /** Runs inside the mutant, so it speaks only in the JDK's types. */
+  /**
+   * Finds the first seed that fails. It runs inside the mutant's class loader, so its interface
+   * uses only the JDK's types.
+   */
   public static final class FirstFailure implements UnaryOperator<String> {
     @Override
     public String apply(String name) {

@@ -13,7 +13,7 @@ import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.SeenAnswer;
 import org.muster.lab.simulation.pact.Site;
 
-/** Roles fall on peers of the other version, in small pacts even all the roles of a cell. */
+/** Roles can fall on peers of the other version. In a small pact, all the roles of a cell can. */
 class MixedVersionsTest {
   private static final Terms ANY_COVERAGE = Trial.TERMS.toBuilder().setMinCoverage(0).build();
   private static final long PROMPT_MILLIS = 8_000;

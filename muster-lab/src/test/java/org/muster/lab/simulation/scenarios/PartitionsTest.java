@@ -13,7 +13,10 @@ import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.SeenAnswer;
 import org.muster.lab.simulation.pact.Site;
 
-/** The end of a partition. The questions are content with few sites, so none has to wait. */
+/**
+ * Tests the end of a partition. The questions have a low minimum coverage, so none of them has to
+ * wait.
+ */
 class PartitionsTest {
   private static final Terms FEW = Trial.TERMS.toBuilder().setMinCoverage(0.1).build();
 

@@ -28,7 +28,7 @@ class RestartsTest {
 
   private record Refused(long deadline, String story) {}
 
-  /** Those that stay down may be the very ones that would have dialled a root. */
+  /** The sites that stay down may be the very ones that would have dialled a root. */
   @ParameterizedTest
   @ValueSource(ints = {0, 3})
   void noQuestionIsRefusedOnceEnoughSitesHaveBeenReadyForAMoment(int stayDown) {
@@ -39,7 +39,9 @@ class RestartsTest {
     assertThat(needless).isEmpty();
   }
 
-  /** It dials only its neighbours, and the other roots have been trying it ever more rarely. */
+  /**
+   * The site dials only its neighbours, and the other roots have been retrying it ever more rarely.
+   */
   @Test
   void aSiteThatReturnsToAnEmptyCellIsFoundByEveryRoot() {
     Trial trial = new Run(Setup.of(1), _ -> {}, false).found(60, 0.05);
@@ -67,7 +69,9 @@ class RestartsTest {
     }
   }
 
-  /** In a surge it would start with the work of every open query, and stay behind. */
+  /**
+   * Otherwise, in a surge, the site would start with the work of every open query, and stay behind.
+   */
   @Test
   void aStartingSiteIsNoLongerAskedOnceTheRoundHasBegun() {
     Trial trial = new Run(Setup.of(1), _ -> {}, false).found(SITES, 1);
