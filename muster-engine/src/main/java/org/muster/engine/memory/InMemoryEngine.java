@@ -50,17 +50,25 @@ public final class InMemoryEngine {
 
   /** Whether the sort has a small limit, and a first key that is a whole number or a time. */
   public static boolean canFindLeading(Sort sort, List<Type> types) {
-    int column = sort.getKeysCount() == 0 ? -1 : sort.getKeys(0).getColumn();
+
     return sort.hasLimit()
         && Math.min(sort.getLimit(), sort.getOffset()) >= 0
         && Math.max(sort.getLimit(), sort.getOffset()) <= MOST_LEADING
-        && column >= 0
-        && column < types.size()
-        && RANKED.contains(types.get(column).getKind());
+        && sort.getKeysCount() > 0
+        && canRankBy(sort.getKeys(0), types);
+  }
+
+  static boolean canRankBy(SortKey key, List<Type> types) {
+    int column = key.getColumn();
+    return column >= 0 && column < types.size() && RANKED.contains(types.get(column).getKind());
   }
 
   /** Rows that can be read without failing. Plain columns of the logs stay off the heap. */
   public RowSource rows(Pipeline pipeline) {
+    if (pipeline.source() instanceof Pipeline.Streamed streamed
+        && pipeline.equals(Pipeline.of(streamed))) {
+      return streamed.rows();
+    }
     if (!pipeline.readsLogs() || pipeline.outputs().stream().anyMatch(Expression::hasCall)) {
       return hold(pipeline).rows();
     }
@@ -87,7 +95,15 @@ public final class InMemoryEngine {
       return project(held, pipeline.outputs());
     }
     HeldRows rows = new HeldRows();
-    RowSource.copy(computed(pipeline), 0, Field.of(pipeline.types()), rows);
+    List<Field> fields = Field.of(pipeline.types());
+    long expected = 0;
+    if (pipeline.source() instanceof Pipeline.Streamed streamed
+        && pipeline.conditions().isEmpty()) {
+      // Rows that will not fit should not be unpacked in vain.
+      expected = streamed.rows().count();
+      Fallback.unless(resources.reserveHeap(expected, Long.BYTES * fields.size()));
+    }
+    RowSource.copy(computed(pipeline, expected), expected, fields, rows);
     return new Pipeline.Held(pipeline.types(), rows);
   }
 
@@ -127,7 +143,8 @@ public final class InMemoryEngine {
    * The rows that could be within the sort's limit, to judge by its first key. One scan of that key
    * finds the last value that is, and a filter then keeps its ties and every NULL as well.
    */
-  public Pipeline leading(Pipeline input, Sort sort) {
+  public Pipeline leading(Pipeline rows, Sort sort) {
+    Pipeline input = toReadTwice(rows);
     SortKey key = sort.getKeys(0);
     Expression column = Expressions.column(key.getColumn());
     Pipeline keys = input.project(List.of(column));
@@ -159,6 +176,15 @@ public final class InMemoryEngine {
         List.of(neverNull ? within : Expressions.condition(Call.Operator.OR, within, isNull)));
   }
 
+  public Pipeline leading(Pipeline input, GroupLeaders leaders) {
+    return leaders.run(toReadTwice(input), resources);
+  }
+
+  /** Unpacking received rows again would cost more than holding them does. */
+  private Pipeline toReadTwice(Pipeline input) {
+    return input.source() instanceof Pipeline.Streamed ? Pipeline.of(hold(input)) : input;
+  }
+
   private static void offer(Vector vector, long inversion, LongPriorityQueue best, int count) {
     long[] values = vector.narrowValues();
     long bar = best.size() < count ? Long.MIN_VALUE : best.firstLong();
@@ -185,7 +211,7 @@ public final class InMemoryEngine {
       Rows added = Rows.empty(Field.of(madeTypes));
       if (!made.isEmpty()) {
         Fallback.unless(resources.reserveHeap(run.size(), Long.BYTES * added.vectors().size()));
-        new HeldPages(new Pipeline.Held(held.types(), HeldRows.of(run)), List.of(), resources)
+        new RunPages(held.types(), HeldRows.of(run), List.of(), resources)
             .read()
             .forEachRemaining(page -> added.append(new Rows(scalars.evaluate(page))));
       }
@@ -199,14 +225,17 @@ public final class InMemoryEngine {
             outputs.stream().map(each -> each.hasColumn() ? each.getColumn() : next[0]++).toList());
   }
 
-  /** The pipeline's pages, each of which is counted against the heap as it is read. */
-  private Iterator<Rows> computed(Pipeline pipeline) {
+  /** The pipeline's pages. Rows beyond those already reserved are counted against the heap. */
+  private Iterator<Rows> computed(Pipeline pipeline, long reservedRows) {
     Scalar outputs = outputsOf(pipeline);
     return Iterators.transform(
         Pages.of(pipeline, resources).read(),
         page -> {
           Rows rows = new Rows(outputs.evaluate(page));
-          Fallback.unless(resources.reserveHeap(page.size(), Long.BYTES * rows.vectors().size()));
+          long textBytes = rows.vectors().stream().mapToLong(Vector::textBytes).sum();
+          long numberBytes =
+              reservedRows > 0 ? 0 : (long) Long.BYTES * page.size() * rows.vectors().size();
+          Fallback.unless(resources.reserveHeap(numberBytes + textBytes, 1));
           return rows;
         });
   }
