@@ -35,6 +35,8 @@ public final class ValueErrors {
           Operator.SITE_NAME,
           Operator.BIT_AND,
           Operator.BIT_OR,
+ Operator.BUCKET,
+ Operator.IN_BUCKETS,
           Operator.LENGTH);
 
   /** Each holds every value of those before it. */
@@ -44,7 +46,7 @@ public final class ValueErrors {
   private ValueErrors() {}
 
   public static boolean arePossible(Plan plan) {
-    return canFailWithin(plan);
+    return plan.hasCounterexamples() || canFailWithin(plan);
   }
 
   private static boolean canFailWithin(Object part) {

@@ -1,4 +1,7 @@
 package org.muster.engine.duckdb;
+import org.muster.core.plan.BucketSet;
+import java.util.Map;
+import java.util.HashMap;
 
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -51,6 +54,7 @@ public final class Execution {
   private final String site;
   private final List<RowSource> inputs;
   private final List<NetworkSet> networkSets;
+  private final Map<String, BucketSet> bucketSets = new HashMap<>();
   private final List<Output> outputs = new ArrayList<>();
   private final List<Output> outputByPosition = new ArrayList<>();
   private @Nullable Pseudonyms pseudonyms;
@@ -148,6 +152,11 @@ public final class Execution {
       thrownInFunction = e;
       throw e;
     }
+  }
+
+  /** Each set is parsed once, and not for each chunk of rows. */
+  BucketSet bucketSet(String text) {
+    return bucketSets.computeIfAbsent(text, _ -> BucketSet.parse(text, BucketSet.MOST_BUCKETS));
   }
 
   String site() {

@@ -1,4 +1,6 @@
 package org.muster.engine.run;
+import org.muster.core.plan.Proofs;
+import org.muster.engine.rows.QueryException;
 
 import static org.muster.engine.rows.QueryException.checkPlan;
 
@@ -42,6 +44,9 @@ import org.muster.protocol.dataflow.engine.Submission;
 /** The engine's five steps, each run to its end on a worker's thread. */
 public final class Computation {
   private static final int MAX_PARTITIONS = 4096;
+
+  private static final List<Type> ONE_BOOLEAN =
+      List.of(Type.newBuilder().setKind(Type.Kind.BOOLEAN).setNullable(true).build());
 
   /** Merged rows are sorted already, so a run need only be short enough to stay in the cache. */
   private static final long SPLIT_RUN_BYTES = 2 << 20;
@@ -183,7 +188,18 @@ public final class Computation {
     List<Type> types = plan.getColumnsList().stream().map(Column::getType).toList();
     JsonRows rows = new JsonRows(types);
     Target target = new Target(plan.getResult(), types, rows);
-    run(plan.getStagesList().getLast(), slices, List.of(target));
+    RowSink failing =
+        run -> {
+          if (run.size() > 0) {
+            throw new QueryException(Proofs.FAILED);
+          }
+        };
+    run(
+        plan.getStagesList().getLast(),
+        slices,
+        plan.hasCounterexamples()
+            ? List.of(new Target(plan.getCounterexamples(), ONE_BOOLEAN, failing), target)
+            : List.of(target));
     return rows.finish();
   }
 

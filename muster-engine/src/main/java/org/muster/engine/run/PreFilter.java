@@ -1,4 +1,5 @@
 package org.muster.engine.run;
+import org.muster.core.plan.BucketSet;
 
 import com.google.common.collect.Iterators;
 import java.util.EnumSet;
@@ -69,9 +70,27 @@ final class PreFilter {
       }
       return exact;
     }
+    if (call.getOperator() == Call.Operator.IN_BUCKETS) {
+      return keepInBuckets(call.getArgumentsList());
+    }
     return call.getArgumentsCount() == 2
         && (compare(call.getArguments(0), call.getOperator(), call.getArguments(1))
             || compare(call.getArguments(1), mirror(call.getOperator()), call.getArguments(0)));
+  }
+
+  private boolean keepInBuckets(List<Expression> arguments) {
+    List<Expression> key = arguments.subList(2, arguments.size());
+    if (!key.stream().allMatch(Expression::hasColumn)) {
+      return false;
+    }
+    int buckets = (int) arguments.getFirst().getLiteral().getInteger();
+    rows =
+        GroupFilter.inBuckets(
+            rows,
+            Field.positions(types, key.stream().map(Expression::getColumn).toList()),
+            buckets,
+            BucketSet.parse(arguments.get(1).getLiteral().getText(), buckets));
+    return true;
   }
 
   private boolean compare(Expression subject, Call.Operator operator, Expression constant) {

@@ -83,6 +83,8 @@ final class Operators {
       case MASKLEN -> Value.cast(AddressSql.length(argument(0)), type);
       case HOST -> new Value(type, AddressSql.host(argument(0)));
       case SITE_NAME -> leaves.siteName();
+      case BUCKET -> new Value(type, bucket(1));
+      case IN_BUCKETS -> new Value(type, "in_buckets(%s, %s)".formatted(bucket(2), sql(1)));
       case CONCAT -> bracketed(GrowingText.concatenation(joined(" || "), unboundedTexts()));
       default -> Templates.render(call.getOperator(), arguments, type);
     };
@@ -146,6 +148,19 @@ final class Operators {
     String candidates =
         arguments.stream().skip(1).map(Value::packed).collect(Collectors.joining(", "));
     return bracketed(sought.packed() + " IN (" + candidates + ")");
+  }
+
+  /** The bucket of the key that starts at this argument. See {@code BucketFunctions}. */
+  private String bucket(int firstOfKey) {
+    String hash = "0::BIGINT";
+    for (Value column : arguments.subList(firstOfKey, arguments.size())) {
+      List<Field> fields = Field.of(column.type());
+      for (int part = 0; part < fields.size(); part++) {
+        hash =
+            "hash_%1$s(%2$s, CAST(%3$s AS %1$s))".formatted(fields.get(part), hash, column.part(part));
+      }
+    }
+    return "bucket_of(%s, %s)".formatted(hash, sql(0));
   }
 
   private String caseOf(int part) {

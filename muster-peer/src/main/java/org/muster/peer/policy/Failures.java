@@ -1,4 +1,5 @@
 package org.muster.peer.policy;
+import org.muster.core.plan.Proofs;
 
 import com.google.common.collect.ImmutableList;
 
@@ -15,6 +16,7 @@ final class Failures {
           "invalid mask length",
           "the plan is not valid",
           "the query is too complex",
+ Proofs.FAILED,
           "more than one row returned by a subquery used as an expression",
           "the answer has more than 100,000 rows; add a LIMIT or a filter",
           "the answer is larger than 48 MB",

@@ -59,6 +59,10 @@ final class PlanBounds {
         exchange(number);
       }
     }
+    if (plan.hasCounterexamples()) {
+      // The asker learns only whether there are any, but that can depend on addresses too.
+      var _ = bound(plan.getCounterexamples());
+    }
     result = bound(plan.getResult());
     result.columns().forEach(expressions::examine);
   }

@@ -78,7 +78,7 @@ public final class Nulls {
       case Constant constant -> !constant.isNull();
       case Apply apply ->
           switch (apply.operator()) {
-            case IS_NULL, IS_NOT_DISTINCT_FROM -> true;
+            case IS_NULL, IS_NOT_DISTINCT_FROM, BUCKET, IN_BUCKETS -> true;
             case COALESCE -> apply.arguments().stream().anyMatch(part -> neverNull(part, notNull));
             case CASE ->
                 IntStream.range(0, apply.arguments().size())
@@ -113,7 +113,7 @@ public final class Nulls {
   /** Whether the operator gives NULL whenever an argument is NULL. */
   static boolean isStrict(Operator operator) {
     return switch (operator) {
-      case AND, OR, IS_NULL, IS_NOT_DISTINCT_FROM, IN, CASE, COALESCE -> false;
+      case AND, OR, IS_NULL, IS_NOT_DISTINCT_FROM, IN, CASE, COALESCE, BUCKET, IN_BUCKETS -> false;
       default -> true;
     };
   }

@@ -134,7 +134,8 @@ record ExpressionBounds(List<ColumnBounds> input) {
       case LENGTH, BYTE_LENGTH, POSITION, MASKLEN ->
           ColumnBounds.between(0, Integer.MAX_VALUE).withNulls(anyNull);
       case ABS -> kind == Kind.DOUBLE ? ColumnBounds.ANYTHING : ofSign(true).withNulls(anyNull);
-      case SITE_NAME -> ColumnBounds.oneOf(List.of(OfSite.NAME));
+      case BUCKET -> ColumnBounds.between(ZERO, arguments.getFirst().greatest().subtract(ONE));
+ case SITE_NAME -> ColumnBounds.oneOf(List.of(OfSite.NAME));
       case CASE -> {
         ColumnBounds any = arguments.getLast();
         for (int value = 1; value < arguments.size(); value += 2) {

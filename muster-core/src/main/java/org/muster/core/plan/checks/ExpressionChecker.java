@@ -1,4 +1,5 @@
 package org.muster.core.plan.checks;
+import org.muster.core.plan.BucketSet;
 
 import static org.muster.core.plan.checks.InvalidPlanException.unless;
 
@@ -157,6 +158,21 @@ record ExpressionChecker(List<Kind> input, boolean atSite) {
     unless(
         atSite || call.getOperator() != Call.Operator.SITE_NAME,
         "only the first stage runs at a site");
+    if (call.getOperator() == Call.Operator.BUCKET) {
+      checkBuckets(call.getArguments(0).getLiteral(), "");
+    } else if (call.getOperator() == Call.Operator.IN_BUCKETS) {
+      Literal listed = call.getArguments(1).getLiteral();
+      unless(listed.hasText(), "buckets that are not listed");
+      checkBuckets(call.getArguments(0).getLiteral(), listed.getText());
+    }
+  }
+
+  private static void checkBuckets(Literal count, String listed) {
+    try {
+      BucketSet.check(listed, (int) count.getInteger());
+    } catch (IllegalArgumentException e) {
+      throw new InvalidPlanException("a malformed set of buckets");
+    }
   }
 
   private static InvalidPlanException mismatch(Enum<?> function, List<Kind> takes, Kind gives) {

@@ -65,6 +65,8 @@ final class OperatorTypes {
       case FAMILY, MASKLEN -> are(WHOLE, ADDRESS);
       case HOST -> are(TEXT, ADDRESS);
       case SITE_NAME -> are(TEXT);
+      case BUCKET -> result == Kind.INTEGER && areKeyAfter(Kind.INTEGER);
+      case IN_BUCKETS -> result == Kind.BOOLEAN && areKeyAfter(Kind.INTEGER, Kind.TEXT);
       case FAIL_IF -> are(BOOLEAN, BOOLEAN, TEXT);
       case SUM_DIGITS, PRODUCT_DIGITS, QUOTIENT_DIGITS ->
           are(TEXT, NUMBER_OR_DIGITS, NUMBER_OR_DIGITS);
@@ -135,6 +137,14 @@ final class OperatorTypes {
 
   private boolean isArithmetic() {
     return are(NUMBER, NUMBER, NUMBER) || are(INTERVAL, INTERVAL, INTERVAL);
+  }
+
+  /** Equal fractions can be written in different ways, so they cannot be part of a hashed key. */
+  private boolean areKeyAfter(Kind... first) {
+    return arguments.size() > first.length
+        && arguments.subList(0, first.length).equals(List.of(first))
+        && !arguments.contains(Kind.DECIMAL)
+        && !arguments.contains(Kind.DOUBLE);
   }
 
   private boolean suitCase() {

@@ -80,6 +80,12 @@ public final class PlanChecker {
         stages.getLast().relation(plan.getResult()),
         kindsOf(plan.getColumnsList().stream().map(Column::getType).toList()),
         "a result that does not fit its columns");
+    if (plan.hasCounterexamples()) {
+      checkAlike(
+          stages.getLast().relation(plan.getCounterexamples()),
+          List.of(Kind.BOOLEAN),
+          "counterexamples that are not one boolean column");
+    }
   }
 
   private Scope scopeOf(Stage stage, int number) {

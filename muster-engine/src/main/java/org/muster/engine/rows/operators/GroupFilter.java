@@ -1,4 +1,5 @@
 package org.muster.engine.rows.operators;
+import org.muster.core.plan.BucketSet;
 
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongPriorityQueue;
@@ -23,6 +24,22 @@ public final class GroupFilter {
     keys.read().forEachRemaining(run -> mark(ofKeys.of(run), run.size(), marks));
     KeyHashes ofRows = new KeyHashes(fields);
     return keep(rows, (run, picks) -> selectMarked(ofRows.of(run), run.size(), marks, picks));
+  }
+
+  /** Exactly the rows whose key hashes to a bucket in the set. */
+  public static HeldRows inBuckets(HeldRows rows, int[] fields, int buckets, BucketSet set) {
+    KeyHashes keys = new KeyHashes(fields);
+    return keep(
+        rows,
+        (run, picks) -> {
+          long[] hashes = keys.of(run);
+          int count = 0;
+          for (int row = 0, size = run.size(); row < size; row++) {
+            picks[count] = row;
+            count += set.contains(KeyHashes.partition(hashes[row], buckets)) ? 1 : 0;
+          }
+          return count;
+        });
   }
 
   /** All the rows whose number lies between these two, inclusive. */

@@ -74,19 +74,21 @@ public final class KeyHashes {
     }
     Arrays.fill(hashes, 0, count, start);
     for (; key < keys.length; key++) {
-      Vector vector = rows.vector(keys[key]);
-      long[] values = comparable(vector);
-      boolean plain = vector.nulls() == null && vector.carries() == null;
-      for (int row = 0; row < count; row++) {
-        long value =
-            plain
-                ? values[row]
-                : vector.isNull(row) ? OF_NULL : values[row] + 31 * vector.carry(row);
-        hashes[row] = include(hashes[row], value);
-      }
+      include(hashes, rows.vector(keys[key]));
     }
     for (int row = 0; row < count; row++) {
       hashes[row] = mix(hashes[row]);
+    }
+  }
+
+  /** Takes one more field of each row's key into the hashes of the fields before it. */
+  public static void include(long[] hashes, Vector vector) {
+    long[] values = comparable(vector);
+    boolean plain = vector.nulls() == null && vector.carries() == null;
+    for (int row = 0, count = vector.size(); row < count; row++) {
+      long value =
+          plain ? values[row] : vector.isNull(row) ? OF_NULL : values[row] + 31 * vector.carry(row);
+      hashes[row] = include(hashes[row], value);
     }
   }
 
@@ -129,7 +131,8 @@ public final class KeyHashes {
     return numbers;
   }
 
-  private static long mix(long value) {
+  /** The last step of a hash, once all fields are included. */
+ public static long mix(long value) {
     return SplitMix.at(value, 0);
   }
 }

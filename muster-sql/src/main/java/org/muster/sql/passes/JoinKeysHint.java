@@ -1,0 +1,194 @@
+package org.muster.sql.passes;
+import org.muster.core.plan.Call.Operator;
+import org.muster.sql.passes.Monotonicity.Floor;
+
+/**
+ * Sends only those rows of a join's large side whose key the small side may have, as in PIER's Bloom
+ * join. The hint is the buckets of the small side's keys. The second pass computes that side again,
+ * and the proof is that the hint holds each of its keys.
+ *
+ * @param target the join, or a sort with a limit that reads it
+ */
+record JoinKeysHint(Node target, Sides sides, List<Term> largeKey, List<Term> smallKey)
+    implements Hint {
+  /** A side that keeps its first rows is scouted with twice as many, and this many more. */
+  private static final int SPARE_ROWS = 4;
+
+  /** A side that keeps groups above a floor is scouted with this share of that floor. */
+  private static final double SHARE_OF_FLOOR = 0.8;
+
+  /** Empty if the join has no keys that can be hashed. */
+  static Optional<JoinKeysHint> of(Node target, Sides sides) {
+    List<Term> large = new ArrayList<>();
+    List<Term> small = new ArrayList<>();
+    for (Equality pair : Equality.of(sides.join())) {
+      // New records keep arriving, so a hint about exact times would be out of date at once.
+      if (Buckets.suit(List.of(pair.left(), pair.right()))
+          && pair.left().type().equals(pair.right().type())
+          && Variety.of(pair.left()) != Variety.NEARLY_UNIQUE) {
+        large.add(sides.largeIsLeft() ? pair.left() : pair.right());
+        small.add(sides.largeIsLeft() ? pair.right() : pair.left());
+      }
+    }
+    return large.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new JoinKeysHint(target, sides, large, small));
+  }
+
+  @Override
+  public Node emptied() {
+    return withJoin(target, _ -> sides.withoutLarge());
+  }
+
+  private static Node withJoin(Node node, UnaryOperator<Node> change) {
+    return node instanceof Node.Join
+        ? change.apply(node)
+        : node.mapInputs(input -> withJoin(input, change));
+  }
+
+  /** One more than a hint may hold shows that the keys are too many. */
+  @Override
+  public int mostFindings(Margins margins) {
+    long rows = Math.min(Uniqueness.mostRows(sides.small()), margins.joinKeys());
+    return Math.min(widened(rows, margins), margins.joinKeys() + 1);
+  }
+
+  private static int widened(long rows, Margins margins) {
+    return (int) Math.min(2 * rows + SPARE_ROWS, Short.MAX_VALUE) * margins.leaders();
+  }
+
+  @Override
+  public List<Probe> probes(Margins margins, int buckets) {
+    Node keys = likelyKeys(margins, buckets);
+    Variable bucket = keys.outputs().getFirst();
+    return List.of(new Probe(Subtrees.largest(keys, bucket, mostFindings(margins)), bucket));
+  }
+
+  /** An optimized tree of the distinct buckets that the small side is likely to need. */
+  Node likelyKeys(Margins margins, int buckets) {
+    Term bucket = Buckets.of(smallKey, buckets);
+    return ofLeaders(sides.small(), bucket, margins)
+        .orElseGet(() -> Subtrees.optimized(distinct(loosened(sides.small(), margins), bucket)));
+  }
+
+  /** Where the keys are those of a ranking's first rows, an estimate of the ranking will do. */
+  private Optional<Node> ofLeaders(Node node, Term bucket, Margins margins) {
+    Optional<Leaders> leaders = Leaders.at(node).filter(found -> found.wanted() > 0);
+    if (leaders.isPresent()) {
+      Term ofGroups = bucket;
+      for (Node at = node; !(at instanceof Node.Aggregate); at = at.inputs().getFirst()) {
+        if (at instanceof Node.Filter) {
+          // The estimate cannot tell which groups a HAVING drops.
+          return Optional.empty();
+        }
+        ofGroups = at instanceof Node.Project project ? ofGroups.substitute(project.assignments()) : ofGroups;
+      }
+      Node best = leaders.get().estimated(widened(leaders.get().wanted(), margins), margins);
+      return ofGroups.readsOnly(leaders.get().keys())
+          ? Optional.of(distinct(best, ofGroups))
+          : Optional.empty();
+    }
+    return switch (node) {
+      case Node.Project project ->
+          ofLeaders(project.input(), bucket.substitute(project.assignments()), margins);
+      case Node.Filter filter -> ofLeaders(filter.input(), bucket, margins);
+      default -> Optional.empty();
+    };
+  }
+
+  private static Node distinct(Node rows, Term value) {
+    return new Node.Aggregate(
+        rows,
+        ImmutableMap.of(Variable.holding(value), value),
+        ImmutableMap.of(),
+        Node.Aggregate.Step.GROUPED);
+  }
+
+  /** The side with some rows that only just miss it now, and may be in it by the second pass. */
+  private static Node loosened(Node node, Margins margins) {
+    return switch (node) {
+      case Node.Project _ -> node.mapInputs(input -> loosened(input, margins));
+      case Node.Sort sort when sort.limit() != null ->
+          new Node.Sort(
+              sort.input(), sort.order(), 0, (long) widened(sort.offset() + sort.limit(), margins));
+      case Node.Filter filter when filter.input() instanceof Node.Aggregate ->
+          filter
+              .input()
+              .filter(Terms.conjuncts(filter.condition()).stream().map(JoinKeysHint::lowered).toList());
+      default -> node;
+    };
+  }
+
+  private static Term lowered(Term condition) {
+    return Floor.of(condition)
+        .map(
+            floor ->
+                Terms.test(
+                    Operator.GREATER,
+                    Terms.cast(floor.column(), SqlType.DOUBLE),
+                    Constant.floating(SHARE_OF_FLOOR * floor.value())))
+        .orElse(condition);
+  }
+
+  @Override
+  public Optional<Followed> follow(
+      Node rewritten, List<List<Integer>> findings, Margins margins, int buckets) {
+    List<Integer> keys = findings.getFirst();
+    if (keys.size() > margins.joinKeys()) {
+      return Optional.empty();
+    }
+    Node join = rewritten;
+    while (!(join instanceof Node.Join)) {
+      join = join.inputs().getFirst();
+    }
+    Sides now = sides.in(join);
+    Node large = firstOfEachKey(new Node.Filter(now.large(), Buckets.among(largeKey, buckets, keys)));
+    return Optional.of(
+        new Followed(
+            withJoin(rewritten, _ -> now.withLarge(large)),
+            Subtrees.ifAny(
+                Subtrees.optimized(now.small()), Terms.not(Buckets.among(smallKey, buckets, keys)))));
+  }
+
+  /**
+   * Rows with the same key have the same matches. So if the join's first rows are wanted, in an
+   * order of the large side's columns, they are among the first rows of each key.
+   */
+  private Node firstOfEachKey(Node large) {
+    if (!(target instanceof Node.Sort sort)
+        || !sides.join().kind().needsMatch()
+        || !(sides.largeIsLeft() || sides.join().kind() == Node.Join.Kind.INNER)
+        || sides.join().conditions().size() != largeKey.size()) {
+      return large;
+    }
+    List<Order> order = sort.order();
+    for (Node at = sort.input(); at instanceof Node.Project project; at = project.input()) {
+      order = Order.map(order, term -> term.substitute(project.assignments()));
+    }
+    if (!order.stream()
+        .allMatch(key -> key.term().readsOnly(large.outputs()) && Terms.cannotFail(key.term()))) {
+      return large;
+    }
+    Map<Variable, Term> partition = new LinkedHashMap<>();
+    largeKey.forEach(term -> Terms.assign(partition, term));
+    Node first =
+        Ranking.keep(
+            large.extend(partition),
+            List.copyOf(partition.keySet()),
+            order,
+            0,
+            sort.offset() + requireNonNull(sort.limit()));
+    return new Node.Project(first, Terms.identity(large.outputs()));
+  }
+
+  @Override
+  public List<List<Integer>> example() {
+    return List.of(List.of());
+  }
+
+  @Override
+  public String describe(Margins margins) {
+    return "A join: pass 1 finds the keys of its small side. Pass 2 sends the other side's rows with"
+        + " those keys, and proves that the small side has gained none";
+  }
+}

@@ -1,0 +1,179 @@
+package org.muster.sql.passes;
+import org.muster.core.plan.Exchange.Distribution;
+import org.muster.sql.passes.Monotonicity.Floor;
+
+/**
+ * A part of a query that keeps only the groups with the largest count or sum: by ORDER BY and LIMIT,
+ * by HAVING, or by both.
+ *
+ * @param top the sort, or else the filter. Only filters and projections lie between it and the groups
+ * @param measure the column of the groups that decides
+ * @param rank the sort's first key, as a term over that column. It is null if there is no sort
+ * @param floor a condition that every group must meet, or null
+ * @param atHome rows that each site can compute, which include its share of the groups' input
+ */
+record Leaders(
+    Node top,
+    Node.Aggregate groups,
+    Variable measure,
+    @Nullable Term rank,
+    @Nullable Floor floor,
+    Node atHome) {
+  /** Beyond this, the candidates would be too many to disclose. */
+  private static final int MOST_WANTED = 300;
+
+  static Optional<Leaders> at(Node top) {
+    boolean sorts = top instanceof Node.Sort;
+    if (!(sorts ? hasUsableLimit((Node.Sort) top) : top instanceof Node.Filter)) {
+      return Optional.empty();
+    }
+    Term rank = top instanceof Node.Sort sort ? sort.order().getFirst().term() : Constant.TRUE;
+    Term condition = Constant.TRUE;
+    Node node = sorts ? top.inputs().getFirst() : top;
+    for (; node instanceof Node.Filter || node instanceof Node.Project; node = node.inputs().getFirst()) {
+      if (node instanceof Node.Project project) {
+        rank = rank.substitute(project.assignments());
+        condition = condition.substitute(project.assignments());
+      } else {
+        condition = Terms.and(condition, ((Node.Filter) node).condition());
+      }
+    }
+    if (!(node instanceof Node.Aggregate groups)
+        || groups.step() != Node.Aggregate.Step.GROUPED
+        || !Buckets.suit(groups.keys().values())
+        || Home.runs(groups)) {
+      return Optional.empty();
+    }
+    List<Floor> floors =
+        Terms.conjuncts(condition).stream()
+            .flatMap(test -> Floor.of(test).stream())
+            .filter(floor -> isBoundedBySites(groups, floor.column()))
+            .toList();
+    return sorts
+        ? ranked((Node.Sort) top, groups, rank, floors)
+        : floors.stream().findFirst().flatMap(floor -> of(top, groups, floor.column(), null, floor));
+  }
+
+  private static boolean hasUsableLimit(Node.Sort sort) {
+    return sort.limit() != null
+        && sort.limit() > 0
+        && sort.offset() + sort.limit() <= MOST_WANTED
+        && !sort.order().isEmpty()
+        && sort.order().getFirst().descending();
+  }
+
+  private static Optional<Leaders> ranked(
+      Node.Sort sort, Node.Aggregate groups, Term rank, List<Floor> floors) {
+    return Monotonicity.risesWith(rank)
+        .filter(measure -> isBoundedBySites(groups, measure))
+        .flatMap(
+            measure -> {
+              Floor floor =
+                  floors.stream().filter(each -> each.column().equals(measure)).findFirst().orElse(null);
+              // No bound on values says anything about a NULL that sorts before them.
+              boolean nullLeads =
+                  sort.order().getFirst().nullsFirst()
+                      && floor == null
+                      && !Nulls.absentFrom(groups).contains(measure);
+              return nullLeads ? Optional.empty() : of(sort, groups, measure, rank, floor);
+            });
+  }
+
+  private static Optional<Leaders> of(
+      Node top, Node.Aggregate groups, Variable measure, @Nullable Term rank, @Nullable Floor floor) {
+    Node input = groups.input();
+    Node relaxed =
+        Monotonicity.growsWithRows(requireNonNull(groups.measures().get(measure)), input)
+            ? withoutTestsAcrossSites(input, Terms.variables(groups.keys().values()))
+            : input;
+    return Home.runs(relaxed)
+        ? Optional.of(new Leaders(top, groups, measure, rank, floor, relaxed))
+        : Optional.empty();
+  }
+
+  /**
+   * Whether the column is a whole number that is at most the sum of each site's own. That holds for
+   * any distinct count, but is of no use where sites count the same few values, such as ports.
+   */
+  private static boolean isBoundedBySites(Node.Aggregate groups, Variable column) {
+    Aggregation measure = groups.measures().get(column);
+    if (measure == null || !(measure.type().isInteger() || measure.type().equals(SqlType.WHOLE))) {
+      return false;
+    }
+    return measure.distinct()
+        ? measure.kind() == Aggregation.Kind.COUNT
+            && Variety.greatest(measure.arguments()).atLeast(Variety.MANY)
+        : measure.kind() == Aggregation.Kind.COUNT || measure.kind() == Aggregation.Kind.SUM;
+  }
+
+  /**
+   * The rows without some semi joins across sites, and so perhaps with more rows. The bound stays
+   * true whichever joins go, but it is tight only if the leaders tend to pass them. So a join goes
+   * only if it keeps the keys that reach some floor, and the groups are made from those keys.
+   */
+  private static Node withoutTestsAcrossSites(Node rows, Set<Variable> grouped) {
+    if (rows instanceof Node.Project project) {
+      Set<Variable> below =
+          Terms.variables(grouped.stream().map(key -> key.substitute(project.assignments())).toList());
+      return rows.mapInputs(input -> withoutTestsAcrossSites(input, below));
+    }
+    if (rows instanceof Node.Join join
+        && join.kind() == Node.Join.Kind.SEMI
+        && !Home.runs(join)
+        && hasFloor(join.right())
+        && Equality.of(join).stream().map(Equality::left).toList().containsAll(grouped)) {
+      return withoutTestsAcrossSites(join.left(), grouped);
+    }
+    return rows;
+  }
+
+  private static boolean hasFloor(Node rows) {
+    return rows instanceof Node.Project project
+        ? hasFloor(project.input())
+        : rows instanceof Node.Filter filter
+            && filter.input() instanceof Node.Aggregate
+            && Terms.conjuncts(filter.condition()).stream()
+                .allMatch(test -> Floor.of(test).isPresent());
+  }
+
+  /** How many groups the sort must put in order; none if there is no sort. */
+  int wanted() {
+    return top instanceof Node.Sort sort ? (int) (sort.offset() + requireNonNull(sort.limit())) : 0;
+  }
+
+  List<Variable> keys() {
+    return List.copyOf(groups.keys().keySet());
+  }
+
+  /** One row for each group and site, with the keys and with the measure over that site's rows. */
+  Node bySite() {
+    Map<Variable, Term> keys = new LinkedHashMap<>(groups.keys());
+    keys.put(Variable.holding(Terms.SITE_NAME), Terms.SITE_NAME);
+    return new Node.Aggregate(
+        atHome,
+        keys,
+        ImmutableMap.of(measure, requireNonNull(groups.measures().get(measure))),
+        Node.Aggregate.Step.GROUPED);
+  }
+
+  /**
+   * The groups that seem to lead, with their keys and their measure. Each site reports only its own
+   * largest groups, and those are added up. The tree is optimized.
+   */
+  Node estimated(int count, Margins margins) {
+    List<Variable> columns = new ArrayList<>(keys());
+    columns.add(measure);
+    Node own = Subtrees.optimized(new Node.Project(bySite(), Terms.identity(columns)));
+    Map<Variable, Term> keys = Terms.identity(keys());
+    Map<Variable, Aggregation> sum =
+        ImmutableMap.of(measure, Aggregation.of(Aggregation.Kind.SUM, measure.type(), measure));
+    Node sent =
+        new Node.Exchange(
+            Subtrees.largest(own, measure, Math.max(count, margins.reported())),
+            new Node.Exchange.Route(Distribution.HASH, keys(), false, false),
+            new Node.Aggregate(
+                new Node.Received(own.outputs()), keys, sum, Node.Aggregate.Step.PARTIAL));
+    return Subtrees.largest(
+        new Node.Aggregate(sent, keys, sum, Node.Aggregate.Step.GROUPED), measure, count);
+  }
+}

@@ -1,0 +1,97 @@
+package org.muster.sql.passes;
+import org.muster.core.plan.Call.Operator;
+
+/**
+ * Compares rows with a value of the whole pact, such as an average, without sending them all. The
+ * hint is a constant a little short of that value, and sites send only the rows that reach it. The
+ * second pass computes the value again, and the proof is that it reaches the constant too.
+ *
+ * @param above whether rows match by being above the value, rather than below it
+ */
+record RangeHint(Sides sides, Term ofRow, Term value, boolean above) implements Hint {
+  /** Steps of the {@link LogScale} by which the value may move between the passes. */
+  private static final int SPARE_STEPS = 2;
+
+  /** No constant that is larger fits every type of number. */
+  private static final double GREATEST = 1e18;
+
+  /** Empty unless the small side is one row, and the join compares a number with it. */
+  static Optional<RangeHint> of(Sides sides) {
+    if (Uniqueness.mostRows(sides.small()) > 1) {
+      return Optional.empty();
+    }
+    for (Term condition : sides.join().conditions()) {
+      boolean greater = condition.is(Operator.GREATER) || condition.is(Operator.GREATER_OR_EQUAL);
+      if (greater || condition.is(Operator.LESS) || condition.is(Operator.LESS_OR_EQUAL)) {
+        for (int place = 0; place < 2; place++) {
+          Term ofRow = ((Apply) condition).argument(place);
+          Term value = ((Apply) condition).argument(1 - place);
+          if (sides.spans(ofRow, value) && ofRow.type().isNumber() && Terms.cannotFail(ofRow)) {
+            return Optional.of(new RangeHint(sides, ofRow, value, greater == (place == 0)));
+          }
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  @Override
+  public Node target() {
+    return sides.join();
+  }
+
+  @Override
+  public Node emptied() {
+    return sides.withoutLarge();
+  }
+
+  @Override
+  public int mostFindings(Margins margins) {
+    return 1;
+  }
+
+  @Override
+  public List<Probe> probes(Margins margins, int buckets) {
+    return List.of(new Probe(Subtrees.optimized(sides.small()), LogScale.encode(value)));
+  }
+
+  @Override
+  public Optional<Followed> follow(
+      Node target, List<List<Integer>> findings, Margins margins, int buckets) {
+    if (findings.getFirst().isEmpty()) {
+      return Optional.empty();
+    }
+    int code = findings.getFirst().getFirst();
+    int spare = SPARE_STEPS * margins.leaders();
+    double limit = LogScale.decode(above ? code - spare : code + 1 + spare);
+    Operator reaches = above ? Operator.GREATER_OR_EQUAL : Operator.LESS_OR_EQUAL;
+    Sides now = sides.in(target);
+    Node large = new Node.Filter(now.large(), Terms.test(reaches, ofRow, constant(limit)));
+    // No row matches a value that is NULL, so that needs no proof.
+    Term fallsShort = Terms.not(Terms.test(reaches, value, constant(limit)));
+    return Optional.of(
+        new Followed(
+            now.withLarge(large), Subtrees.ifAny(Subtrees.optimized(now.small()), fallsShort)));
+  }
+
+  private Term constant(double limit) {
+    SqlType type = ofRow.type();
+    if (!type.isExact()) {
+      return new Constant(type, limit);
+    }
+    double most = type.equals(SqlType.INTEGER) ? Integer.MAX_VALUE : GREATEST;
+    double whole = Math.clamp(above ? Math.floor(limit) : Math.ceil(limit), -most, most);
+    return Folding.fold(Terms.cast(Constant.bigint((long) whole), type));
+  }
+
+  @Override
+  public List<List<Integer>> example() {
+    return List.of(List.of(LogScale.ZERO));
+  }
+
+  @Override
+  public String describe(Margins margins) {
+    return "A comparison with a value of the whole pact: pass 1 estimates the value. Pass 2 sends"
+        + " the rows that come near it, and proves that it has not moved past them";
+  }
+}

@@ -1,0 +1,194 @@
+package org.muster.sql.passes;
+import org.muster.core.plan.Call.Operator;
+import org.muster.sql.tree.Aggregation.Kind;
+import org.muster.sql.passes.Monotonicity.Floor;
+
+/**
+ * Finds {@link Leaders} from a few of each site's groups, after TPUT (Cao and Wang, PODC 2004).
+ *
+ * <p>The hint is a set of candidates and a threshold. Every site sends all that it has on the
+ * candidates, so their groups are exact. Of any other group it sends its own measure, and only if
+ * that is above the threshold. Such a group's measure is therefore at most what was sent, plus the
+ * threshold for each site that was silent. The proof is that the greatest of those bounds fails the
+ * floor, or ranks strictly below the last row that is wanted.
+ *
+ * @param sites about how many sites will answer. The proof counts them for itself
+ */
+record RankingHint(Leaders leaders, int sites) implements Hint {
+  private static final int CANDIDATES_PER_LEADER = 3;
+
+  /**
+   * How much of the gap between the last leader and the last candidate the silent sites may fill.
+   * The rest is left for the scout's errors, and for what changes between the passes.
+   */
+  private static final double SHARE_OF_GAP = 0.5;
+
+  private static final long GREATEST_THRESHOLD = 1L << 40;
+
+  /** A floor that is too low for any site to keep a group of one row at home is of no use. */
+  boolean mayHelp() {
+    Floor floor = leaders.floor();
+    return floor == null || leaders.wanted() > 0 || threshold(floor.value()) > 0;
+  }
+
+  @Override
+  public Node target() {
+    return leaders.top();
+  }
+
+  @Override
+  public Node emptied() {
+    return new Node.Values(leaders.top().outputs(), List.of());
+  }
+
+  @Override
+  public int mostFindings(Margins margins) {
+    return candidates(margins) + 1;
+  }
+
+  private int candidates(Margins margins) {
+    // Without a limit there is no telling how many groups pass, so the spare ones are doubled.
+    int forLeaders = CANDIDATES_PER_LEADER * leaders.wanted() * margins.leaders();
+    return margins.spareCandidates() + (forLeaders > 0 ? forLeaders : margins.spareCandidates());
+  }
+
+  /** The candidates, and how far the last of them is below what a leader must reach. */
+  @Override
+  public List<Probe> probes(Margins margins, int buckets) {
+    Node best = leaders.estimated(candidates(margins), margins);
+    WindowFunction rowNumber =
+        WindowFunction.rowNumber(List.of(new Order(leaders.measure(), true, false)));
+    Variable place = rowNumber.newColumn();
+    Map<Variable, Aggregation> picks = new LinkedHashMap<>();
+    Term lastCandidate = measureAt(place, candidates(margins), picks);
+    Floor floor = leaders.floor();
+    Term needed = Constant.floating(floor == null ? 0 : floor.value());
+    if (leaders.wanted() > 0) {
+      Term lastLeader = measureAt(place, leaders.wanted() * margins.leaders(), picks);
+      needed = Terms.choose(Terms.test(Operator.GREATER, lastLeader, needed), lastLeader, needed);
+    }
+    Node picked =
+        Subtrees.total(new Node.Window(best, List.of(), ImmutableMap.of(place, rowNumber)), picks);
+    return List.of(
+        new Probe(best, Buckets.of(leaders.keys(), buckets)),
+        new Probe(picked, LogScale.encode(Terms.compute(Operator.SUBTRACT, needed, lastCandidate))));
+  }
+
+  private Term measureAt(Variable place, int wanted, Map<Variable, Aggregation> picks) {
+    Variable measure = leaders.measure();
+    Aggregation pick =
+        Aggregation.of(Kind.MAX, measure.type(), measure)
+            .where(Terms.test(Operator.EQUAL, place, Constant.bigint(wanted)));
+    return Terms.cast(add(picks, pick), SqlType.DOUBLE);
+  }
+
+  @Override
+  public Optional<Followed> follow(
+      Node target, List<List<Integer>> findings, Margins margins, int buckets) {
+    double gap = findings.getLast().stream().mapToDouble(LogScale::decode).min().orElse(0);
+    long threshold = threshold(gap);
+    if (gap <= 0 || (threshold == 0 && !sendsValuesOfGroups())) {
+      return Optional.empty();
+    }
+    Term isCandidate = Buckets.among(leaders.keys(), buckets, findings.getFirst());
+    Node exact = onlyGroups(target, isCandidate);
+    return Optional.of(new Followed(exact, counterexamples(exact, isCandidate, threshold)));
+  }
+
+  private long threshold(double gap) {
+    return (long) Math.clamp(gap * SHARE_OF_GAP / sites, 0, GREATEST_THRESHOLD);
+  }
+
+  /** If so, even one row for each group is far less than the plain plan would send. */
+  private boolean sendsValuesOfGroups() {
+    return leaders.groups().measures().values().stream()
+        .anyMatch(
+            measure ->
+                !measure.isMergeable() && Variety.greatest(measure.terms()).atLeast(Variety.MANY));
+  }
+
+  private static Node onlyGroups(Node node, Term test) {
+    return node instanceof Node.Aggregate
+        ? new Node.Filter(node, test)
+        : node.mapInputs(input -> onlyGroups(input, test));
+  }
+
+  private Node counterexamples(Node exact, Term isCandidate, long threshold) {
+    Variable measure = leaders.measure();
+    Node facts = Subtrees.optimized(boundOnOthers(isCandidate, threshold));
+    Map<Variable, Term> atBound = ImmutableMap.of(measure, facts.outputs().getFirst());
+    List<Term> proofs = new ArrayList<>();
+    Floor floor = leaders.floor();
+    if (floor != null) {
+      proofs.add(Terms.not(floor.condition().substitute(atBound)));
+    }
+    Term rank = leaders.rank();
+    if (rank != null && exact instanceof Node.Sort sort) {
+      Term shown = sort.order().getFirst().term();
+      Map<Variable, Aggregation> measures = new LinkedHashMap<>();
+      Variable count = add(measures, Aggregation.of(Kind.COUNT, SqlType.BIGINT, shown));
+      Variable last = add(measures, Aggregation.of(Kind.MIN, shown.type(), shown));
+      facts = Subtrees.beside(facts, Subtrees.total(Subtrees.optimized(sort), measures));
+      proofs.add(
+          Terms.and(
+              Terms.test(Operator.EQUAL, count, Constant.bigint(requireNonNull(sort.limit()))),
+              Terms.test(Operator.GREATER, last, rank.substitute(atBound))));
+    }
+    return new Node.Filter(facts, Subtrees.isNotTrue(Terms.or(proofs)));
+  }
+
+  /** One value that no group's measure exceeds, unless the group is a candidate. */
+  private Node boundOnOthers(Term isCandidate, long threshold) {
+    Variable measure = leaders.measure();
+    Term above = Folding.fold(Terms.cast(Constant.bigint(threshold), measure.type()));
+    Map<Variable, Aggregation> ofGroup = new LinkedHashMap<>();
+    Variable sum = add(ofGroup, Aggregation.of(Kind.SUM, measure.type(), measure));
+    Variable senders = add(ofGroup, Aggregation.COUNT_ROWS);
+    Node reported =
+        new Node.Aggregate(
+            new Node.Filter(leaders.bySite(), Terms.test(Operator.GREATER, measure, above)),
+            Terms.identity(leaders.keys()),
+            ofGroup,
+            Node.Aggregate.Step.GROUPED);
+
+    Term excess = Terms.compute(Operator.SUBTRACT, sum, times(above, senders));
+    Aggregation greatest =
+        Aggregation.of(Kind.MAX, measure.type(), excess).where(Terms.not(isCandidate));
+    Variable greatestExcess = greatest.newColumn();
+    Variable covered = Aggregation.COUNT_ROWS.newColumn();
+    Node both =
+        Subtrees.beside(
+            Subtrees.total(reported, ImmutableMap.of(greatestExcess, greatest)),
+            Subtrees.total(
+                new Node.Scan(Table.SITES, ImmutableMap.of()),
+                ImmutableMap.of(covered, Aggregation.COUNT_ROWS)));
+
+    // A group that no site reported has no excess.
+    Term zero = Folding.fold(Terms.cast(Constant.bigint(0), measure.type()));
+    Term bound =
+        Terms.compute(Operator.ADD, Terms.coalesce(greatestExcess, zero), times(above, covered));
+    return new Node.Project(both, ImmutableMap.of(Variable.holding(bound), bound));
+  }
+
+  private static Term times(Term threshold, Term count) {
+    return Terms.compute(Operator.MULTIPLY, threshold, Terms.cast(count, threshold.type()));
+  }
+
+  private static Variable add(Map<Variable, Aggregation> measures, Aggregation measure) {
+    Variable column = measure.newColumn();
+    measures.put(column, measure);
+    return column;
+  }
+
+  @Override
+  public List<List<Integer>> example() {
+    return List.of(List.of(), List.of(LogScale.CODES - 1));
+  }
+
+  @Override
+  public String describe(Margins margins) {
+    return ("A ranking: pass 1 picks %d candidates and a threshold. Pass 2 computes the candidates,"
+            + " and proves from the groups above the threshold that no other can lead")
+        .formatted(candidates(margins));
+  }
+}

@@ -1,0 +1,121 @@
+package org.muster.sql.passes;
+import com.google.common.math.IntMath;
+import java.util.IdentityHashMap;
+import org.muster.core.plan.Call.Operator;
+
+/**
+ * The passes for one question and its chosen hints: a scout, and then the question with what that
+ * found. If that does not work out, both are tried once more with wider margins. The plain plan is
+ * the last resort.
+ *
+ * @param query the question, simplified but not yet optimized
+ * @param finishing applied to each plan that can answer the question
+ */
+record Series(
+    QueryTree query,
+    List<Hint> hints,
+    Margins margins,
+    boolean mayWiden,
+    UnaryOperator<Plan> finishing,
+    Pass.Plain plain) {
+  Pass.Scout scout() {
+    return new Pass.Scout(scoutingPlan(), this::afterScout, plain);
+  }
+
+  /**
+   * All probes' numbers go in one sorted column, each in a range of its own. A site's policy can
+   * then see how few bits the result holds.
+   */
+  Plan scoutingPlan() {
+    int buckets = buckets();
+    Variable tagged = new Variable("finding", SqlType.INTEGER, Variety.MANY);
+    List<Node.Union.Branch> branches = new ArrayList<>();
+    for (Hint hint : hints) {
+      for (Hint.Probe probe : hint.probes(margins, buckets)) {
+        Term start = Constant.integer((long) buckets * branches.size());
+        branches.add(
+            new Node.Union.Branch(
+                probe.rows(), List.of(Terms.compute(Operator.ADD, probe.number(), start))));
+      }
+    }
+    int mask = buckets * IntMath.ceilingPowerOfTwo(branches.size()) - 1;
+    Variable finding = Variable.holding(tagged);
+    Node all =
+        new Node.Project(
+            new Node.Union(List.of(tagged), branches).filter(List.of(Terms.isNotNull(tagged))),
+            ImmutableMap.of(finding, Terms.compute(Operator.BIT_AND, tagged, Constant.integer(mask))));
+    return Distributor.distribute(
+        Subtrees.asQuery(
+            new Node.Sort(all, List.of(Order.ascending(finding)), 0, (long) mostFindings())));
+  }
+
+  /** The second pass as it would be with made-up findings. */
+  Plan examplePlan() {
+    return hintedPlan(Hint::example).orElseThrow();
+  }
+
+  private int mostFindings() {
+    return hints.stream().mapToInt(hint -> hint.mostFindings(margins)).sum();
+  }
+
+  private int buckets() {
+    long wanted = (long) mostFindings() * margins.bucketsPerKey();
+    return IntMath.ceilingPowerOfTwo(Math.clamp(wanted, LogScale.CODES, BucketSet.MOST_BUCKETS));
+  }
+
+  private Pass afterScout(List<Integer> numbers) {
+    int buckets = buckets();
+    Map<Hint, List<List<Integer>>> findings = new IdentityHashMap<>();
+    int probe = 0;
+    for (Hint hint : hints) {
+      List<List<Integer>> own = new ArrayList<>();
+      while (own.size() < hint.example().size()) {
+        int tag = probe++;
+        own.add(
+            numbers.stream()
+                .limit(mostFindings())
+                .filter(number -> Math.floorDiv(number, buckets) == tag)
+                .map(number -> number % buckets)
+                .toList());
+      }
+      findings.put(hint, own);
+    }
+    Optional<Plan> hinted = hintedPlan(hint -> requireNonNull(findings.get(hint)));
+    if (hinted.isPresent()) {
+      return new Pass.Hinted(finishing.apply(hinted.get()), this::retry, plain);
+    }
+    // More candidates may reach past a tie. Nothing else would change.
+    return hints.stream().anyMatch(RankingHint.class::isInstance) ? retry() : plain;
+  }
+
+  private Pass retry() {
+    return mayWiden
+        ? new Series(query, hints, margins.widened(), false, finishing, plain).scout()
+        : plain;
+  }
+
+  /** Empty if no hint is worth following. */
+  private Optional<Plan> hintedPlan(Function<Hint, List<List<Integer>>> findings) {
+    List<Node> counterexamples = new ArrayList<>();
+    Node root = follow(query.root(), findings, counterexamples);
+    return counterexamples.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            Distributor.distribute(
+                Optimizer.optimize(Optimizer.simplify(query.withRoot(root))), counterexamples));
+  }
+
+  /** From the bottom up, so each proof is about inputs whose own proofs are made too. */
+  @SuppressWarnings("ReferenceEquality") // A hint is about one place in the tree.
+  private Node follow(
+      Node node, Function<Hint, List<List<Integer>>> findings, List<Node> counterexamples) {
+    Node rewritten = node.mapInputs(input -> follow(input, findings, counterexamples));
+    Optional<Hint.Followed> followed =
+        hints.stream()
+            .filter(hint -> hint.target() == node)
+            .findFirst()
+            .flatMap(hint -> hint.follow(rewritten, findings.apply(hint), margins, buckets()));
+    followed.ifPresent(each -> counterexamples.add(each.counterexamples()));
+    return followed.map(Hint.Followed::replacement).orElse(rewritten);
+  }
+}

@@ -1,0 +1,44 @@
+package org.muster.sql.passes;
+import org.muster.core.plan.Call.Operator;
+
+/** Small trees that scouts and proofs are built from. */
+final class Subtrees {
+  private Subtrees() {}
+
+  /**
+   * A part of a query, optimized as it is within the whole. So it nearly always gives the same
+   * exchanges, which the plan then holds once.
+   */
+  static Node optimized(Node node) {
+    return Optimizer.optimize(Optimizer.simplify(asQuery(node))).root();
+  }
+
+  static QueryTree asQuery(Node node) {
+    return new QueryTree(
+        node, node.outputs(), node.outputs().stream().map(Variable::toString).toList());
+  }
+
+  /** One row of measures over all the rows. */
+  static Node total(Node rows, Map<Variable, Aggregation> measures) {
+    return new Node.Aggregate(rows, ImmutableMap.of(), measures, Node.Aggregate.Step.SCALAR);
+  }
+
+  static Node beside(Node oneRow, Node otherRow) {
+    return new Node.Join(Node.Join.Kind.INNER, oneRow, otherRow, List.of());
+  }
+
+  /** One row if any row passes the test, and otherwise none. The rows themselves stay put. */
+  static Node ifAny(Node rows, Term test) {
+    Variable count = Aggregation.COUNT_ROWS.newColumn();
+    return total(new Node.Filter(rows, test), ImmutableMap.of(count, Aggregation.COUNT_ROWS))
+        .filter(List.of(Terms.test(Operator.GREATER, count, Constant.bigint(0))));
+  }
+
+  static Node largest(Node rows, Term value, long count) {
+    return new Node.Sort(rows, List.of(new Order(value, true, false)), 0, count);
+  }
+
+  static Term isNotTrue(Term condition) {
+    return Terms.not(Terms.coalesce(condition, Constant.FALSE));
+  }
+}
