@@ -9,8 +9,24 @@ public final class Distributor {
   private Distributor() {}
 
   public static Plan distribute(QueryTree query) {
-    Node placed = Placer.placeResult(query.root());
+    return distribute(query, List.of());
+  }
+
+  /** The same, for a query that must fail if any of these optimized trees has a row. */
+  public static Plan distribute(QueryTree query, List<Node> counterexamples) {
+    List<Node> roots = new ArrayList<>(List.of(query.root()));
+    counterexamples.forEach(rows -> roots.add(new Node.Project(rows, ImmutableMap.of())));
+    // The union only holds the trees together, so that they can share scans and exchanges.
+    Node placed = unionOf(Placer.placeResults(roots));
     Node atSites = SharedScans.shareAtSites(SiteConstant.apply(SharedScans.shareExchanges(placed)));
-    return Stages.of(query.withRoot(UnequalPairs.subtract(atSites)));
+    List<Node> trees = UnequalPairs.subtract(atSites).inputs();
+    return Stages.of(
+        query.withRoot(trees.getFirst()),
+        counterexamples.isEmpty() ? null : unionOf(trees.subList(1, trees.size())));
+  }
+
+  private static Node unionOf(List<Node> trees) {
+    return new Node.Union(
+        List.of(), trees.stream().map(tree -> new Node.Union.Branch(tree, List.of())).toList());
   }
 }

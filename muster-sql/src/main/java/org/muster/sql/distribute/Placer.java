@@ -34,10 +34,11 @@ final class Placer {
     this.shipping = shipping;
   }
 
-  /** The tree with its exchanges, ending on one peer. */
-  static Node placeResult(Node root) {
-    Placer placer = new Placer(new Shipping(root.contains(Placer::gainsFromPrefixes)));
-    return gatherResult(placer.place(root)).node();
+  /** Each tree with its exchanges, ending on one peer. */
+  static List<Node> placeResults(List<Node> roots) {
+    boolean byPrefix = roots.stream().anyMatch(root -> root.contains(Placer::gainsFromPrefixes));
+    Placer placer = new Placer(new Shipping(byPrefix));
+    return roots.stream().map(root -> gatherResult(placer.place(root)).node()).toList();
   }
 
   /** Whether, with neighbouring addresses kept together, the node needs no exchange of its own. */

@@ -1,4 +1,5 @@
 package org.muster.sql.distribute;
+import org.muster.core.plan.Call.Operator;
 
 import static java.util.Objects.requireNonNull;
 
@@ -58,8 +59,38 @@ final class SharedScans {
   }
 
   static Node shareAtSites(Node root) {
-    Node grouped = new SharedScans(Node.Aggregate.class::isInstance).share(root);
+    SharedScans groupings = new SharedScans(Node.Aggregate.class::isInstance);
+    groupings.collect(root);
+    Node grouped =
+        new SharedScans(Node.Aggregate.class::isInstance).share(groupings.liftHints(root));
     return new SharedScans(Node.Filter.class::isInstance).share(grouped);
+  }
+
+  /**
+   * Where one branch groups the rows that a hint lets through, and another forms all those groups
+   * anyway, the first picks from the groups instead. Then the two can share them.
+   */
+  private Node liftHints(Node node) {
+    if (!(node instanceof Node.Aggregate groups && groups.input() instanceof Node.Filter filter)
+        || read(node).isEmpty()) {
+      return node.mapInputs(this::liftHints);
+    }
+    Map<Term, Variable> keys = new HashMap<>();
+    groups.keys().forEach((column, term) -> keys.put(term, column));
+    List<Term> below = new ArrayList<>();
+    List<Term> above = new ArrayList<>();
+    for (Term condition : Terms.conjuncts(filter.condition())) {
+      Term onGroups = condition.replace(keys::get);
+      if (condition.is(Operator.IN_BUCKETS) && onGroups.readsOnly(groups.keys().keySet())) {
+        above.add(onGroups);
+      } else {
+        below.add(condition);
+      }
+    }
+    Node all = groups.mapInputs(_ -> filter.input().filter(below));
+    return !above.isEmpty() && readings.containsKey(read(all).orElseThrow().shape)
+        ? all.filter(above)
+        : node;
   }
 
   private Node share(Node root) {

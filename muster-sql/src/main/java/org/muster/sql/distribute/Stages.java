@@ -34,8 +34,7 @@ final class Stages {
 
   private Stages() {}
 
-  static Plan of(QueryTree query) {
-    return new Stages().build(query);
+  static Plan of(QueryTree query, @Nullable Node counterexamples) { return new Stages().build(query, counterexamples);
   }
 
   /** Whether the node is an exchange whose rows come from the sites. */
@@ -95,13 +94,16 @@ final class Stages {
                     pieces.get(number).exchange.getDistribution() == Exchange.Distribution.GATHER));
   }
 
-  private Plan build(QueryTree query) {
+  private Plan build(QueryTree query, @Nullable Node counterexamples) {
     Lowering lowering = new Lowering(this);
     List<Term> shown =
         query.columns().stream()
             .map(column -> column.type().equals(SqlType.PREFIXED) ? Terms.inetText(column) : column)
             .toList();
-    Relation result = lowering.lower(query.root()).only(shown);
+    List<Relation> results = new ArrayList<>(List.of(lowering.lower(query.root()).only(shown)));
+    if (counterexamples != null) {
+      results.add(lowering.lower(counterexamples).only(List.of()));
+    }
     Plan.Builder plan = Plan.newBuilder();
     pieces.forEach(piece -> plan.addExchanges(piece.exchange));
     Set<Step> steps =
@@ -110,8 +112,11 @@ final class Stages {
     pieces.forEach(piece -> steps.add(piece.step));
     steps.forEach(step -> addStage(plan, step));
 
-    CommonRelations last = new CommonRelations(List.of(result));
-    plan.setResult(last.rewrite(result));
+    CommonRelations last = new CommonRelations(results);
+    plan.setResult(last.rewrite(results.getFirst()));
+    if (counterexamples != null) {
+      plan.setCounterexamples(last.rewrite(results.getLast()));
+    }
     plan.addStages(
         Stage.newBuilder()
             .setSingle(true)

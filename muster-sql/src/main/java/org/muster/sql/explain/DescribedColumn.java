@@ -71,6 +71,10 @@ record DescribedColumn(String text, Set<String> sources) {
       return from("(" + join(arguments, infix) + ")", arguments);
     }
     return switch (operator) {
+      case IN_BUCKETS -> {
+        List<DescribedColumn> key = arguments.subList(2, arguments.size());
+        yield from("hinted(" + join(key, ", ") + ")", key);
+      }
       case SITE_NAME -> from("site", List.of());
       // These only say how a value is held.
       case CAST, SIGNIFICANT_DIGITS -> arguments.getFirst();

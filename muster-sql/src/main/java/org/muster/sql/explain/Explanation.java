@@ -84,6 +84,10 @@ public final class Explanation {
     }
     if (number == plan.getStagesCount() - 1) {
       parts.add(Outline.over("Answer", List.of(), List.of(Outline.of(plan.getResult(), context))));
+      if (plan.hasCounterexamples()) {
+        Outline rows = Outline.of(plan.getCounterexamples(), context);
+        parts.add(Outline.over("Proof: none of these rows may exist", List.of(), List.of(rows)));
+      }
     }
     if (number == 0) {
       Set<String> leaving = DescribedColumn.from("", sent).sources();

@@ -25,12 +25,23 @@ public final class Optimizer {
 
   private Optimizer() {}
 
-  public static QueryTree optimize(QueryTree query) {
-    Node node = RefineInexactNumerics.refine(query.root());
+  /** Makes a bound query compute all the digits that it needs. This comes before all else. */
+  public static QueryTree refine(QueryTree query) {
+    return query.withRoot(RefineInexactNumerics.refine(query.root()));
+  }
+
+  /** Moves filters down and drops unused columns. Joins and aggregates stay as they were written. */
+  public static QueryTree simplify(QueryTree query) {
+    Node node = query.root();
     for (int pass = 0; pass < 2; pass++) {
       node = PruneColumns.prune(repeat(node, FILTERING), query.columns());
     }
-    node = once(node, new CompareWithExtremes());
+    return query.withRoot(node);
+  }
+
+  /** Rewrites a simplified query so that less leaves the sites. */
+  public static QueryTree optimize(QueryTree query) {
+    Node node = once(query.root(), new CompareWithExtremes());
     node = once(node, new RestrictToListedRows());
     node = repeat(node, List.of(new PushListTestThroughAggregate(), new MergeProjects()));
     node = CentreCovariances.centre(node);

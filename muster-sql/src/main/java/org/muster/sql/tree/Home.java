@@ -44,7 +44,7 @@ public final class Home {
           siteColumns(project.input()).map(below -> carried(project.assignments(), below));
       case Node.Aggregate aggregate ->
           siteColumns(aggregate.input())
-              .map(below -> carried(aggregate.keys(), below))
+              .map(below -> naming(aggregate.keys(), below))
               .filter(keys -> !keys.isEmpty() || aggregate.step() == Node.Aggregate.Step.PARTIAL);
       case Node.Window window ->
           siteColumns(window.input())
@@ -53,6 +53,13 @@ public final class Home {
       case Node.Union union -> ofUnion(union);
       case Node.Values _, Node.Sort _, Node.Exchange _, Node.Received _ -> Optional.empty();
     };
+  }
+
+  /** The assigned columns that hold the site's name, given those below that do. */
+  private static Set<Variable> naming(Map<Variable, Term> assignments, Set<Variable> below) {
+    Set<Variable> columns = carried(assignments, below);
+    columns.addAll(Maps.filterValues(assignments, Terms.SITE_NAME::equals).keySet());
+    return columns;
   }
 
   /** The assigned columns that are plain copies of the given ones. */

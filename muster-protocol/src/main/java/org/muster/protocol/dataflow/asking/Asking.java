@@ -55,6 +55,7 @@ public final class Asking implements Cancellable {
   private final Archive archive;
   private final Query query;
   private final SignedQuery signed;
+ private final boolean isScout;
   private final long deadline;
   private final long giveUpAt;
   private final Consumer<Outcome> done;
@@ -89,6 +90,7 @@ public final class Asking implements Cancellable {
     this.context = context;
     this.archive = archive;
     this.done = done;
+ this.isScout = question.isScout();
     this.answerCheck = answerCheck;
     this.roster = cells.roster();
     this.startedAt = context.loop().now();
@@ -307,8 +309,10 @@ public final class Asking implements Cancellable {
       ownRefusal = outcome;
       return;
     }
+    // These lead only to another pass, so a lie costs no more than asking a second root would.
+    boolean isProvisional = isScout || (outcome.hasFailure() && query.getPlan().hasCounterexamples());
     boolean believed =
-        (isOwn && context.appointments().mayLeadOwnQueries())
+        isProvisional || (isOwn && context.appointments().mayLeadOwnQueries())
             || unconfirmed.containsKey(outcome.getKindCase())
             || (outcome.hasOverloaded() && context.admission().seesQueues());
     if (believed) {
@@ -367,7 +371,7 @@ public final class Asking implements Cancellable {
   /** An answer's ID is given out only once this peer has the replicas' receipts for it. */
   private void finish(Outcome outcome) {
     scope.cancel();
-    if (outcome.hasAnswer()) {
+ if (outcome.hasAnswer() && !isScout) {
       storage = new AnswerStorage(outcome, done).start(context.loop(), archive, query, giveUpAt);
     } else {
       done.accept(outcome);

@@ -3,6 +3,14 @@ package org.muster.protocol.dataflow.asking;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Terms;
 
-/** What a client asks, once it is planned. */
+/**
+ * What a client asks, once it is planned.
+ *
+ * @param isScout whether the answer only guides a later pass. It is then checked, but not stored
+ */
 public record PlannedQuestion(
-    String sql, Plan plan, long asOfMillis, Terms terms, String analyst) {}
+    String sql, Plan plan, long asOfMillis, Terms terms, String analyst, boolean isScout) {
+  public PlannedQuestion(String sql, Plan plan, long asOfMillis, Terms terms, String analyst) {
+    this(sql, plan, asOfMillis, terms, analyst, false);
+  }
+}
