@@ -1,4 +1,7 @@
 package org.muster.sql;
+import org.muster.sql.passes.Pass;
+import org.muster.sql.passes.PassPlanner;
+import org.muster.sql.tree.QueryTree;
 
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
@@ -29,21 +32,20 @@ public final class Planner {
    * @throws InvalidQueryException if the statement is wrong or unsupported
    */
   public Plan plan(String sql, Instant asOf) {
+    return firstPass(sql, asOf, PassPlanner.ONE_PASS).plan();
+  }
+
+  public Pass firstPass(String sql, Instant asOf, PassPlanner passes) {
     try {
       Request request = Request.of(sql);
-      Plan plan =
-          Distributor.distribute(
-              Optimizer.optimize(QueryBinder.bind(Parser.parse(request.query()), asOf)));
+      QueryTree query = Optimizer.simplify(Optimizer.refine(QueryBinder.bind(Parser.parse(request.query()), asOf)));
+      Plan plan = Distributor.distribute(Optimizer.optimize(query));
       checkNesting(plan);
-      Plan requested =
-          switch (request.kind()) {
-            case RUN -> plan;
-            case EXPLAIN -> listing(Explanation.of(plan));
-            case EXPLAIN_ANALYZE -> Explanation.analyzing(plan);
+      return switch (request.kind()) {
+            case RUN -> passes.first(query, plan, each -> {PlanChecker.check(each); return each;});
+            case EXPLAIN -> new Pass.Plain(listing(passes.preview(query, plan).map(p -> List.of(String.join("\n", p.hints()), String.join("\n",Explanation.of(p.scout())), String.join("\n",Explanation.of(p.hinted())))).orElse(Explanation.of(plan))));
+            case EXPLAIN_ANALYZE -> passes.first(query, plan, Explanation::analyzing);
           };
-      // Every peer will check it too, but could tell the analyst only that it is malformed.
-      PlanChecker.check(requested);
-      return requested;
     } catch (Rejection rejection) {
       throw invalid(sql, rejection);
     } catch (StackOverflowError e) {

@@ -1,4 +1,7 @@
 package org.muster.sql.distribute;
+import java.util.ArrayList;
+import com.google.common.collect.ImmutableMap;
+import java.util.List;
 
 import org.muster.core.plan.Plan;
 import org.muster.sql.tree.Node;

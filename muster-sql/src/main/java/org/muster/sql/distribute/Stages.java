@@ -1,4 +1,5 @@
 package org.muster.sql.distribute;
+import org.jspecify.annotations.Nullable;
 
 import java.util.ArrayList;
 import java.util.Comparator;

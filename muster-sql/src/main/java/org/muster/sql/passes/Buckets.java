@@ -1,4 +1,13 @@
 package org.muster.sql.passes;
+import org.muster.sql.tree.Apply;
+import java.util.ArrayList;
+import org.muster.core.plan.BucketSet;
+import java.util.Collection;
+import org.muster.sql.tree.Constant;
+import java.util.List;
+import org.muster.sql.tree.SqlType;
+import org.muster.sql.tree.Term;
+import org.muster.sql.tree.Terms;
 import org.muster.core.plan.Call.Operator;
 
 /** Terms that hash keys into buckets, so that a hint need not hold the keys themselves. */

@@ -1,4 +1,8 @@
 package org.muster.sql.passes;
+import java.util.List;
+import org.muster.sql.tree.Node;
+import java.util.Optional;
+import org.muster.sql.tree.Term;
 
 /** One place in a query where a hint could keep rows at home. */
 interface Hint {

@@ -1,4 +1,23 @@
 package org.muster.sql.passes;
+import java.util.ArrayList;
+import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.Equality;
+import com.google.common.collect.ImmutableMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.muster.sql.tree.Node;
+import java.util.Optional;
+import org.muster.sql.tree.Order;
+import org.muster.sql.tree.Ranking;
+import org.muster.sql.tree.SqlType;
+import org.muster.sql.tree.Term;
+import org.muster.sql.tree.Terms;
+import java.util.function.UnaryOperator;
+import org.muster.sql.tree.Uniqueness;
+import org.muster.sql.tree.Variable;
+import org.muster.sql.tree.Variety;
+import static java.util.Objects.requireNonNull;
 import org.muster.core.plan.Call.Operator;
 import org.muster.sql.passes.Monotonicity.Floor;
 

@@ -1,4 +1,24 @@
 package org.muster.sql.passes;
+import org.muster.sql.tree.Aggregation;
+import java.util.ArrayList;
+import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.Equality;
+import org.muster.sql.tree.Home;
+import com.google.common.collect.ImmutableMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.muster.sql.tree.Node;
+import org.jspecify.annotations.Nullable;
+import org.muster.sql.tree.Nulls;
+import java.util.Optional;
+import java.util.Set;
+import org.muster.sql.tree.SqlType;
+import org.muster.sql.tree.Term;
+import org.muster.sql.tree.Terms;
+import org.muster.sql.tree.Variable;
+import org.muster.sql.tree.Variety;
+import static java.util.Objects.requireNonNull;
 import org.muster.core.plan.Exchange.Distribution;
 import org.muster.sql.passes.Monotonicity.Floor;
 

@@ -1,4 +1,11 @@
 package org.muster.sql.passes;
+import org.muster.sql.tree.Aggregation;
+import org.muster.sql.tree.Apply;
+import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.Node;
+import java.util.Optional;
+import org.muster.sql.tree.Term;
+import org.muster.sql.tree.Variable;
 import org.muster.core.plan.Call.Operator;
 
 /** Deduces how values and rows move when their inputs grow. Each test errs towards no. */

@@ -1,4 +1,15 @@
 package org.muster.sql.passes;
+import java.util.ArrayList;
+import org.muster.core.plan.BucketSet;
+import org.muster.sql.distribute.Distributor;
+import java.util.List;
+import org.muster.sql.tree.Node;
+import org.muster.sql.rewrite.Optimizer;
+import java.util.Optional;
+import org.muster.core.plan.Plan;
+import org.muster.sql.tree.QueryTree;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import com.google.common.base.Suppliers;
 
 /**
@@ -24,7 +35,8 @@ public record PassPlanner(Estimates estimates, Margins margins, double rowsPerPa
     double rowsAtEnd(Plan plan);
   }
 
-  public PassPlanner(Estimates estimates) {
+  public static final PassPlanner ONE_PASS = new PassPlanner(new Estimates() { public int sites() {return 1;} public double rowsPerSite(Plan p) {return 0;} public double rowsAtEnd(Plan p) {return 0;}});
+ public PassPlanner(Estimates estimates) {
     this(estimates, Margins.STANDARD, ROWS_PER_PASS);
   }
 

@@ -1,4 +1,14 @@
 package org.muster.sql.passes;
+import org.muster.sql.tree.Apply;
+import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.Folding;
+import java.util.List;
+import org.muster.sql.tree.Node;
+import java.util.Optional;
+import org.muster.sql.tree.SqlType;
+import org.muster.sql.tree.Term;
+import org.muster.sql.tree.Terms;
+import org.muster.sql.tree.Uniqueness;
 import org.muster.core.plan.Call.Operator;
 
 /**

@@ -1,4 +1,10 @@
 package org.muster.sql.passes;
+import org.muster.sql.tree.Equality;
+import org.muster.sql.tree.Home;
+import java.util.List;
+import org.muster.sql.tree.Node;
+import java.util.stream.Stream;
+import org.muster.sql.tree.Term;
 
 /**
  * A join across sites, seen as a side whose rows matter only where they have a match, and the side

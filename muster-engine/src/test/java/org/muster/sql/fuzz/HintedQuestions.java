@@ -1,0 +1,189 @@
+package org.muster.sql.fuzz;
+import java.util.Random;
+
+/** Draws questions that a hint can help with, and near relatives that it must leave alone. */
+final class HintedQuestions {
+  /** The kinds of question. Each must be answered with a hint at times, and refuse one at others. */
+  enum Kind {
+    TOP,
+    TOP_DISTINCT,
+    HAVING,
+    TOP_OF_WIDESPREAD,
+    TWO_STEPS,
+    FIRST_ROWS_OF_LEADERS,
+    SELECTIVE_JOIN,
+    GLOBAL_VALUE
+  }
+
+  private final Random random;
+
+  HintedQuestions(Random random) {
+    this.random = random;
+  }
+
+  /** Wherever it has a LIMIT, the order is total. */
+  String draw(Kind kind) {
+    return switch (kind) {
+      case TOP -> top(measure());
+      case TOP_DISTINCT -> top(pick("count(DISTINCT dst_ip)", "count(DISTINCT bytes)"));
+      case HAVING -> having();
+      case TOP_OF_WIDESPREAD -> topOfWidespread();
+      case TWO_STEPS -> twoSteps();
+      case FIRST_ROWS_OF_LEADERS -> firstRowsOfLeaders();
+      case SELECTIVE_JOIN -> selectiveJoin();
+      case GLOBAL_VALUE -> globalValue();
+    };
+  }
+
+  private String top(String measure) {
+    String key = key();
+    String shown =
+        pick("%s", "%s", "%s", "%s / 20", "8 * %s", "%s / 1e3", "round(%s / 7.0)", "%s * -1")
+            .formatted(measure);
+    return "SELECT %s, %s AS m%s FROM flows %s GROUP BY %s %s ORDER BY m DESC%s, %s LIMIT %d%s"
+        .formatted(
+            key,
+            shown,
+            pick("", "", ", count(DISTINCT site)", ", min(ts), count(DISTINCT dst_port)"),
+            where(),
+            key,
+            pick("", "", "", "HAVING " + floor(measure), "HAVING max(packets) = 3"),
+            pick("", " NULLS LAST", " NULLS LAST"),
+            key,
+            1 + random.nextInt(4),
+            pick("", "", " OFFSET 1"));
+  }
+
+  private String having() {
+    String key = key();
+    String measure = measure();
+    return "SELECT %s, %s, max(bytes) FROM flows %s GROUP BY %s HAVING %s%s"
+        .formatted(
+            key, measure, where(), key, floor(measure), pick("", "", " AND min(packets) = 1"));
+  }
+
+  private String topOfWidespread() {
+    return """
+        WITH w AS (SELECT src_ip FROM flows GROUP BY 1 HAVING %s)
+        SELECT %s AS k, %s AS m, count(DISTINCT src_ip) FROM flows f JOIN w USING (src_ip) %s
+        GROUP BY 1 ORDER BY m DESC NULLS LAST, k LIMIT %d"""
+        .formatted(
+            pick("count(DISTINCT site) > 1", "count(DISTINCT site) > 3", "count(*) >= 9"),
+            pick("src_ip", "subnet(src_ip, 24)", "subnet(src_ip, 22)"),
+            pick(measure(), "sum(bytes - 12)"),
+            pick(
+                "",
+                "WHERE EXISTS (SELECT 1 FROM blocklist b"
+                    + " WHERE b.site = f.site AND f.src_ip <<= b.network)"),
+            1 + random.nextInt(3));
+  }
+
+  private String leaders(String key, int count) {
+    return "SELECT %1$s AS k FROM flows %2$s GROUP BY %1$s ORDER BY %3$s DESC NULLS LAST, 1 LIMIT %4$d"
+        .formatted(key, where(), measure(), count);
+  }
+
+  private String twoSteps() {
+    String key = pick("src_ip", "src_ip", "dst_port");
+    String leaders = leaders(key, 1 + random.nextInt(3));
+    return pick(
+        "SELECT %1$s, proto, count(*) FROM flows WHERE %1$s IN (%2$s) GROUP BY 1, 2"
+            .formatted(key, leaders),
+        "SELECT k, action, count(site) FROM (%2$s) l LEFT JOIN firewall ON %1$s = k GROUP BY 1, 2"
+            .formatted(key, leaders),
+        "SELECT site, count(*) FROM flows WHERE %1$s NOT IN (%2$s) GROUP BY 1"
+            .formatted(key, leaders));
+  }
+
+  private String firstRowsOfLeaders() {
+    String one = leaders("src_ip", 1);
+    String few = leaders("src_ip", 2);
+    return "SELECT ts, bytes, src_ip FROM flows %s ORDER BY ts DESC, bytes, src_ip LIMIT %d%s"
+        .formatted(
+            pick(
+                "WHERE src_ip = (" + one + ")",
+                "WHERE src_ip IN (" + few + ")",
+                "JOIN (" + few + ") l ON k = src_ip",
+                "JOIN (" + few + ") l ON k = src_ip AND dst_ip < k"),
+            1 + random.nextInt(5),
+            pick("", " OFFSET 2"));
+  }
+
+  private String selectiveJoin() {
+    String small =
+        pick(
+            "SELECT src_ip AS a, dst_port AS p FROM firewall WHERE action = 'reject'",
+            "SELECT dst_ip AS a, dst_port AS p FROM flows WHERE bytes > 100",
+            "SELECT src_ip AS a, dst_port AS p FROM flows GROUP BY 1, 2 HAVING count(*) > 4");
+    String on =
+        pick(
+            "a = src_ip",
+            "a = dst_ip",
+            "p = dst_port",
+            "p IS NOT DISTINCT FROM dst_port",
+            "a = src_ip AND p = dst_port",
+            "subnet(a, 24) = subnet(src_ip, 24) AND p < dst_port");
+    return pick(
+            "SELECT proto, count(*), sum(bytes) FROM flows JOIN (%s) s ON %s GROUP BY 1",
+            "SELECT a, count(ts) FROM (%s) s LEFT JOIN flows ON %s GROUP BY 1",
+            "SELECT count(a), count(*) FROM flows LEFT JOIN (%s) s ON %s",
+            "SELECT count(*), count(a) FROM flows FULL JOIN (%s) s ON a = src_ip AND %s",
+            "SELECT site, sum(bytes) FROM flows WHERE EXISTS (SELECT 1 FROM (%s) s WHERE %s) GROUP BY 1",
+            "SELECT count(*) FROM flows WHERE NOT EXISTS (SELECT 1 FROM (%s) s WHERE %s)",
+            "SELECT a, p FROM (%s) s WHERE NOT EXISTS (SELECT 1 FROM flows WHERE proto = 17 AND %s)")
+        .formatted(small, on);
+  }
+
+  private String globalValue() {
+    String value = pick("bytes", "duration_ms", "bytes - 15", "dst_port", "packets");
+    return "SELECT site, count(*), sum(bytes) FROM flows WHERE %s %s (SELECT %s FROM flows %s) GROUP BY 1"
+        .formatted(
+            value,
+            pick(">", ">=", "<", "<="),
+            pick(
+                    "avg(%1$s)",
+                    "max(%1$s) / 2",
+                    "min(%1$s)",
+                    "avg(%1$s) + stddev(%1$s)",
+                    "percentile_disc(0.7) WITHIN GROUP (ORDER BY %1$s)")
+                .formatted(value),
+            pick(where(), "WHERE src_ip = '192.0.2.200'", "WHERE site = 'site-0001'"));
+  }
+
+  private String key() {
+    return pick(
+        "src_ip",
+        "src_ip",
+        "src_ip",
+        "subnet(src_ip, 24)",
+        "dst_port",
+        "src_ip, proto",
+        "host(src_ip)");
+  }
+
+  private String measure() {
+    return pick(
+        "count(*)",
+        "count(*)",
+        "sum(bytes)",
+        "sum(bytes)",
+        "sum(packets)",
+        "sum(duration_ms)",
+        "sum(bytes - 12)",
+        "count(duration_ms)",
+        "sum(bytes) FILTER (WHERE proto = 17)");
+  }
+
+  private String floor(String measure) {
+    int value = (measure.startsWith("count") ? 1 : 10) * (10 + random.nextInt(16));
+    return pick("%s > %d", "%s >= %d", "%2$d <= %1$s", "%s > %d.5").formatted(measure, value);
+  }
+
+  private String where() {
+    return pick("", "", "WHERE ts >= now() - INTERVAL '15 minutes'", "WHERE proto = 6");
+  }
+
+  private String pick(String... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+}
