@@ -90,6 +90,13 @@ public final class Bookkeeper implements AutoCloseable {
     log.close();
   }
 
+  /** The share of its hourly budgets for disclosure that an asking site has left here. */
+  public double disclosureLeft(String asker) {
+    return Math.min(
+        budgets.shareLeft(asker, Resource.DISCLOSED_ROWS),
+        budgets.shareLeft(asker, Resource.DISCLOSED_BYTES));
+  }
+
   public Policy policy() {
     return policy;
   }

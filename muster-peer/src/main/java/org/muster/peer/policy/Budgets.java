@@ -61,6 +61,11 @@ final class Budgets {
     return Math.min(left(asker, resource), policy.allowance(resource).perQuery());
   }
 
+  /** The share of the hour's allowance that the asker has not taken. */
+  double shareLeft(String asker, Resource resource) {
+    return (double) left(asker, resource) / Math.max(1, policy.allowance(resource).perHour());
+  }
+
   /** Declines unless the asker may take all of these amounts. Nothing is charged. */
   void require(String asker, Map<Resource, Long> amounts) throws Declined {
     for (Map.Entry<Resource, Long> amount : amounts.entrySet()) {

@@ -1,4 +1,6 @@
 package org.muster.peer.policy;
+import org.muster.core.plan.Plan;
+import org.muster.core.plan.Type;
 
 import java.util.EnumMap;
 import java.util.Map;
@@ -50,7 +52,9 @@ final class Disclosure {
     bounds = new PlanBounds(query.getPlan());
     double rows = Math.min(bounds.result().rows(), MOST_RESULT_ROWS);
     int announced = query.getTerms().getAnnouncedRows();
-    result = rowOf(bounds.result()).times(announced > 0 ? Math.min(rows, announced) : rows);
+    rows = announced > 0 ? Math.min(rows, announced) : rows;
+    Size row = rowOf(bounds.result());
+    result = (isSortedIntegers(query.getPlan()) ? inOrder(row, rows) : row).times(rows);
     showsNoRecords = bounds.isStatistics() || WidespreadKeys.areAllThatShow(query.getPlan());
     boolean analysed = query.getPlan().getExplanationsCount() > 0;
     outcome = OUTCOME.times(analysed ? 1 + query.getPlan().getStagesCount() : 1);
@@ -77,6 +81,23 @@ final class Disclosure {
     // Both figures come from one place. Otherwise a plan could send addresses spread thinly over
     // many counts, gather them into few values, and pay for neither.
     return charge(sent.burden() < result.burden() ? sent : result, showsNoRecords);
+  }
+
+  /** Whether the result is one column of integers, in an order that their values decide. */
+  private static boolean isSortedIntegers(Plan plan) {
+    return plan.getColumnsCount() == 1
+        && plan.getColumns(0).getType().getKind() == Type.Kind.INTEGER
+        && plan.getResult().getSort().getKeysCount() > 0;
+  }
+
+  /**
+   * What each of up to n sorted values carries. Their order tells nothing, so with v possible values
+   * there are C(v + n, n) results, which is at most (e (v + n) / n)^n. A scout's result is like this.
+   */
+  private static Size inOrder(Size row, double rows) {
+    double bits = Weight.log2(Math.E * (Math.pow(2, row.bits()) + rows) / rows);
+    Weight packed = Weight.packed(bits, Weight.Detail.IDENTITY);
+    return bits < row.bits() ? new Size(bits, Math.min(row.identifying(), packed.identifying())) : row;
   }
 
   private Size rowOf(RowBound relation) {

@@ -100,7 +100,16 @@ final class ExpressionBounds {
     if (arguments.size() > 1) {
       value = value.atMost(Weight.computed(columnsOf(expression, input), type));
     }
+    if (call.getOperator() == Operator.BIT_AND && isMask(call.getArguments(1).getLiteral())) {
+      long mask = call.getArguments(1).getLiteral().getInteger();
+      // Two more values than the mask, since the result can also be zero or NULL.
+      value = value.atMost(Weight.packed(Weight.log2(mask + 2.0), value.detail()));
+    }
     return WHOLE.contains(type.getKind()) ? withSums(value, call, arguments) : value;
+  }
+
+  private static boolean isMask(Literal literal) {
+    return literal.hasInteger() && literal.getInteger() >= 0;
   }
 
   /** Says how wide a sum of the call's values can be, where that can be told. */

@@ -156,6 +156,12 @@ record Leaders(
                 .allMatch(test -> Floor.of(test).isPresent());
   }
 
+  /** Whether the sites' own measures include rows that the query drops. */
+  @SuppressWarnings("ReferenceEquality") // A tree that nothing has changed is the same object.
+  boolean isOverstated() {
+    return atHome != groups.input();
+  }
+
   /** How many groups the sort must put in order; none if there is no sort. */
   int wanted() {
     return top instanceof Node.Sort sort ? (int) (sort.offset() + requireNonNull(sort.limit())) : 0;

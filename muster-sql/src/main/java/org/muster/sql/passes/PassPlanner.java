@@ -50,7 +50,7 @@ public record PassPlanner(Estimates estimates, Margins margins, double rowsPerPa
   public Pass first(QueryTree query, Plan plain, UnaryOperator<Plan> finishing) {
     var last = new Pass.Plain(finishing.apply(plain));
     List<Hint> hints = choose(query, plain);
-    return hints.isEmpty() ? last : new Series(query, hints, margins, true, finishing, last).scout();
+    return hints.isEmpty() ? last : series(query, hints, finishing, last).scout();
   }
 
   /** The passes that a question would take. */
@@ -65,13 +65,20 @@ public record PassPlanner(Estimates estimates, Margins margins, double rowsPerPa
     Series series = trial(query, hints, plain);
     return Optional.of(
         new Preview(
-            hints.stream().map(hint -> hint.describe(margins)).toList(),
+            hints.stream().map(hint -> hint.describe(series.margins())).toList(),
             series.scoutingPlan(),
             series.examplePlan()));
   }
 
   private Series trial(QueryTree query, List<Hint> hints, Plan plain) {
-    return new Series(query, hints, margins, false, plan -> plan, new Pass.Plain(plain));
+    return series(query, hints, plan -> plan, new Pass.Plain(plain));
+  }
+
+  /** A scout that overstates the groups is likely to need the wider margins, so it starts there. */
+  private Series series(QueryTree query, List<Hint> hints, UnaryOperator<Plan> finishing, Pass.Plain plain) {
+    boolean wide =
+        hints.stream().anyMatch(hint -> hint instanceof RankingHint ranking && ranking.leaders().isOverstated());
+    return new Series(query, hints, wide ? margins.widened() : margins, !wide, finishing, plain);
   }
 
   private List<Hint> choose(QueryTree query, Plan plain) {

@@ -34,7 +34,7 @@ import org.muster.sql.passes.Monotonicity.Floor;
  * @param sites about how many sites will answer. The proof counts them for itself
  */
 record RankingHint(Leaders leaders, int sites) implements Hint {
-  private static final int CANDIDATES_PER_LEADER = 3;
+  private static final int CANDIDATES_PER_LEADER = 2;
 
   /**
    * How much of the gap between the last leader and the last candidate the silent sites may fill.
@@ -42,7 +42,9 @@ record RankingHint(Leaders leaders, int sites) implements Hint {
    */
   private static final double SHARE_OF_GAP = 0.5;
 
-  private static final long GREATEST_THRESHOLD = 1L << 40;
+  private static final int SPARE_FACTOR_WITHOUT_LIMIT = 4;
+
+ private static final long GREATEST_THRESHOLD = 1L << 40;
 
   /** A floor that is too low for any site to keep a group of one row at home is of no use. */
   boolean mayHelp() {
@@ -66,9 +68,10 @@ record RankingHint(Leaders leaders, int sites) implements Hint {
   }
 
   private int candidates(Margins margins) {
-    // Without a limit there is no telling how many groups pass, so the spare ones are doubled.
-    int forLeaders = CANDIDATES_PER_LEADER * leaders.wanted() * margins.leaders();
-    return margins.spareCandidates() + (forLeaders > 0 ? forLeaders : margins.spareCandidates());
+    // Without a limit there is no telling how many groups pass, so there are more to spare.
+    return leaders.wanted() > 0
+        ? CANDIDATES_PER_LEADER * leaders.wanted() * margins.leaders() + margins.spareCandidates()
+        : SPARE_FACTOR_WITHOUT_LIMIT * margins.spareCandidates();
   }
 
   /** The candidates, and how far the last of them is below what a leader must reach. */
