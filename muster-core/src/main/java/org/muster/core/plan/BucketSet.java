@@ -1,4 +1,6 @@
 package org.muster.core.plan;
+import com.google.common.math.IntMath;
+import java.util.Arrays;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -13,23 +15,25 @@ import java.util.stream.IntStream;
  * buckets, with commas between them.
  */
 public final class BucketSet {
-  /** So a set takes at most 512 kB of memory. */
-  public static final int MOST_BUCKETS = 1 << 22;
+  private static final int MARKS_PER_MEMBER = 16;
 
-  private final BitSet members = new BitSet();
+  private final int[] members;
 
-  private BucketSet() {}
+  /** The members' low bits. Most other buckets are ruled out here, without a search. */
+  private final long[] marks;
 
-  /** Throws {@link IllegalArgumentException} unless the text lists buckets that exist. */
-  public static BucketSet parse(String text, int buckets) {
-    BucketSet set = new BucketSet();
-    numbersIn(text, buckets).forEach(set.members::set);
-    return set;
+  private BucketSet(int[] members) {
+    this.members = members;
+    marks = new long[IntMath.ceilingPowerOfTwo(1 + members.length / (Long.SIZE / MARKS_PER_MEMBER))];
+    for (int member : members) {
+      marks[wordOf(member)] |= 1L << member;
+    }
   }
 
-  /** The same check, in time that depends only on the length of the text. */
-  public static void check(String text, int buckets) {
-    numbersIn(text, buckets).forEach(_ -> {});
+  /** Throws {@link NumberFormatException} unless the text is such a list. */
+  public static BucketSet parse(String text) {
+    return new BucketSet(
+        Splitter.on(',').omitEmptyStrings().splitToStream(text).mapToInt(Integer::parseInt).sorted().toArray());
   }
 
   public static String text(IntStream members) {
@@ -37,19 +41,10 @@ public final class BucketSet {
   }
 
   public boolean contains(int bucket) {
-    return members.get(bucket);
+    return (marks[wordOf(bucket)] >>> bucket & 1) != 0 && Arrays.binarySearch(members, bucket) >= 0;
   }
 
-  private static IntStream numbersIn(String text, int buckets) {
-    checkArgument(buckets > 0 && buckets <= MOST_BUCKETS, "too many or too few buckets");
-    return Splitter.on(',')
-        .omitEmptyStrings()
-        .splitToStream(text)
-        .mapToInt(
-            digits -> {
-              int number = Integer.parseInt(digits);
-              checkArgument(number >= 0 && number < buckets, "no such bucket");
-              return number;
-            });
+  private int wordOf(int bucket) {
+    return bucket >>> 6 & (marks.length - 1);
   }
 }

@@ -156,7 +156,7 @@ public final class Execution {
 
   /** Each set is parsed once, and not for each chunk of rows. */
   BucketSet bucketSet(String text) {
-    return bucketSets.computeIfAbsent(text, _ -> BucketSet.parse(text, BucketSet.MOST_BUCKETS));
+    return bucketSets.computeIfAbsent(text, BucketSet::parse);
   }
 
   String site() {

@@ -89,7 +89,7 @@ final class PreFilter {
             rows,
             Field.positions(types, key.stream().map(Expression::getColumn).toList()),
             buckets,
-            BucketSet.parse(arguments.get(1).getLiteral().getText(), buckets));
+            BucketSet.parse(arguments.get(1).getLiteral().getText()));
     return true;
   }
 

@@ -12,7 +12,9 @@ import org.muster.core.plan.Call.Operator;
 
 /** Terms that hash keys into buckets, so that a hint need not hold the keys themselves. */
 final class Buckets {
-  private Buckets() {}
+  static final int MOST = 1 << 22;
+
+ private Buckets() {}
 
   /** Whether the terms can be hashed, also in rows that the query itself would have dropped. */
   static boolean suit(Collection<Term> key) {

@@ -169,7 +169,7 @@ public record PassPlanner(Estimates estimates, Margins margins, double rowsPerPa
       if (hint.mostFindings(margins) <= margins.joinKeys()) {
         return true;
       }
-      Node keys = hint.likelyKeys(margins, BucketSet.MOST_BUCKETS);
+      Node keys = hint.likelyKeys(margins, Buckets.MOST);
       return estimates.rowsAtEnd(Distributor.distribute(Subtrees.asQuery(keys))) <= margins.joinKeys();
     }
   }

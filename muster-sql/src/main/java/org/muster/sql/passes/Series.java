@@ -81,7 +81,7 @@ record Series(
 
   private int buckets() {
     long wanted = (long) mostFindings() * margins.bucketsPerKey();
-    return IntMath.ceilingPowerOfTwo(Math.clamp(wanted, LogScale.CODES, BucketSet.MOST_BUCKETS));
+    return IntMath.ceilingPowerOfTwo(Math.clamp(wanted, LogScale.CODES, Buckets.MOST));
   }
 
   private Pass afterScout(List<Integer> numbers) {

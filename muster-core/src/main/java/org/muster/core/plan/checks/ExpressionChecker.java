@@ -158,19 +158,19 @@ record ExpressionChecker(List<Kind> input, boolean atSite) {
     unless(
         atSite || call.getOperator() != Call.Operator.SITE_NAME,
         "only the first stage runs at a site");
-    if (call.getOperator() == Call.Operator.BUCKET) {
-      checkBuckets(call.getArguments(0).getLiteral(), "");
-    } else if (call.getOperator() == Call.Operator.IN_BUCKETS) {
-      Literal listed = call.getArguments(1).getLiteral();
-      unless(listed.hasText(), "buckets that are not listed");
-      checkBuckets(call.getArguments(0).getLiteral(), listed.getText());
+    if (call.getOperator() == Call.Operator.BUCKET || call.getOperator() == Call.Operator.IN_BUCKETS) {
+      unless(call.getArguments(0).getLiteral().getInteger() > 0, "no fixed number of buckets");
+    }
+    if (call.getOperator() == Call.Operator.IN_BUCKETS) {
+      checkBucketSet(call.getArguments(1).getLiteral());
     }
   }
 
-  private static void checkBuckets(Literal count, String listed) {
+  private static void checkBucketSet(Literal listed) {
+    unless(listed.hasText(), "buckets that are not listed");
     try {
-      BucketSet.check(listed, (int) count.getInteger());
-    } catch (IllegalArgumentException e) {
+      var _ = BucketSet.parse(listed.getText());
+    } catch (NumberFormatException e) {
       throw new InvalidPlanException("a malformed set of buckets");
     }
   }
