@@ -1,0 +1,67 @@
+package org.muster.peer.process;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.muster.core.plan.Proofs;
+import org.muster.core.query.MissingSite;
+import org.muster.core.query.Outcome;
+import org.muster.protocol.answers.AnswerCodec;
+import org.muster.protocol.verification.SignedAnswer;
+import org.muster.sql.passes.Pass;
+
+/** How the asking peer goes from one pass of a question to the next. */
+final class PassRules {
+  /** A scout must leave time for the passes after it, even if it gets no answer. */
+  private static final double SCOUTS_SHARE_OF_TIME = 0.6;
+
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  private PassRules() {}
+
+  /** How much of the question's remaining time this pass may take. */
+  static long millisFor(Pass pass, long remainingMillis) {
+    return pass instanceof Pass.Scout
+        ? (long) (remainingMillis * SCOUTS_SHARE_OF_TIME)
+        : remainingMillis;
+  }
+
+  /**
+   * What follows a pass's outcome. Empty if the outcome is the question's. The supplier plans the
+   * next pass, so it must not be called on the loop.
+   */
+  static Optional<Supplier<Pass>> after(Pass pass, Outcome outcome) {
+    return switch (pass) {
+      case Pass.Plain _ -> Optional.empty();
+      case Pass.Scout scout ->
+          Optional.of(outcome.hasAnswer() ? () -> following(scout, outcome) : scout::plain);
+      case Pass.Hinted hinted when outcome.getFailure().startsWith(Proofs.FAILED) ->
+          Optional.of(hinted.retry());
+      // The plain plan may be charged to another budget, and is the judge of any other failure.
+      case Pass.Hinted hinted ->
+          outcome.hasFailure() || wasDeclined(outcome)
+              ? Optional.of(hinted::plain)
+              : Optional.empty();
+    };
+  }
+
+  private static boolean wasDeclined(Outcome outcome) {
+    List<MissingSite> missing = outcome.getRefusal().getMissingList();
+    return 2 * missing.stream().filter(site -> site.getReason() == MissingSite.Reason.DECLINED).count()
+        > missing.size();
+  }
+
+  /** The scout's rows are on the word of other members, and may be anything. */
+  private static Pass following(Pass.Scout scout, Outcome outcome) {
+    JsonNode rows;
+    try {
+      rows = JSON.readTree(SignedAnswer.parse(AnswerCodec.open(outcome.getAnswer())).rows().newInput());
+    } catch (IOException malformed) {
+      return scout.plain();
+    }
+    return scout.next().apply(rows.valueStream().map(row -> row.path(0).asInt()).toList());
+  }
+}
