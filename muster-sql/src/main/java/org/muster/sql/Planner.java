@@ -1,7 +1,5 @@
 package org.muster.sql;
-import org.muster.sql.passes.Pass;
-import org.muster.sql.passes.PassPlanner;
-import org.muster.sql.tree.QueryTree;
+import org.muster.sql.explain.EngineChoice;
 
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
@@ -11,6 +9,7 @@ import org.muster.core.plan.Plan;
 import org.muster.core.plan.checks.PlanChecker;
 import org.muster.sql.bind.Listings;
 import org.muster.sql.bind.QueryBinder;
+import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.distribute.Distributor;
 import org.muster.sql.explain.Explanation;
 import org.muster.sql.rewrite.Optimizer;
@@ -26,26 +25,44 @@ public final class Planner {
   private static final String TOO_DEEP =
       "an expression is nested too deeply; compute part of it in a WITH query";
 
+  private final EngineChoice engines;
+
+/** A planner whose EXPLAIN names no engines. */
+public Planner() { this(EngineChoice.UNKNOWN); }
+
+public Planner(EngineChoice engines) { this.engines = engines; }
+
+/** Plans a statement for a typical pact of full size. */
+  public Plan plan(String sql, Instant asOf) {
+    return plan(sql, asOf, CostEstimator.TYPICAL);
+  }
+
+  /** Plans a statement in one pass. */
+  public Plan plan(String sql, Instant asOf, CostEstimator estimator) {
+    return firstPass(sql, asOf, estimator, PassPlanner.NEVER).plan();
+  }
+
   /**
-   * Plans one statement, in which {@code now()} means {@code asOf}.
+   * Plans one statement, in which {@code now()} means {@code asOf}, in as many passes as pay.
    *
    * @throws InvalidQueryException if the statement is wrong or unsupported
    */
-  public Plan plan(String sql, Instant asOf) {
-    return firstPass(sql, asOf, PassPlanner.ONE_PASS).plan();
-  }
-
-  public Pass firstPass(String sql, Instant asOf, PassPlanner passes) {
+  public Pass firstPass(String sql, Instant asOf, CostEstimator estimator, PassPlanner passes) {
     try {
       Request request = Request.of(sql);
-      QueryTree query = Optimizer.simplify(Optimizer.refine(QueryBinder.bind(Parser.parse(request.query()), asOf)));
-      Plan plan = Distributor.distribute(Optimizer.optimize(query));
-      checkNesting(plan);
+      QueryTree query =
+          Optimizer.simplify(Optimizer.refine(QueryBinder.bind(Parser.parse(request.query()), asOf)));
+      Plan plan = checked(Distributor.distribute(Optimizer.optimize(query)));
+      var question = new PassPlanner.Question(query, plan, estimator, asOf);
+      Function<Plan, List<String>> explain =
+          each -> Explanation.of(each, estimator.estimate(each, asOf), engines);
       return switch (request.kind()) {
-            case RUN -> passes.first(query, plan, each -> {PlanChecker.check(each); return each;});
-            case EXPLAIN -> new Pass.Plain(listing(passes.preview(query, plan).map(p -> List.of(String.join("\n", p.hints()), String.join("\n",Explanation.of(p.scout())), String.join("\n",Explanation.of(p.hinted())))).orElse(Explanation.of(plan))));
-            case EXPLAIN_ANALYZE -> passes.first(query, plan, Explanation::analyzing);
-          };
+        case RUN -> passes.first(question, Planner::checked, each -> each);
+        case EXPLAIN -> new Pass.Plain(listing(passes.explain(question, Planner::checked, explain)));
+        case EXPLAIN_ANALYZE ->
+            passes.first(
+                question, Planner::checked, each -> Explanation.analyzing(each, explain.apply(each)));
+      };
     } catch (Rejection rejection) {
       throw invalid(sql, rejection);
     } catch (StackOverflowError e) {
@@ -53,7 +70,9 @@ public final class Planner {
     }
   }
 
-  private static Plan listing(List<String> texts) {
+  
+
+private static Plan listing(List<String> texts) {
     return Distributor.distribute(
         Listings.of(
             List.of(Explanation.COLUMN),
@@ -67,13 +86,14 @@ public final class Planner {
     return new InvalidQueryException(String.valueOf(rejection.getMessage()), line, column);
   }
 
-  private static void checkNesting(Plan plan) {
+  /** Every peer will check a plan too, but could tell the analyst only that it is malformed. */
+  private static Plan checked(Plan plan) {
     CodedInputStream bytes = plan.toByteString().newCodedInput();
     bytes.setRecursionLimit(MAX_NESTING);
     try {
       var _ = Plan.parseFrom(bytes);
-    } catch (IOException e) {
-      throw new Rejection(TOO_DEEP);
-    }
+    } catch (IOException e) { throw new Rejection(TOO_DEEP); }
+    PlanChecker.check(plan);
+    return plan;
   }
 }

@@ -47,26 +47,10 @@ final class HintsTest {
   private static final int FALSE_HINTS = 3;
 
   /** Takes every hint that it can, with margins so narrow that many groups stay at home. */
-  static final PassPlanner EAGER =
-      new PassPlanner(
-          new PassPlanner.Estimates() {
-            @Override
-            public int sites() {
-              return 5;
-            }
+  private static final PassPlanner EAGER =
+      new PassPlanner(new Margins(1, 2, 6, 30, 1), Double.NEGATIVE_INFINITY);
 
-            @Override
-            public double rowsPerSite(Plan plan) {
-              return 0;
-            }
-
-            @Override
-            public double rowsAtEnd(Plan plan) {
-              return 0;
-            }
-          },
-          new Margins(1, 2, 6, 30, 1),
-          -1);
+  private static final CostEstimator FIVE_SITES = new CostEstimator(SiteStatistics.NONE, 5);
 
   private enum Outcome {
     NO_HINT,
@@ -114,7 +98,7 @@ final class HintsTest {
         Kind kind = Kind.values()[seed % Kind.values().length];
         String sql = new HintedQuestions(random).draw(kind);
         Question question = new Question(seed, kind, sql, reference.ask(sql), after);
-        if (new Planner().firstPass(sql, SampleLogs.AS_OF, EAGER) instanceof Pass.Scout scout) {
+        if (new Planner().firstPass(sql, SampleLogs.AS_OF, FIVE_SITES, EAGER) instanceof Pass.Scout scout) {
           trials.add(question.ask(scout, findings(before, scout)));
           List<Integer> fresh = findings(after, scout);
           for (int lie = 0; lie < FALSE_HINTS; lie++) {

@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import org.muster.core.runtime.Disk;
-import org.muster.engine.DuckDbEngine;
+import org.muster.engine.LocalEngine;
 import org.muster.engine.SiteProfile;
 import org.muster.peer.access.Callers;
 import org.muster.peer.access.ClientTls;
@@ -34,9 +34,11 @@ import org.muster.peer.policy.Bookkeeper;
 import org.muster.peer.policy.GuardedEngine;
 import org.muster.peer.policy.Resource;
 import org.muster.peer.postgres.PostgresServer;
+import org.muster.peer.statistics.StatisticsCache;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.answers.AnswerLimits;
 import org.muster.protocol.dataflow.engine.Engine;
+import org.muster.protocol.dataflow.trust.Appointments;
 import org.muster.runtime.files.FannedDisk;
 import org.muster.runtime.files.FileDisk;
 import org.muster.runtime.loop.NettyLoop;
@@ -59,7 +61,7 @@ final class Peer implements Closeable {
   private final PeerHooks hooks;
   private final NettyLoop loop;
   private final PeerLogs logs;
-  private final DuckDbEngine engine;
+  private final LocalEngine engine;
   private final PeerQuestions questions;
 
   /** Starts the peer. After a failure, nothing of it is left running. */
@@ -75,7 +77,7 @@ final class Peer implements Closeable {
       SiteProfile profile =
           new SiteProfile(
               configuration.site(), identity.kind(), identity.region(), identity.pseudonyms());
-      engine = new DuckDbEngine(loop, commons.workers, store, profile);
+      engine = new LocalEngine(loop, commons.workers, store, profile);
       Bookkeeper books = SiteRules.openBooks(configuration, loop);
       closer.register(books::close);
       logs = closer.register(new PeerLogs(configuration, store, commons));
@@ -83,8 +85,11 @@ final class Peer implements Closeable {
       NettyTransport transport = listenToPeers(identity);
       ProtocolStack stack = protocol(identity, transport, books);
       stack.keepReceiptsWith(books::sealed);
+      StatisticsCache statistics =
+          closer.register(new StatisticsCache(store, commons.housekeeping));
       questions =
-          new PeerQuestions(loop, stack, commons, books.policy().limits(Resource.DISCLOSED_ROWS));
+          new PeerQuestions(
+              loop, stack, commons, statistics, () -> books.disclosureLeft(configuration.site()), books.policy().limits(Resource.DISCLOSED_ROWS));
       List<String> contacts =
           Objects.requireNonNullElse(configuration.links().contacts(), List.of());
       Checkup checkup =
@@ -134,7 +139,16 @@ final class Peer implements Closeable {
 
   private ProtocolStack protocol(SiteIdentity identity, NettyTransport transport, Bookkeeper books)
       throws IOException {
-    Engine guarded = new GuardedEngine(loop, engine, engine::contribute, books);
+    Engine guarded =
+        new GuardedEngine(
+            loop,
+            engine,
+            engine::contribute,
+            books,
+            asker ->
+                asker.equals(configuration.site())
+                    || identity.directory().get().members().size()
+                        < Appointments.SMALLEST_ENFORCING_PACT);
     ProtocolStack.Storage storage =
         new ProtocolStack.Storage(
             disk("roster"),

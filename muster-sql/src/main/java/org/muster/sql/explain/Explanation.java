@@ -16,6 +16,7 @@ import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Stage;
 import org.muster.core.plan.Type;
+import org.muster.sql.cost.Cost;
 import org.muster.sql.tree.SqlType;
 
 /** What EXPLAIN says. */
@@ -35,8 +36,21 @@ public final class Explanation {
     return IntStream.range(0, plan.getStagesCount()).mapToObj(explanation::stage).toList();
   }
 
+  /** The same, and each text ends with its stage's engine and estimates. */
+public static List<String> of(Plan plan, Cost cost, EngineChoice engines) {
+    List<String> texts = new ArrayList<>();
+    for (String text : of(plan)) {
+      List<String> notes = new ArrayList<>();
+engines.describe(plan, texts.size()).ifPresent(engine -> notes.add("Computed " + engine));
+notes.addAll(CostText.ofStage(cost, texts.size()));
+      texts.add(text + "\n  " + String.join("\n  ", notes));
+    }
+    texts.add(texts.removeLast() + "\n" + CostText.summary(cost));
+    return texts;
+  }
+
   /** The plan for EXPLAIN ANALYZE. It carries its own explanation, and only counts its result. */
-  public static Plan analyzing(Plan plan) {
+  public static Plan analyzing(Plan plan, List<String> texts) {
     Type text = SqlType.TEXT.toPlan(false);
     Type number = SqlType.BIGINT.toPlan(false);
     Relation.Builder count = Relation.newBuilder();
@@ -47,7 +61,7 @@ public final class Explanation {
         .setFunction(Measure.Function.COUNT)
         .setType(number);
     Plan.Builder analyzing =
-        plan.toBuilder().clearResult().clearColumns().addAllExplanations(of(plan));
+        plan.toBuilder().clearResult().clearColumns().addAllExplanations(texts);
     analyzing
         .addColumnsBuilder()
         .setName(COLUMN)

@@ -25,8 +25,7 @@ interface Hint {
   /** The node that the hint replaces. */
   Node target();
 
-  /** The target as it would run if the hint let no row through, for estimating what it saves. */
-  Node emptied();
+  
 
   /** The most numbers that the probes can give. */
   int mostFindings(Margins margins);
@@ -40,6 +39,11 @@ interface Hint {
    * @param findings for each probe, its numbers. Nothing about them can be relied on
    */
   Optional<Followed> follow(Node target, List<List<Integer>> findings, Margins margins, int buckets);
+
+  /** Whether a scout with wider margins could do better than these findings, which were of no use. */
+  default boolean needsWiderScout(List<List<Integer>> findings) {
+    return false;
+  }
 
   /** Findings that can be followed, for EXPLAIN. */
   List<List<Integer>> example();

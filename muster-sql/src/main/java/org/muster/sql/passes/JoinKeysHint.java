@@ -54,10 +54,7 @@ record JoinKeysHint(Node target, Sides sides, List<Term> largeKey, List<Term> sm
         : Optional.of(new JoinKeysHint(target, sides, large, small));
   }
 
-  @Override
-  public Node emptied() {
-    return withJoin(target, _ -> sides.withoutLarge());
-  }
+  
 
   private static Node withJoin(Node node, UnaryOperator<Node> change) {
     return node instanceof Node.Join

@@ -1,113 +1,113 @@
 package org.muster.sql.passes;
-import java.util.ArrayList;
-import org.muster.core.plan.BucketSet;
-import org.muster.sql.distribute.Distributor;
-import java.util.List;
-import org.muster.sql.tree.Node;
-import org.muster.sql.rewrite.Optimizer;
-import java.util.Optional;
-import org.muster.core.plan.Plan;
-import org.muster.sql.tree.QueryTree;
-import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
+import java.util.function.DoubleSupplier;
+
 import com.google.common.base.Suppliers;
 
 /**
  * Chooses by cost whether a question gets a scout, and which hints that looks for.
  *
- * @param rowsPerPass what one more pass costs a site, as the rows that it could send instead
+ * @param rowsPerPass what one more pass costs, as the rows that each site could send instead
  */
-public record PassPlanner(Estimates estimates, Margins margins, double rowsPerPass) {
-  /** A pass costs each site about as much processor time as this many rows cost the pact. */
+public record PassPlanner(Margins margins, double rowsPerPass) {
+  public static final PassPlanner NEVER = new PassPlanner(Margins.STANDARD, Double.POSITIVE_INFINITY);
+
+  /** Where the two ways were measured to cost the same. See journal/hint-then-prove.md. */
   private static final double ROWS_PER_PASS = 12_000;
 
   /** Each hint makes the plans larger, and is one more proof that can fail. */
   private static final int MOST_HINTS = 4;
 
-  /** What the choice needs to know about the pact. */
-  public interface Estimates {
-    int sites();
-
-    /** The rows that the mean site would send. */
-    double rowsPerSite(Plan plan);
-
-    /** The rows that would reach the plan's last stage. */
-    double rowsAtEnd(Plan plan);
+  /**
+   * A question, and what is known of its cost.
+   *
+   * @param query as {@link Optimizer#simplify} leaves it
+   * @param plain its plan in one pass
+   */
+  public record Question(QueryTree query, Plan plain, CostEstimator estimator, Instant asOf) {
+    double rowsPerSite(Plan plan) {
+      return estimator.estimate(plan, asOf).perSite().rows();
+    }
   }
 
-  public static final PassPlanner ONE_PASS = new PassPlanner(new Estimates() { public int sites() {return 1;} public double rowsPerSite(Plan p) {return 0;} public double rowsAtEnd(Plan p) {return 0;}});
- public PassPlanner(Estimates estimates) {
-    this(estimates, Margins.STANDARD, ROWS_PER_PASS);
+  /**
+   * A scout's findings count as disclosure. So as the asker's hourly budget for that runs down, scouts
+   * are kept for the heaviest questions, and the rest of the budget for answers.
+   *
+   * @param disclosureLeft the share of that budget which is left
+   */
+  public static PassPlanner within(double disclosureLeft) {
+    if (disclosureLeft < 0.1) {
+      return NEVER;
+    }
+    return new PassPlanner(Margins.STANDARD, (disclosureLeft < 0.7 ? 8 : 1) * ROWS_PER_PASS);
   }
 
   /**
    * The first pass for a question.
    *
-   * @param query as {@link Optimizer#simplify} leaves it
-   * @param plain its plan in one pass
+   * @param checking applied to each new plan. If it rejects one, the plain plan is used
    * @param finishing applied to each plan that can answer the question
    */
-  public Pass first(QueryTree query, Plan plain, UnaryOperator<Plan> finishing) {
-    var last = new Pass.Plain(finishing.apply(plain));
-    List<Hint> hints = choose(query, plain);
-    return hints.isEmpty() ? last : series(query, hints, finishing, last).scout();
+  public Pass first(Question question, UnaryOperator<Plan> checking, UnaryOperator<Plan> finishing) {
+    var plain = new Pass.Plain(finishing.apply(question.plain()));
+    return Series.orPlain(
+        () -> {
+          List<Hint> hints = new Choice(question).hints();
+          return hints.isEmpty()
+              ? plain
+              : Series.of(question.query(), hints, margins, checking).scout(finishing, plain);
+        },
+        plain);
   }
 
-  /** The passes that a question would take. */
-  public record Preview(List<String> hints, Plan scout, Plan hinted) {}
-
-  /** Empty if the question would be answered in one pass. */
-  public Optional<Preview> preview(QueryTree query, Plan plain) {
-    List<Hint> hints = choose(query, plain);
+  /** The texts for EXPLAIN: those of each pass's plan, under a heading if there are two. */
+  public List<String> explain(
+      Question question, UnaryOperator<Plan> checking, Function<Plan, List<String>> explain) {
+    List<Hint> hints = new Choice(question).hints();
     if (hints.isEmpty()) {
-      return Optional.empty();
+      return explain.apply(question.plain());
     }
-    Series series = trial(query, hints, plain);
-    return Optional.of(
-        new Preview(
-            hints.stream().map(hint -> hint.describe(series.margins())).toList(),
-            series.scoutingPlan(),
-            series.examplePlan()));
-  }
-
-  private Series trial(QueryTree query, List<Hint> hints, Plan plain) {
-    return series(query, hints, plan -> plan, new Pass.Plain(plain));
-  }
-
-  /** A scout that overstates the groups is likely to need the wider margins, so it starts there. */
-  private Series series(QueryTree query, List<Hint> hints, UnaryOperator<Plan> finishing, Pass.Plain plain) {
-    boolean wide =
-        hints.stream().anyMatch(hint -> hint instanceof RankingHint ranking && ranking.leaders().isOverstated());
-    return new Series(query, hints, wide ? margins.widened() : margins, !wide, finishing, plain);
-  }
-
-  private List<Hint> choose(QueryTree query, Plan plain) {
-    Choice choice = new Choice(query, plain);
-    choice.visit(query.root());
-    return choice.hints;
+    Series series = Series.of(question.query(), hints, margins, checking);
+    List<String> texts = new ArrayList<>();
+    texts.add(
+        String.format(
+            Locale.ROOT,
+            "Two passes, since in one the mean site would send about %,.0f rows",
+            new BigDecimal(question.rowsPerSite(question.plain()), new MathContext(2))));
+    hints.forEach(hint -> texts.add("  " + hint.describe(series.margins())));
+    texts.add("Pass 1 finds a hint, and is not stored");
+    texts.addAll(explain.apply(series.scoutingPlan()));
+    texts.add("Pass 2 answers. The hint's constants below are stand-ins");
+    texts.addAll(explain.apply(series.examplePlan()));
+    return texts;
   }
 
   /** Goes through one query from the top, and takes each hint that saves more than a pass costs. */
   private final class Choice {
-    private final QueryTree query;
-    private final Plan plain;
+    private final Question question;
     private final Supplier<Double> plainRows;
     private final List<Hint> hints = new ArrayList<>();
 
-    Choice(QueryTree query, Plan plain) {
-      this.query = query;
-      this.plain = plain;
-      plainRows = Suppliers.memoize(() -> estimates.rowsPerSite(plain));
+    Choice(Question question) {
+      this.question = question;
+      plainRows = Suppliers.memoize(() -> question.rowsPerSite(question.plain()));
     }
 
-    void visit(Node node) {
+    List<Hint> hints() {
+      if (rowsPerPass < Double.POSITIVE_INFINITY) {
+        visit(question.query().root());
+      }
+      return hints;
+    }
+
+    private void visit(Node node) {
       if (hints.size() == MOST_HINTS) {
         return;
       }
       Optional<RankingHint> ranking =
           Leaders.at(node)
-              .map(leaders -> new RankingHint(leaders, estimates.sites()))
-              .filter(hint -> hint.mayHelp() && pays(hint));
+              .map(leaders -> new RankingHint(leaders, question.estimator().sites()))
+              .filter(hint -> hint.mayHelp() && pays(hint, () -> rowsFor(Subtrees.asQuery(node))));
       if (ranking.isPresent()) {
         hints.add(ranking.get());
         return;
@@ -116,9 +116,9 @@ public record PassPlanner(Estimates estimates, Margins margins, double rowsPerPa
       for (Sides sides : Sides.of(below)) {
         Optional<Hint> hint =
             JoinKeysHint.of(node, sides)
-                .filter(keys -> pays(keys) && hasFewKeys(keys))
+                .filter(keys -> pays(keys, () -> hasFewKeys(keys) ? rowsOfLarge(sides) : 0))
                 .map(Hint.class::cast)
-                .or(() -> RangeHint.of(sides).filter(this::pays));
+                .or(() -> RangeHint.of(sides).filter(range -> pays(range, () -> rowsOfLarge(sides))));
         if (hint.isPresent()) {
           hints.add(hint.get());
           visit(sides.small());
@@ -140,37 +140,38 @@ public record PassPlanner(Estimates estimates, Margins margins, double rowsPerPa
     }
 
     /** The scout's rows are counted twice, since the second pass sends about as many again. */
-    private boolean pays(Hint hint) {
+    private boolean pays(Hint hint, DoubleSupplier rowsKeptHome) {
       if (plainRows.get() <= rowsPerPass) {
         return false;
       }
-      double scouting = estimates.rowsPerSite(trial(query, List.of(hint), plain).scoutingPlan());
-      return saving(hint) - 2 * scouting > rowsPerPass;
+      Plan scout = Series.of(question.query(), List.of(hint), margins, plan -> plan).scoutingPlan();
+      return rowsKeptHome.getAsDouble() - 2 * question.rowsPerSite(scout) > rowsPerPass;
     }
 
-    /** Two places may read the same exchange, so the rows are those that the target alone sends. */
-    private double saving(Hint hint) {
-      return hint instanceof RankingHint
-          ? rowsFor(Subtrees.asQuery(hint.target()))
-          : plainRows.get() - rowsFor(query.withRoot(emptied(query.root(), hint)));
-    }
-
-    private double rowsFor(QueryTree tree) {
-      return estimates.rowsPerSite(
-          Distributor.distribute(Optimizer.optimize(Optimizer.simplify(tree))));
+    /** What the large side sends depends on what is done with the join, so the whole is planned. */
+    private double rowsOfLarge(Sides sides) {
+      QueryTree query = question.query();
+      return plainRows.get() - rowsFor(query.withRoot(withoutLarge(query.root(), sides)));
     }
 
     @SuppressWarnings("ReferenceEquality") // A hint is about one place in the tree.
-    private static Node emptied(Node node, Hint hint) {
-      return node == hint.target() ? hint.emptied() : node.mapInputs(input -> emptied(input, hint));
+    private static Node withoutLarge(Node node, Sides sides) {
+      return node == sides.join()
+          ? sides.withLarge(new Node.Values(sides.large().outputs(), List.of()))
+          : node.mapInputs(input -> withoutLarge(input, sides));
+    }
+
+    private double rowsFor(QueryTree tree) {
+      return question.rowsPerSite(Distributor.distribute(Optimizer.optimize(Optimizer.simplify(tree))));
     }
 
     private boolean hasFewKeys(JoinKeysHint hint) {
       if (hint.mostFindings(margins) <= margins.joinKeys()) {
         return true;
       }
-      Node keys = hint.likelyKeys(margins, Buckets.MOST);
-      return estimates.rowsAtEnd(Distributor.distribute(Subtrees.asQuery(keys))) <= margins.joinKeys();
+      Plan keys = Distributor.distribute(Subtrees.asQuery(hint.likelyKeys(margins, Buckets.MOST)));
+      Cost cost = question.estimator().estimate(keys, question.asOf());
+      return cost.reducers().getLast().intake().rows() <= margins.joinKeys();
     }
   }
 }

@@ -50,10 +50,7 @@ record RangeHint(Sides sides, Term ofRow, Term value, boolean above) implements 
     return sides.join();
   }
 
-  @Override
-  public Node emptied() {
-    return sides.withoutLarge();
-  }
+  
 
   @Override
   public int mostFindings(Margins margins) {

@@ -57,10 +57,7 @@ record RankingHint(Leaders leaders, int sites) implements Hint {
     return leaders.top();
   }
 
-  @Override
-  public Node emptied() {
-    return new Node.Values(leaders.top().outputs(), List.of());
-  }
+  
 
   @Override
   public int mostFindings(Margins margins) {
@@ -115,6 +112,12 @@ record RankingHint(Leaders leaders, int sites) implements Hint {
     Term isCandidate = Buckets.among(leaders.keys(), buckets, findings.getFirst());
     Node exact = onlyGroups(target, isCandidate);
     return Optional.of(new Followed(exact, counterexamples(exact, isCandidate, threshold)));
+  }
+
+  /** A gap that was too small may end further down. If there was none, the groups are few. */
+  @Override
+  public boolean needsWiderScout(List<List<Integer>> findings) {
+    return !findings.getLast().isEmpty();
   }
 
   private long threshold(double gap) {

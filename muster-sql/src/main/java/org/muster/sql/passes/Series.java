@@ -30,17 +30,34 @@ import org.muster.core.plan.Call.Operator;
  * the last resort.
  *
  * @param query the question, simplified but not yet optimized
- * @param finishing applied to each plan that can answer the question
+ * @param checking applied to each new plan
  */
 record Series(
     QueryTree query,
     List<Hint> hints,
     Margins margins,
     boolean mayWiden,
-    UnaryOperator<Plan> finishing,
-    Pass.Plain plain) {
-  Pass.Scout scout() {
-    return new Pass.Scout(scoutingPlan(), this::afterScout, plain);
+    UnaryOperator<Plan> checking) {
+  /** A scout that overstates the groups is likely to need the wider margins, so it starts there. */
+  static Series of(QueryTree query, List<Hint> hints, Margins margins, UnaryOperator<Plan> checking) {
+    boolean wide =
+        hints.stream()
+            .anyMatch(hint -> hint instanceof RankingHint ranking && ranking.leaders().isOverstated());
+    return new Series(query, hints, wide ? margins.widened() : margins, !wide, checking);
+  }
+
+  /** A hint makes a plan larger, which may take it past a limit that the plain plan keeps to. */
+  static Pass orPlain(Supplier<Pass> planning, Pass.Plain plain) {
+    try {
+      return planning.get();
+    } catch (Rejection | StackOverflowError tooLarge) {
+      return plain;
+    }
+  }
+
+  Pass.Scout scout(UnaryOperator<Plan> finishing, Pass.Plain plain) {
+    return new Pass.Scout(
+        scoutingPlan(), numbers -> orPlain(() -> afterScout(numbers, finishing, plain), plain), plain);
   }
 
   /**
@@ -65,9 +82,8 @@ record Series(
         new Node.Project(
             new Node.Union(List.of(tagged), branches).filter(List.of(Terms.isNotNull(tagged))),
             ImmutableMap.of(finding, Terms.compute(Operator.BIT_AND, tagged, Constant.integer(mask))));
-    return Distributor.distribute(
-        Subtrees.asQuery(
-            new Node.Sort(all, List.of(Order.ascending(finding)), 0, (long) mostFindings())));
+    Node sorted = new Node.Sort(all, List.of(Order.ascending(finding)), 0, (long) mostFindings());
+    return checking.apply(Distributor.distribute(Subtrees.asQuery(sorted)));
   }
 
   /** The second pass as it would be with made-up findings. */
@@ -84,7 +100,7 @@ record Series(
     return IntMath.ceilingPowerOfTwo(Math.clamp(wanted, LogScale.CODES, Buckets.MOST));
   }
 
-  private Pass afterScout(List<Integer> numbers) {
+  private Pass afterScout(List<Integer> numbers, UnaryOperator<Plan> finishing, Pass.Plain plain) {
     int buckets = buckets();
     Map<Hint, List<List<Integer>>> findings = new IdentityHashMap<>();
     int probe = 0;
@@ -101,18 +117,17 @@ record Series(
       }
       findings.put(hint, own);
     }
-    Optional<Plan> hinted = hintedPlan(hint -> requireNonNull(findings.get(hint)));
+    Supplier<Pass> retry =
+        () ->
+            mayWiden
+                ? new Series(query, hints, margins.widened(), false, checking).scout(finishing, plain)
+                : plain;
+    Function<Hint, List<List<Integer>>> found = hint -> requireNonNull(findings.get(hint));
+    Optional<Plan> hinted = hintedPlan(found);
     if (hinted.isPresent()) {
-      return new Pass.Hinted(finishing.apply(hinted.get()), this::retry, plain);
+      return new Pass.Hinted(finishing.apply(hinted.get()), retry, plain);
     }
-    // More candidates may reach past a tie. Nothing else would change.
-    return hints.stream().anyMatch(RankingHint.class::isInstance) ? retry() : plain;
-  }
-
-  private Pass retry() {
-    return mayWiden
-        ? new Series(query, hints, margins.widened(), false, finishing, plain).scout()
-        : plain;
+    return hints.stream().anyMatch(hint -> hint.needsWiderScout(found.apply(hint))) ? retry.get() : plain;
   }
 
   /** Empty if no hint is worth following. */
@@ -122,8 +137,8 @@ record Series(
     return counterexamples.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            Distributor.distribute(
-                Optimizer.optimize(Optimizer.simplify(query.withRoot(root))), counterexamples));
+            checking.apply(Distributor.distribute(
+                Optimizer.optimize(Optimizer.simplify(query.withRoot(root))), counterexamples)));
   }
 
   /** From the bottom up, so each proof is about inputs whose own proofs are made too. */

@@ -39,9 +39,7 @@ record Sides(Node.Join join, boolean largeIsLeft) {
     return largeIsLeft ? join.with(large, small()) : join.with(small(), large);
   }
 
-  Node withoutLarge() {
-    return withLarge(new Node.Values(large().outputs(), List.of()));
-  }
+  
 
   /** Whether the first term reads only the large side, and the second only the small one. */
   boolean spans(Term ofLarge, Term ofSmall) {
