@@ -1,4 +1,8 @@
 package org.muster.sql;
+import org.muster.sql.cost.CostEstimator;
+import org.muster.sql.passes.Margins;
+import org.muster.sql.passes.Pass;
+import org.muster.sql.passes.PassPlanner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -55,6 +59,9 @@ import org.muster.sql.reference.SampleLogs;
 class PlanMeaningsTest {
   /** Set it to the current version when a release is made. That recording is then final. */
   private static final int NEWEST_RELEASED = 0;
+
+  private static final List<String> HASHED_KEYS =
+      List.of("src_ip", "subnet(src_ip, 24), dst_port", "host(dst_ip), proto = 6", "date_trunc('minute', ts)");
 
   private static final Path FOLDER =
       Path.of("muster-engine/src/test/resources/org/muster/sql/plan-versions");
@@ -163,6 +170,9 @@ class PlanMeaningsTest {
           }
         }
       }
+      for (String key : HASHED_KEYS) {
+        pinPasses(pact, key, pins);
+      }
       Map<Expression, Boolean> takesColumns = new HashMap<>();
       for (Expression call : calls) {
         // Some arguments, such as the unit of date_trunc, can only be literals.
@@ -173,6 +183,21 @@ class PlanMeaningsTest {
       }
     }
     return new Recording(logs, pins);
+  }
+
+  /** The scout's rows pin the hash of this key. The last pin has a hint that lets nothing through. */
+  private static void pinPasses(LoadedPact pact, String key, List<Pin> pins) {
+    String sql =
+        "SELECT count(*) FROM flows WHERE (%1$s) IN (SELECT %1$s FROM firewall WHERE action = 'reject')"
+            .formatted(key);
+    var eager = new PassPlanner(Margins.STANDARD, Double.NEGATIVE_INFINITY);
+    var scout =
+        (Pass.Scout) new Planner().firstPass(sql, SampleLogs.AS_OF, CostEstimator.TYPICAL, eager);
+    List<Integer> found =
+        pact.run(scout.plan(), 1).rows().stream().map(row -> row.getFirst().asInt()).toList();
+    pins.add(pin(pact, "scout of " + sql, scout.plan()));
+    pins.add(pin(pact, "hinted " + sql, scout.next().apply(found).plan()));
+    pins.add(pin(pact, "unproved " + sql, scout.next().apply(List.of()).plan()));
   }
 
   /** Says whether the call worked on any row. One that fails needs a plan of its own. */

@@ -1,4 +1,8 @@
 package org.muster.sql;
+import java.util.function.Function;
+import org.muster.sql.passes.Pass;
+import org.muster.sql.passes.PassPlanner;
+import org.muster.sql.tree.QueryTree;
 import org.muster.sql.explain.EngineChoice;
 
 import com.google.protobuf.CodedInputStream;

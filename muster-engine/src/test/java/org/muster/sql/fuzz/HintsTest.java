@@ -1,4 +1,6 @@
 package org.muster.sql.fuzz;
+import org.muster.sql.cost.CostEstimator;
+import org.muster.sql.cost.SiteStatistics;
 import java.util.ArrayList;
 import java.util.stream.Collectors;
 import java.util.EnumMap;

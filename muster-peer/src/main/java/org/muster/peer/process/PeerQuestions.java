@@ -1,4 +1,8 @@
 package org.muster.peer.process;
+import java.util.function.Function;
+import org.muster.sql.passes.Pass;
+import org.muster.sql.passes.PassPlanner;
+import org.muster.client.Question;
 import java.util.function.DoubleSupplier;
 
 import com.google.protobuf.ByteString;

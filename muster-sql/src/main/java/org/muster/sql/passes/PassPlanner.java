@@ -1,4 +1,21 @@
 package org.muster.sql.passes;
+import java.util.ArrayList;
+import java.math.BigDecimal;
+import org.muster.sql.cost.Cost;
+import org.muster.sql.cost.CostEstimator;
+import org.muster.sql.distribute.Distributor;
+import java.util.function.Function;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.math.MathContext;
+import org.muster.sql.tree.Node;
+import org.muster.sql.rewrite.Optimizer;
+import java.util.Optional;
+import org.muster.core.plan.Plan;
+import org.muster.sql.tree.QueryTree;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.function.DoubleSupplier;
 
 import com.google.common.base.Suppliers;

@@ -1,4 +1,6 @@
 package org.muster.sql.passes;
+import org.muster.sql.syntax.Rejection;
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import org.muster.core.plan.BucketSet;
 import org.muster.sql.tree.Constant;
