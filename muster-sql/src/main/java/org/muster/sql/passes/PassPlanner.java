@@ -29,7 +29,7 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
   public static final PassPlanner NEVER = new PassPlanner(Margins.STANDARD, Double.POSITIVE_INFINITY);
 
   /** Where the two ways were measured to cost the same. See journal/hint-then-prove.md. */
-  private static final double ROWS_PER_PASS = 12_000;
+  private static final double ROWS_PER_PASS = 60_000;
 
   /** Each hint makes the plans larger, and is one more proof that can fail. */
   private static final int MOST_HINTS = 4;
@@ -56,7 +56,7 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
     if (disclosureLeft < 0.1) {
       return NEVER;
     }
-    return new PassPlanner(Margins.STANDARD, (disclosureLeft < 0.7 ? 8 : 1) * ROWS_PER_PASS);
+    return new PassPlanner(Margins.STANDARD, (disclosureLeft < 0.7 ? 2 : 1) * ROWS_PER_PASS);
   }
 
   /**
