@@ -1,9 +1,12 @@
 package org.muster.sql;
+<<<<<<< HEAD
 import java.util.function.Function;
 import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
 import org.muster.sql.tree.QueryTree;
 import org.muster.sql.explain.EngineChoice;
+=======
+>>>>>>> ready/rewrites
 
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
@@ -15,6 +18,7 @@ import org.muster.sql.bind.Listings;
 import org.muster.sql.bind.QueryBinder;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.distribute.Distributor;
+import org.muster.sql.explain.EngineChoice;
 import org.muster.sql.explain.Explanation;
 import org.muster.sql.rewrite.Optimizer;
 import org.muster.sql.syntax.Parser;
@@ -31,12 +35,16 @@ public final class Planner {
 
   private final EngineChoice engines;
 
-/** A planner whose EXPLAIN names no engines. */
-public Planner() { this(EngineChoice.UNKNOWN); }
+  /** A planner whose EXPLAIN names no engines. */
+  public Planner() {
+    this(EngineChoice.UNKNOWN);
+  }
 
-public Planner(EngineChoice engines) { this.engines = engines; }
+  public Planner(EngineChoice engines) {
+    this.engines = engines;
+  }
 
-/** Plans a statement for a typical pact of full size. */
+  /** Plans a statement for a typical pact of full size. */
   public Plan plan(String sql, Instant asOf) {
     return plan(sql, asOf, CostEstimator.TYPICAL);
   }
@@ -74,9 +82,16 @@ public Planner(EngineChoice engines) { this.engines = engines; }
     }
   }
 
+<<<<<<< HEAD
   
+=======
+  private List<String> explain(Plan plan, Instant asOf, CostEstimator estimator) {
+    PlanChecker.check(plan);
+    return Explanation.of(plan, estimator.estimate(plan, asOf), engines);
+  }
+>>>>>>> ready/rewrites
 
-private static Plan listing(List<String> texts) {
+  private static Plan listing(List<String> texts) {
     return Distributor.distribute(
         Listings.of(
             List.of(Explanation.COLUMN),

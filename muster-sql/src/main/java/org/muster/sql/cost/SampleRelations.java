@@ -196,6 +196,10 @@ final class SampleRelations {
   }
 
   private double guessSelectivity(Call test, SampleExpressions expressions) {
+    if (test.getOperator() == Operator.IN_BUCKETS) {
+      // A hint holds few keys, though they tend to be the commonest.
+      return outlook.unknownSelectivity / 10;
+    }
     boolean equality = test.getOperator() == Operator.EQUAL || test.getOperator() == Operator.IN;
     if (equality && expressions.compute(test.getArguments(0)).meaning() == Meaning.SITE) {
       return Math.min(1, (test.getArgumentsCount() - 1.0) / setting.sites);
@@ -225,7 +229,8 @@ final class SampleRelations {
       if (cutsOff) {
         List<Integer> partition = window.getCallsList().getLast().getPartitionByList();
         long ranks = Math.max(0, test.getArguments(1).getLiteral().getInteger());
-        rows = rows.groupedBy(rows.at(partition), outlook).times((double) ranks).atMost(rows.count());
+        rows =
+            rows.groupedBy(rows.at(partition), outlook).times((double) ranks).atMost(rows.count());
       } else {
         rows = where(rows, List.of(condition));
       }
