@@ -1,12 +1,9 @@
 package org.muster.sql;
-<<<<<<< HEAD
 import java.util.function.Function;
 import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
 import org.muster.sql.tree.QueryTree;
 import org.muster.sql.explain.EngineChoice;
-=======
->>>>>>> ready/rewrites
 
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
@@ -82,14 +79,7 @@ public final class Planner {
     }
   }
 
-<<<<<<< HEAD
   
-=======
-  private List<String> explain(Plan plan, Instant asOf, CostEstimator estimator) {
-    PlanChecker.check(plan);
-    return Explanation.of(plan, estimator.estimate(plan, asOf), engines);
-  }
->>>>>>> ready/rewrites
 
   private static Plan listing(List<String> texts) {
     return Distributor.distribute(

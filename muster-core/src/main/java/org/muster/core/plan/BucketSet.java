@@ -1,18 +1,15 @@
 package org.muster.core.plan;
-import com.google.common.math.IntMath;
-import java.util.Arrays;
-
-import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
-import java.util.BitSet;
+import com.google.common.math.IntMath;
+import java.util.Arrays;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Some of the buckets that keys hash to. It is a Bloom filter with one hash function: it holds every
- * key whose bucket was put in it, and by chance a few others. A plan writes it as the numbers of the
- * buckets, with commas between them.
+ * Some of the buckets that keys hash to. It is a Bloom filter with one hash function: it holds
+ * every key whose bucket was put in it, and by chance a few others. A plan writes it as the numbers
+ * of the buckets, with commas between them.
  */
 public final class BucketSet {
   private static final int MARKS_PER_MEMBER = 16;
@@ -24,7 +21,8 @@ public final class BucketSet {
 
   private BucketSet(int[] members) {
     this.members = members;
-    marks = new long[IntMath.ceilingPowerOfTwo(1 + members.length / (Long.SIZE / MARKS_PER_MEMBER))];
+    marks =
+        new long[IntMath.ceilingPowerOfTwo(1 + members.length / (Long.SIZE / MARKS_PER_MEMBER))];
     for (int member : members) {
       marks[wordOf(member)] |= 1L << member;
     }
@@ -33,7 +31,12 @@ public final class BucketSet {
   /** Throws {@link NumberFormatException} unless the text is such a list. */
   public static BucketSet parse(String text) {
     return new BucketSet(
-        Splitter.on(',').omitEmptyStrings().splitToStream(text).mapToInt(Integer::parseInt).sorted().toArray());
+        Splitter.on(',')
+            .omitEmptyStrings()
+            .splitToStream(text)
+            .mapToInt(Integer::parseInt)
+            .sorted()
+            .toArray());
   }
 
   public static String text(IntStream members) {

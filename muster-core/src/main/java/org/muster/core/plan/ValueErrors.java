@@ -35,8 +35,8 @@ public final class ValueErrors {
           Operator.SITE_NAME,
           Operator.BIT_AND,
           Operator.BIT_OR,
- Operator.BUCKET,
- Operator.IN_BUCKETS,
+          Operator.BUCKET,
+          Operator.IN_BUCKETS,
           Operator.LENGTH);
 
   /** Each holds every value of those before it. */

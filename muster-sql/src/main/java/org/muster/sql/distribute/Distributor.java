@@ -1,8 +1,8 @@
 package org.muster.sql.distribute;
-import java.util.ArrayList;
-import com.google.common.collect.ImmutableMap;
-import java.util.List;
 
+import com.google.common.collect.ImmutableMap;
+import java.util.ArrayList;
+import java.util.List;
 import org.muster.core.plan.Plan;
 import org.muster.sql.tree.Node;
 import org.muster.sql.tree.QueryTree;

@@ -1,5 +1,4 @@
 package org.muster.sql.distribute;
-import org.muster.core.plan.Call.Operator;
 
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.Table;
 import org.muster.sql.tree.Aggregation;
 import org.muster.sql.tree.Node;

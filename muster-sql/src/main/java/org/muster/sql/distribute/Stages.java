@@ -1,5 +1,4 @@
 package org.muster.sql.distribute;
-import org.jspecify.annotations.Nullable;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,6 +8,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
@@ -35,7 +35,8 @@ final class Stages {
 
   private Stages() {}
 
-  static Plan of(QueryTree query, @Nullable Node counterexamples) { return new Stages().build(query, counterexamples);
+  static Plan of(QueryTree query, @Nullable Node counterexamples) {
+    return new Stages().build(query, counterexamples);
   }
 
   /** Whether the node is an exchange whose rows come from the sites. */

@@ -1,20 +1,21 @@
 package org.muster.sql.passes;
-import org.muster.sql.tree.Apply;
+
 import java.util.ArrayList;
-import org.muster.core.plan.BucketSet;
 import java.util.Collection;
-import org.muster.sql.tree.Constant;
 import java.util.List;
+import org.muster.core.plan.BucketSet;
+import org.muster.core.plan.Call.Operator;
+import org.muster.sql.tree.Apply;
+import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
-import org.muster.core.plan.Call.Operator;
 
 /** Terms that hash keys into buckets, so that a hint need not hold the keys themselves. */
 final class Buckets {
   static final int MOST = 1 << 22;
 
- private Buckets() {}
+  private Buckets() {}
 
   /** Whether the terms can be hashed, also in rows that the query itself would have dropped. */
   static boolean suit(Collection<Term> key) {

@@ -1,7 +1,8 @@
 package org.muster.sql.passes;
+
 import java.util.List;
-import org.muster.sql.tree.Node;
 import java.util.Optional;
+import org.muster.sql.tree.Node;
 import org.muster.sql.tree.Term;
 
 /** One place in a query where a hint could keep rows at home. */
@@ -25,8 +26,6 @@ interface Hint {
   /** The node that the hint replaces. */
   Node target();
 
-  
-
   /** The most numbers that the probes can give. */
   int mostFindings(Margins margins);
 
@@ -38,9 +37,12 @@ interface Hint {
    * @param target the target, in whose inputs other hints may have been followed
    * @param findings for each probe, its numbers. Nothing about them can be relied on
    */
-  Optional<Followed> follow(Node target, List<List<Integer>> findings, Margins margins, int buckets);
+  Optional<Followed> follow(
+      Node target, List<List<Integer>> findings, Margins margins, int buckets);
 
-  /** Whether a scout with wider margins could do better than these findings, which were of no use. */
+  /**
+   * Whether a scout with wider margins could do better than these findings, which were of no use.
+   */
   default boolean needsWiderScout(List<List<Integer>> findings) {
     return false;
   }

@@ -1,30 +1,32 @@
 package org.muster.sql.passes;
-import java.util.ArrayList;
-import org.muster.sql.tree.Constant;
-import org.muster.sql.tree.Equality;
+
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableMap;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.muster.sql.tree.Node;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.muster.core.plan.Call.Operator;
+import org.muster.sql.passes.Monotonicity.Floor;
+import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.Equality;
+import org.muster.sql.tree.Node;
 import org.muster.sql.tree.Order;
 import org.muster.sql.tree.Ranking;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
-import java.util.function.UnaryOperator;
 import org.muster.sql.tree.Uniqueness;
 import org.muster.sql.tree.Variable;
 import org.muster.sql.tree.Variety;
-import static java.util.Objects.requireNonNull;
-import org.muster.core.plan.Call.Operator;
-import org.muster.sql.passes.Monotonicity.Floor;
 
 /**
- * Sends only those rows of a join's large side whose key the small side may have, as in PIER's Bloom
- * join. The hint is the buckets of the small side's keys. The second pass computes that side again,
- * and the proof is that the hint holds each of its keys.
+ * Sends only those rows of a join's large side whose key the small side may have, as in PIER's
+ * Bloom join. The hint is the buckets of the small side's keys. The second pass computes that side
+ * again, and the proof is that the hint holds each of its keys.
  *
  * @param target the join, or a sort with a limit that reads it
  */
@@ -53,8 +55,6 @@ record JoinKeysHint(Node target, Sides sides, List<Term> largeKey, List<Term> sm
         ? Optional.empty()
         : Optional.of(new JoinKeysHint(target, sides, large, small));
   }
-
-  
 
   private static Node withJoin(Node node, UnaryOperator<Node> change) {
     return node instanceof Node.Join
@@ -97,7 +97,10 @@ record JoinKeysHint(Node target, Sides sides, List<Term> largeKey, List<Term> sm
           // The estimate cannot tell which groups a HAVING drops.
           return Optional.empty();
         }
-        ofGroups = at instanceof Node.Project project ? ofGroups.substitute(project.assignments()) : ofGroups;
+        ofGroups =
+            at instanceof Node.Project project
+                ? ofGroups.substitute(project.assignments())
+                : ofGroups;
       }
       Node best = leaders.get().estimated(widened(leaders.get().wanted(), margins), margins);
       return ofGroups.readsOnly(leaders.get().keys())
@@ -130,7 +133,8 @@ record JoinKeysHint(Node target, Sides sides, List<Term> largeKey, List<Term> sm
       case Node.Filter filter when filter.input() instanceof Node.Aggregate ->
           filter
               .input()
-              .filter(Terms.conjuncts(filter.condition()).stream().map(JoinKeysHint::lowered).toList());
+              .filter(
+                  Terms.conjuncts(filter.condition()).stream().map(JoinKeysHint::lowered).toList());
       default -> node;
     };
   }
@@ -158,12 +162,14 @@ record JoinKeysHint(Node target, Sides sides, List<Term> largeKey, List<Term> sm
       join = join.inputs().getFirst();
     }
     Sides now = sides.in(join);
-    Node large = firstOfEachKey(new Node.Filter(now.large(), Buckets.among(largeKey, buckets, keys)));
+    Node large =
+        firstOfEachKey(new Node.Filter(now.large(), Buckets.among(largeKey, buckets, keys)));
     return Optional.of(
         new Followed(
             withJoin(rewritten, _ -> now.withLarge(large)),
             Subtrees.ifAny(
-                Subtrees.optimized(now.small()), Terms.not(Buckets.among(smallKey, buckets, keys)))));
+                Subtrees.optimized(now.small()),
+                Terms.not(Buckets.among(smallKey, buckets, keys)))));
   }
 
   /**

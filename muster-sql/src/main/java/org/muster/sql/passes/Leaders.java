@@ -1,32 +1,35 @@
 package org.muster.sql.passes;
-import org.muster.sql.tree.Aggregation;
-import java.util.ArrayList;
-import org.muster.sql.tree.Constant;
-import org.muster.sql.tree.Equality;
-import org.muster.sql.tree.Home;
+
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableMap;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.muster.sql.tree.Node;
-import org.jspecify.annotations.Nullable;
-import org.muster.sql.tree.Nulls;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Exchange.Distribution;
+import org.muster.sql.passes.Monotonicity.Floor;
+import org.muster.sql.tree.Aggregation;
+import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.Equality;
+import org.muster.sql.tree.Home;
+import org.muster.sql.tree.Node;
+import org.muster.sql.tree.Nulls;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
 import org.muster.sql.tree.Variable;
 import org.muster.sql.tree.Variety;
-import static java.util.Objects.requireNonNull;
-import org.muster.core.plan.Exchange.Distribution;
-import org.muster.sql.passes.Monotonicity.Floor;
 
 /**
- * A part of a query that keeps only the groups with the largest count or sum: by ORDER BY and LIMIT,
- * by HAVING, or by both.
+ * A part of a query that keeps only the groups with the largest count or sum: by ORDER BY and
+ * LIMIT, by HAVING, or by both.
  *
- * @param top the sort, or else the filter. Only filters and projections lie between it and the groups
+ * @param top the sort, or else the filter. Only filters and projections lie between it and the
+ *     groups
  * @param measure the column of the groups that decides
  * @param rank the sort's first key, as a term over that column. It is null if there is no sort
  * @param floor a condition that every group must meet, or null
@@ -50,7 +53,9 @@ record Leaders(
     Term rank = top instanceof Node.Sort sort ? sort.order().getFirst().term() : Constant.TRUE;
     Term condition = Constant.TRUE;
     Node node = sorts ? top.inputs().getFirst() : top;
-    for (; node instanceof Node.Filter || node instanceof Node.Project; node = node.inputs().getFirst()) {
+    for (;
+        node instanceof Node.Filter || node instanceof Node.Project;
+        node = node.inputs().getFirst()) {
       if (node instanceof Node.Project project) {
         rank = rank.substitute(project.assignments());
         condition = condition.substitute(project.assignments());
@@ -71,7 +76,9 @@ record Leaders(
             .toList();
     return sorts
         ? ranked((Node.Sort) top, groups, rank, floors)
-        : floors.stream().findFirst().flatMap(floor -> of(top, groups, floor.column(), null, floor));
+        : floors.stream()
+            .findFirst()
+            .flatMap(floor -> of(top, groups, floor.column(), null, floor));
   }
 
   private static boolean hasUsableLimit(Node.Sort sort) {
@@ -89,7 +96,10 @@ record Leaders(
         .flatMap(
             measure -> {
               Floor floor =
-                  floors.stream().filter(each -> each.column().equals(measure)).findFirst().orElse(null);
+                  floors.stream()
+                      .filter(each -> each.column().equals(measure))
+                      .findFirst()
+                      .orElse(null);
               // No bound on values says anything about a NULL that sorts before them.
               boolean nullLeads =
                   sort.order().getFirst().nullsFirst()
@@ -100,7 +110,11 @@ record Leaders(
   }
 
   private static Optional<Leaders> of(
-      Node top, Node.Aggregate groups, Variable measure, @Nullable Term rank, @Nullable Floor floor) {
+      Node top,
+      Node.Aggregate groups,
+      Variable measure,
+      @Nullable Term rank,
+      @Nullable Floor floor) {
     Node input = groups.input();
     Node relaxed =
         Monotonicity.growsWithRows(requireNonNull(groups.measures().get(measure)), input)
@@ -134,7 +148,8 @@ record Leaders(
   private static Node withoutTestsAcrossSites(Node rows, Set<Variable> grouped) {
     if (rows instanceof Node.Project project) {
       Set<Variable> below =
-          Terms.variables(grouped.stream().map(key -> key.substitute(project.assignments())).toList());
+          Terms.variables(
+              grouped.stream().map(key -> key.substitute(project.assignments())).toList());
       return rows.mapInputs(input -> withoutTestsAcrossSites(input, below));
     }
     if (rows instanceof Node.Join join

@@ -1,11 +1,14 @@
 package org.muster.sql.passes;
+
+import org.muster.core.plan.Call.Operator;
 import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
-import org.muster.core.plan.Call.Operator;
 
-/** Writes a number of any size as a small integer, to within about 6%. It discloses less that way. */
+/**
+ * Writes a number of any size as a small integer, to within about 6%. It discloses less that way.
+ */
 final class LogScale {
   /** All codes are below this. */
   static final int CODES = 4096;

@@ -1,18 +1,21 @@
 package org.muster.sql.passes;
+
+import java.util.Optional;
+import org.muster.core.plan.Call.Operator;
 import org.muster.sql.tree.Aggregation;
 import org.muster.sql.tree.Apply;
 import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.Node;
-import java.util.Optional;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Variable;
-import org.muster.core.plan.Call.Operator;
 
 /** Deduces how values and rows move when their inputs grow. Each test errs towards no. */
 final class Monotonicity {
   private Monotonicity() {}
 
-  /** The one column that the term is computed from, if the term never falls as that column grows. */
+  /**
+   * The one column that the term is computed from, if the term never falls as that column grows.
+   */
   static Optional<Variable> risesWith(Term term) {
     if (!term.type().isNumber()) {
       return Optional.empty();
@@ -75,7 +78,8 @@ final class Monotonicity {
                 isNeverNegative(column.substitute(project.assignments()), project.input());
             case Node.Filter _, Node.Join _ ->
                 input.inputs().stream()
-                    .anyMatch(side -> side.outputs().contains(column) && isNeverNegative(column, side));
+                    .anyMatch(
+                        side -> side.outputs().contains(column) && isNeverNegative(column, side));
             default -> false;
           };
     };

@@ -1,8 +1,9 @@
 package org.muster.sql.passes;
-import java.util.function.Function;
+
 import java.util.List;
-import org.muster.core.plan.Plan;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.muster.core.plan.Plan;
 
 /** One query in the series that answers a question, and what to ask after it. */
 public sealed interface Pass {

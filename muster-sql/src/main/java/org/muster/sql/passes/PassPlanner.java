@@ -1,24 +1,24 @@
 package org.muster.sql.passes;
-import java.util.ArrayList;
+
+import com.google.common.base.Suppliers;
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.DoubleSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.muster.core.plan.Plan;
 import org.muster.sql.cost.Cost;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.distribute.Distributor;
-import java.util.function.Function;
-import java.time.Instant;
-import java.util.List;
-import java.util.Locale;
-import java.math.MathContext;
-import org.muster.sql.tree.Node;
 import org.muster.sql.rewrite.Optimizer;
-import java.util.Optional;
-import org.muster.core.plan.Plan;
+import org.muster.sql.tree.Node;
 import org.muster.sql.tree.QueryTree;
-import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
-import java.util.function.DoubleSupplier;
-
-import com.google.common.base.Suppliers;
 
 /**
  * Chooses by cost whether a question gets a scout, and which hints that looks for.
@@ -26,7 +26,8 @@ import com.google.common.base.Suppliers;
  * @param rowsPerPass what one more pass costs, as the rows that each site could send instead
  */
 public record PassPlanner(Margins margins, double rowsPerPass) {
-  public static final PassPlanner NEVER = new PassPlanner(Margins.STANDARD, Double.POSITIVE_INFINITY);
+  public static final PassPlanner NEVER =
+      new PassPlanner(Margins.STANDARD, Double.POSITIVE_INFINITY);
 
   /** Where the two ways were measured to cost the same. See journal/hint-then-prove.md. */
   private static final double ROWS_PER_PASS = 60_000;
@@ -47,8 +48,8 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
   }
 
   /**
-   * A scout's findings count as disclosure. So as the asker's hourly budget for that runs down, scouts
-   * are kept for the heaviest questions, and the rest of the budget for answers.
+   * A scout's findings count as disclosure. So as the asker's hourly budget for that runs down,
+   * scouts are kept for the heaviest questions, and the rest of the budget for answers.
    *
    * @param disclosureLeft the share of that budget which is left
    */
@@ -65,7 +66,8 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
    * @param checking applied to each new plan. If it rejects one, the plain plan is used
    * @param finishing applied to each plan that can answer the question
    */
-  public Pass first(Question question, UnaryOperator<Plan> checking, UnaryOperator<Plan> finishing) {
+  public Pass first(
+      Question question, UnaryOperator<Plan> checking, UnaryOperator<Plan> finishing) {
     var plain = new Pass.Plain(finishing.apply(question.plain()));
     return Series.orPlain(
         () -> {
@@ -135,7 +137,9 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
             JoinKeysHint.of(node, sides)
                 .filter(keys -> pays(keys, () -> hasFewKeys(keys) ? rowsOfLarge(sides) : 0))
                 .map(Hint.class::cast)
-                .or(() -> RangeHint.of(sides).filter(range -> pays(range, () -> rowsOfLarge(sides))));
+                .or(
+                    () ->
+                        RangeHint.of(sides).filter(range -> pays(range, () -> rowsOfLarge(sides))));
         if (hint.isPresent()) {
           hints.add(hint.get());
           visit(sides.small());
@@ -179,7 +183,8 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
     }
 
     private double rowsFor(QueryTree tree) {
-      return question.rowsPerSite(Distributor.distribute(Optimizer.optimize(Optimizer.simplify(tree))));
+      return question.rowsPerSite(
+          Distributor.distribute(Optimizer.optimize(Optimizer.simplify(tree))));
     }
 
     private boolean hasFewKeys(JoinKeysHint hint) {

@@ -1,15 +1,16 @@
 package org.muster.sql.passes;
+
+import java.util.List;
+import java.util.Optional;
+import org.muster.core.plan.Call.Operator;
 import org.muster.sql.tree.Apply;
 import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.Folding;
-import java.util.List;
 import org.muster.sql.tree.Node;
-import java.util.Optional;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
 import org.muster.sql.tree.Uniqueness;
-import org.muster.core.plan.Call.Operator;
 
 /**
  * Compares rows with a value of the whole pact, such as an average, without sending them all. The
@@ -49,8 +50,6 @@ record RangeHint(Sides sides, Term ofRow, Term value, boolean above) implements 
   public Node target() {
     return sides.join();
   }
-
-  
 
   @Override
   public int mostFindings(Margins margins) {

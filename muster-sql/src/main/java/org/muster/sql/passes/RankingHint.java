@@ -1,26 +1,28 @@
 package org.muster.sql.passes;
-import org.muster.sql.tree.Aggregation;
-import java.util.ArrayList;
-import org.muster.sql.tree.Constant;
-import org.muster.sql.tree.Folding;
+
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableMap;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.muster.sql.tree.Node;
 import java.util.Optional;
+import org.muster.core.plan.Call.Operator;
+import org.muster.core.plan.Table;
+import org.muster.sql.passes.Monotonicity.Floor;
+import org.muster.sql.tree.Aggregation;
+import org.muster.sql.tree.Aggregation.Kind;
+import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.Folding;
+import org.muster.sql.tree.Node;
 import org.muster.sql.tree.Order;
 import org.muster.sql.tree.SqlType;
-import org.muster.core.plan.Table;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
 import org.muster.sql.tree.Variable;
 import org.muster.sql.tree.Variety;
 import org.muster.sql.tree.WindowFunction;
-import static java.util.Objects.requireNonNull;
-import org.muster.core.plan.Call.Operator;
-import org.muster.sql.tree.Aggregation.Kind;
-import org.muster.sql.passes.Monotonicity.Floor;
 
 /**
  * Finds {@link Leaders} from a few of each site's groups, after TPUT (Cao and Wang, PODC 2004).
@@ -44,7 +46,7 @@ record RankingHint(Leaders leaders, int sites) implements Hint {
 
   private static final int SPARE_FACTOR_WITHOUT_LIMIT = 4;
 
- private static final long GREATEST_THRESHOLD = 1L << 40;
+  private static final long GREATEST_THRESHOLD = 1L << 40;
 
   /** A floor that is too low for any site to keep a group of one row at home is of no use. */
   boolean mayHelp() {
@@ -56,8 +58,6 @@ record RankingHint(Leaders leaders, int sites) implements Hint {
   public Node target() {
     return leaders.top();
   }
-
-  
 
   @Override
   public int mostFindings(Margins margins) {
@@ -90,7 +90,8 @@ record RankingHint(Leaders leaders, int sites) implements Hint {
         Subtrees.total(new Node.Window(best, List.of(), ImmutableMap.of(place, rowNumber)), picks);
     return List.of(
         new Probe(best, Buckets.of(leaders.keys(), buckets)),
-        new Probe(picked, LogScale.encode(Terms.compute(Operator.SUBTRACT, needed, lastCandidate))));
+        new Probe(
+            picked, LogScale.encode(Terms.compute(Operator.SUBTRACT, needed, lastCandidate))));
   }
 
   private Term measureAt(Variable place, int wanted, Map<Variable, Aggregation> picks) {

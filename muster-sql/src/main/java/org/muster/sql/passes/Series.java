@@ -1,30 +1,31 @@
 package org.muster.sql.passes;
-import org.muster.sql.syntax.Rejection;
-import java.util.function.Supplier;
-import java.util.ArrayList;
-import org.muster.core.plan.BucketSet;
-import org.muster.sql.tree.Constant;
-import org.muster.sql.distribute.Distributor;
-import java.util.function.Function;
+
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableMap;
+import com.google.common.math.IntMath;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import org.muster.sql.tree.Node;
-import org.muster.sql.rewrite.Optimizer;
 import java.util.Optional;
-import org.muster.sql.tree.Order;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.Plan;
+import org.muster.sql.distribute.Distributor;
+import org.muster.sql.rewrite.Optimizer;
+import org.muster.sql.syntax.Rejection;
+import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.Node;
+import org.muster.sql.tree.Order;
 import org.muster.sql.tree.QueryTree;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
-import java.util.function.UnaryOperator;
 import org.muster.sql.tree.Variable;
 import org.muster.sql.tree.Variety;
-import static java.util.Objects.requireNonNull;
-import com.google.common.math.IntMath;
-import java.util.IdentityHashMap;
-import org.muster.core.plan.Call.Operator;
 
 /**
  * The passes for one question and its chosen hints: a scout, and then the question with what that
@@ -41,10 +42,12 @@ record Series(
     boolean mayWiden,
     UnaryOperator<Plan> checking) {
   /** A scout that overstates the groups is likely to need the wider margins, so it starts there. */
-  static Series of(QueryTree query, List<Hint> hints, Margins margins, UnaryOperator<Plan> checking) {
+  static Series of(
+      QueryTree query, List<Hint> hints, Margins margins, UnaryOperator<Plan> checking) {
     boolean wide =
         hints.stream()
-            .anyMatch(hint -> hint instanceof RankingHint ranking && ranking.leaders().isOverstated());
+            .anyMatch(
+                hint -> hint instanceof RankingHint ranking && ranking.leaders().isOverstated());
     return new Series(query, hints, wide ? margins.widened() : margins, !wide, checking);
   }
 
@@ -59,7 +62,9 @@ record Series(
 
   Pass.Scout scout(UnaryOperator<Plan> finishing, Pass.Plain plain) {
     return new Pass.Scout(
-        scoutingPlan(), numbers -> orPlain(() -> afterScout(numbers, finishing, plain), plain), plain);
+        scoutingPlan(),
+        numbers -> orPlain(() -> afterScout(numbers, finishing, plain), plain),
+        plain);
   }
 
   /**
@@ -83,7 +88,8 @@ record Series(
     Node all =
         new Node.Project(
             new Node.Union(List.of(tagged), branches).filter(List.of(Terms.isNotNull(tagged))),
-            ImmutableMap.of(finding, Terms.compute(Operator.BIT_AND, tagged, Constant.integer(mask))));
+            ImmutableMap.of(
+                finding, Terms.compute(Operator.BIT_AND, tagged, Constant.integer(mask))));
     Node sorted = new Node.Sort(all, List.of(Order.ascending(finding)), 0, (long) mostFindings());
     return checking.apply(Distributor.distribute(Subtrees.asQuery(sorted)));
   }
@@ -122,14 +128,17 @@ record Series(
     Supplier<Pass> retry =
         () ->
             mayWiden
-                ? new Series(query, hints, margins.widened(), false, checking).scout(finishing, plain)
+                ? new Series(query, hints, margins.widened(), false, checking)
+                    .scout(finishing, plain)
                 : plain;
     Function<Hint, List<List<Integer>>> found = hint -> requireNonNull(findings.get(hint));
     Optional<Plan> hinted = hintedPlan(found);
     if (hinted.isPresent()) {
       return new Pass.Hinted(finishing.apply(hinted.get()), retry, plain);
     }
-    return hints.stream().anyMatch(hint -> hint.needsWiderScout(found.apply(hint))) ? retry.get() : plain;
+    return hints.stream().anyMatch(hint -> hint.needsWiderScout(found.apply(hint)))
+        ? retry.get()
+        : plain;
   }
 
   /** Empty if no hint is worth following. */
@@ -139,8 +148,10 @@ record Series(
     return counterexamples.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            checking.apply(Distributor.distribute(
-                Optimizer.optimize(Optimizer.simplify(query.withRoot(root))), counterexamples)));
+            checking.apply(
+                Distributor.distribute(
+                    Optimizer.optimize(Optimizer.simplify(query.withRoot(root))),
+                    counterexamples)));
   }
 
   /** From the bottom up, so each proof is about inputs whose own proofs are made too. */

@@ -1,9 +1,10 @@
 package org.muster.sql.passes;
+
+import java.util.List;
+import java.util.stream.Stream;
 import org.muster.sql.tree.Equality;
 import org.muster.sql.tree.Home;
-import java.util.List;
 import org.muster.sql.tree.Node;
-import java.util.stream.Stream;
 import org.muster.sql.tree.Term;
 
 /**
@@ -13,7 +14,9 @@ import org.muster.sql.tree.Term;
 record Sides(Node.Join join, boolean largeIsLeft) {
   /** The ways in which the node can be seen so. */
   static List<Sides> of(Node node) {
-    if (!(node instanceof Node.Join join) || join.kind() == Node.Join.Kind.FULL || Home.runs(join)) {
+    if (!(node instanceof Node.Join join)
+        || join.kind() == Node.Join.Kind.FULL
+        || Home.runs(join)) {
       return List.of();
     }
     return Stream.of(new Sides(join, true), new Sides(join, false))
@@ -38,8 +41,6 @@ record Sides(Node.Join join, boolean largeIsLeft) {
   Node.Join withLarge(Node large) {
     return largeIsLeft ? join.with(large, small()) : join.with(small(), large);
   }
-
-  
 
   /** Whether the first term reads only the large side, and the second only the small one. */
   boolean spans(Term ofLarge, Term ofSmall) {

@@ -1,17 +1,18 @@
 package org.muster.sql.passes;
-import org.muster.sql.tree.Aggregation;
-import org.muster.sql.tree.Constant;
+
 import com.google.common.collect.ImmutableMap;
 import java.util.List;
 import java.util.Map;
-import org.muster.sql.tree.Node;
+import org.muster.core.plan.Call.Operator;
 import org.muster.sql.rewrite.Optimizer;
+import org.muster.sql.tree.Aggregation;
+import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.Node;
 import org.muster.sql.tree.Order;
 import org.muster.sql.tree.QueryTree;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
 import org.muster.sql.tree.Variable;
-import org.muster.core.plan.Call.Operator;
 
 /** Small trees that scouts and proofs are built from. */
 final class Subtrees {

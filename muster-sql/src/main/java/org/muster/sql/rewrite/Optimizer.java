@@ -30,7 +30,9 @@ public final class Optimizer {
     return query.withRoot(RefineInexactNumerics.refine(query.root()));
   }
 
-  /** Moves filters down and drops unused columns. Joins and aggregates stay as they were written. */
+  /**
+   * Moves filters down and drops unused columns. Joins and aggregates stay as they were written.
+   */
   public static QueryTree simplify(QueryTree query) {
     Node node = query.root();
     for (int pass = 0; pass < 2; pass++) {

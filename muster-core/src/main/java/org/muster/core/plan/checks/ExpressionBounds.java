@@ -135,7 +135,7 @@ record ExpressionBounds(List<ColumnBounds> input) {
           ColumnBounds.between(0, Integer.MAX_VALUE).withNulls(anyNull);
       case ABS -> kind == Kind.DOUBLE ? ColumnBounds.ANYTHING : ofSign(true).withNulls(anyNull);
       case BUCKET -> ColumnBounds.between(ZERO, arguments.getFirst().greatest().subtract(ONE));
- case SITE_NAME -> ColumnBounds.oneOf(List.of(OfSite.NAME));
+      case SITE_NAME -> ColumnBounds.oneOf(List.of(OfSite.NAME));
       case CASE -> {
         ColumnBounds any = arguments.getLast();
         for (int value = 1; value < arguments.size(); value += 2) {

@@ -1,11 +1,11 @@
 package org.muster.core.plan.checks;
-import org.muster.core.plan.BucketSet;
 
 import static org.muster.core.plan.checks.InvalidPlanException.unless;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.muster.core.plan.BucketSet;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Literal;
@@ -158,7 +158,8 @@ record ExpressionChecker(List<Kind> input, boolean atSite) {
     unless(
         atSite || call.getOperator() != Call.Operator.SITE_NAME,
         "only the first stage runs at a site");
-    if (call.getOperator() == Call.Operator.BUCKET || call.getOperator() == Call.Operator.IN_BUCKETS) {
+    if (call.getOperator() == Call.Operator.BUCKET
+        || call.getOperator() == Call.Operator.IN_BUCKETS) {
       unless(call.getArguments(0).getLiteral().getInteger() > 0, "no fixed number of buckets");
     }
     if (call.getOperator() == Call.Operator.IN_BUCKETS) {

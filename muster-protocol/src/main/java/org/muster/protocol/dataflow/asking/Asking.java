@@ -55,7 +55,7 @@ public final class Asking implements Cancellable {
   private final Archive archive;
   private final Query query;
   private final SignedQuery signed;
- private final boolean isScout;
+  private final boolean isScout;
   private final long deadline;
   private final long giveUpAt;
   private final Consumer<Outcome> done;
@@ -90,7 +90,7 @@ public final class Asking implements Cancellable {
     this.context = context;
     this.archive = archive;
     this.done = done;
- this.isScout = question.isScout();
+    this.isScout = question.isScout();
     this.answerCheck = answerCheck;
     this.roster = cells.roster();
     this.startedAt = context.loop().now();
@@ -310,9 +310,11 @@ public final class Asking implements Cancellable {
       return;
     }
     // These lead only to another pass, so a lie costs no more than asking a second root would.
-    boolean isProvisional = isScout || (outcome.hasFailure() && query.getPlan().hasCounterexamples());
+    boolean isProvisional =
+        isScout || (outcome.hasFailure() && query.getPlan().hasCounterexamples());
     boolean believed =
-        isProvisional || (isOwn && context.appointments().mayLeadOwnQueries())
+        isProvisional
+            || (isOwn && context.appointments().mayLeadOwnQueries())
             || unconfirmed.containsKey(outcome.getKindCase())
             || (outcome.hasOverloaded() && context.admission().seesQueues());
     if (believed) {
@@ -371,7 +373,7 @@ public final class Asking implements Cancellable {
   /** An answer's ID is given out only once this peer has the replicas' receipts for it. */
   private void finish(Outcome outcome) {
     scope.cancel();
- if (outcome.hasAnswer() && !isScout) {
+    if (outcome.hasAnswer() && !isScout) {
       storage = new AnswerStorage(outcome, done).start(context.loop(), archive, query, giveUpAt);
     } else {
       done.accept(outcome);
