@@ -1,8 +1,4 @@
 package org.muster.sql;
-import org.muster.sql.cost.CostEstimator;
-import org.muster.sql.passes.Margins;
-import org.muster.sql.passes.Pass;
-import org.muster.sql.passes.PassPlanner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -46,6 +42,10 @@ import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Query;
 import org.muster.engine.SiteProfile;
 import org.muster.engine.rows.QueryException;
+import org.muster.sql.cost.CostEstimator;
+import org.muster.sql.passes.Margins;
+import org.muster.sql.passes.Pass;
+import org.muster.sql.passes.PassPlanner;
 import org.muster.sql.reference.LoadedPact;
 import org.muster.sql.reference.SampleLogs;
 
@@ -61,7 +61,11 @@ class PlanMeaningsTest {
   private static final int NEWEST_RELEASED = 0;
 
   private static final List<String> HASHED_KEYS =
-      List.of("src_ip", "subnet(src_ip, 24), dst_port", "host(dst_ip), proto = 6", "date_trunc('minute', ts)");
+      List.of(
+          "src_ip",
+          "subnet(src_ip, 24), dst_port",
+          "host(dst_ip), proto = 6",
+          "date_trunc('minute', ts)");
 
   private static final Path FOLDER =
       Path.of("muster-engine/src/test/resources/org/muster/sql/plan-versions");
@@ -185,7 +189,9 @@ class PlanMeaningsTest {
     return new Recording(logs, pins);
   }
 
-  /** The scout's rows pin the hash of this key. The last pin has a hint that lets nothing through. */
+  /**
+   * The scout's rows pin the hash of this key. The last pin has a hint that lets nothing through.
+   */
   private static void pinPasses(LoadedPact pact, String key, List<Pin> pins) {
     String sql =
         "SELECT count(*) FROM flows WHERE (%1$s) IN (SELECT %1$s FROM firewall WHERE action = 'reject')"

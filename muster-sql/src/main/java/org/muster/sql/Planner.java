@@ -1,14 +1,10 @@
 package org.muster.sql;
-import java.util.function.Function;
-import org.muster.sql.passes.Pass;
-import org.muster.sql.passes.PassPlanner;
-import org.muster.sql.tree.QueryTree;
-import org.muster.sql.explain.EngineChoice;
 
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Function;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.checks.PlanChecker;
 import org.muster.sql.bind.Listings;
@@ -17,10 +13,13 @@ import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.distribute.Distributor;
 import org.muster.sql.explain.EngineChoice;
 import org.muster.sql.explain.Explanation;
+import org.muster.sql.passes.Pass;
+import org.muster.sql.passes.PassPlanner;
 import org.muster.sql.rewrite.Optimizer;
 import org.muster.sql.syntax.Parser;
 import org.muster.sql.syntax.Rejection;
 import org.muster.sql.syntax.Request;
+import org.muster.sql.tree.QueryTree;
 
 /** Turns SQL into a distributed plan. Safe to share between threads. */
 public final class Planner {
@@ -60,17 +59,21 @@ public final class Planner {
     try {
       Request request = Request.of(sql);
       QueryTree query =
-          Optimizer.simplify(Optimizer.refine(QueryBinder.bind(Parser.parse(request.query()), asOf)));
+          Optimizer.simplify(
+              Optimizer.refine(QueryBinder.bind(Parser.parse(request.query()), asOf)));
       Plan plan = checked(Distributor.distribute(Optimizer.optimize(query)));
       var question = new PassPlanner.Question(query, plan, estimator, asOf);
       Function<Plan, List<String>> explain =
           each -> Explanation.of(each, estimator.estimate(each, asOf), engines);
       return switch (request.kind()) {
         case RUN -> passes.first(question, Planner::checked, each -> each);
-        case EXPLAIN -> new Pass.Plain(listing(passes.explain(question, Planner::checked, explain)));
+        case EXPLAIN ->
+            new Pass.Plain(listing(passes.explain(question, Planner::checked, explain)));
         case EXPLAIN_ANALYZE ->
             passes.first(
-                question, Planner::checked, each -> Explanation.analyzing(each, explain.apply(each)));
+                question,
+                Planner::checked,
+                each -> Explanation.analyzing(each, explain.apply(each)));
       };
     } catch (Rejection rejection) {
       throw invalid(sql, rejection);
@@ -78,8 +81,6 @@ public final class Planner {
       throw invalid(sql, new Rejection(TOO_DEEP));
     }
   }
-
-  
 
   private static Plan listing(List<String> texts) {
     return Distributor.distribute(
@@ -101,7 +102,9 @@ public final class Planner {
     bytes.setRecursionLimit(MAX_NESTING);
     try {
       var _ = Plan.parseFrom(bytes);
-    } catch (IOException e) { throw new Rejection(TOO_DEEP); }
+    } catch (IOException e) {
+      throw new Rejection(TOO_DEEP);
+    }
     PlanChecker.check(plan);
     return plan;
   }

@@ -61,7 +61,7 @@ public final class AddedFunctions {
       text.withVectorizedFunction(AddedFunctions::maskedText).register(connection);
     }
     ValueFunctions.register(connection);
- BucketFunctions.register(connection);
+    BucketFunctions.register(connection);
   }
 
   /** Takes the number of the part that is wanted, and then all the parts of the stored value. */

@@ -1,18 +1,18 @@
 package org.muster.engine.duckdb;
-import org.muster.core.plan.BucketSet;
-import java.util.Map;
-import java.util.HashMap;
 
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.duckdb.DuckDBReadableVector;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.masking.Pseudonyms;
+import org.muster.core.plan.BucketSet;
 import org.muster.core.runtime.Interruption;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;

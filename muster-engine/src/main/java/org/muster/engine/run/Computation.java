@@ -1,6 +1,4 @@
 package org.muster.engine.run;
-import org.muster.core.plan.Proofs;
-import org.muster.engine.rows.QueryException;
 
 import static org.muster.engine.rows.QueryException.checkPlan;
 
@@ -22,6 +20,7 @@ import org.muster.core.plan.Aggregate;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
+import org.muster.core.plan.Proofs;
 import org.muster.core.plan.Stage;
 import org.muster.core.plan.Type;
 import org.muster.core.query.Batch;

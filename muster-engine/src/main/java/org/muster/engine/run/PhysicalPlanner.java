@@ -35,7 +35,9 @@ public final class PhysicalPlanner {
   public static Engines enginesOf(Plan plan, int stage) {
     Stream<Relation> outputs =
         stage == plan.getStagesCount() - 1
-            ? Stream.concat(Stream.of(plan.getResult()), Stream.of(plan.getCounterexamples()).filter(_ -> plan.hasCounterexamples()))
+            ? Stream.concat(
+                Stream.of(plan.getResult()),
+                Stream.of(plan.getCounterexamples()).filter(_ -> plan.hasCounterexamples()))
             : plan.getExchangesList().stream()
                 .filter(exchange -> exchange.getStage() == stage)
                 .map(Exchange::getSource);

@@ -1,5 +1,4 @@
 package org.muster.engine.run;
-import org.muster.core.plan.BucketSet;
 
 import com.google.common.collect.Iterators;
 import java.util.EnumSet;
@@ -8,6 +7,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.muster.core.plan.BucketSet;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Literal;

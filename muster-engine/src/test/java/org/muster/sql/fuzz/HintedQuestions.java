@@ -1,9 +1,12 @@
 package org.muster.sql.fuzz;
+
 import java.util.Random;
 
 /** Draws questions that a hint can help with, and near relatives that it must leave alone. */
 final class HintedQuestions {
-  /** The kinds of question. Each must be answered with a hint at times, and refuse one at others. */
+  /**
+   * The kinds of question. Each must be answered with a hint at times, and refuse one at others.
+   */
   enum Kind {
     TOP,
     TOP_DISTINCT,

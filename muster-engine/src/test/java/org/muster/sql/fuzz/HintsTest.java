@@ -1,43 +1,42 @@
 package org.muster.sql.fuzz;
-import org.muster.sql.cost.CostEstimator;
-import org.muster.sql.cost.SiteStatistics;
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.EnumMap;
-import com.google.common.collect.EnumMultiset;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.muster.sql.reference.LoadedPact;
-import java.util.Map;
-import org.muster.sql.passes.Margins;
-import com.google.common.collect.Multiset;
-import org.muster.sql.passes.Pass;
-import org.muster.sql.passes.PassPlanner;
-import org.muster.core.plan.Plan;
-import org.muster.core.plan.checks.PlanChecker;
-import org.muster.sql.Planner;
-import org.muster.sql.reference.Postgres;
-import org.muster.core.plan.Proofs;
-import org.muster.engine.rows.QueryException;
-import java.util.Random;
-import org.muster.sql.reference.ResultRows;
-import java.sql.SQLException;
-import org.muster.sql.reference.SampleLogs;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.muster.core.plan.Proofs;
+import org.muster.core.plan.checks.PlanChecker;
+import org.muster.engine.rows.QueryException;
+import org.muster.sql.Planner;
+import org.muster.sql.cost.CostEstimator;
+import org.muster.sql.cost.SiteStatistics;
 import org.muster.sql.fuzz.HintedQuestions.Kind;
+import org.muster.sql.passes.Margins;
+import org.muster.sql.passes.Pass;
+import org.muster.sql.passes.PassPlanner;
+import org.muster.sql.reference.LoadedPact;
+import org.muster.sql.reference.Postgres;
+import org.muster.sql.reference.ResultRows;
+import org.muster.sql.reference.SampleLogs;
 
 /**
  * Holds plans that follow a hint to PostgreSQL. Each question is scouted on older logs, with other
- * sites, and its hint is then also falsified in several ways. Whatever the hint, the second pass must
- * give PostgreSQL's rows or fail its proof.
+ * sites, and its hint is then also falsified in several ways. Whatever the hint, the second pass
+ * must give PostgreSQL's rows or fail its proof.
  *
  * <p>For a long run: {@code ./test -Dquick -DskipITs -Dtest=HintsTest -Dfuzz.count=5000}.
  */
@@ -79,7 +78,9 @@ final class HintsTest {
     }
     Map<Kind, Multiset<Outcome>> outcomes = new EnumMap<>(Kind.class);
     for (Trial trial : trials) {
-      outcomes.computeIfAbsent(trial.kind, _ -> EnumMultiset.create(Outcome.class)).add(trial.outcome);
+      outcomes
+          .computeIfAbsent(trial.kind, _ -> EnumMultiset.create(Outcome.class))
+          .add(trial.outcome);
     }
     outcomes.forEach((kind, counts) -> System.out.println(kind + ": " + counts));
 
@@ -100,7 +101,8 @@ final class HintsTest {
         Kind kind = Kind.values()[seed % Kind.values().length];
         String sql = new HintedQuestions(random).draw(kind);
         Question question = new Question(seed, kind, sql, reference.ask(sql), after);
-        if (new Planner().firstPass(sql, SampleLogs.AS_OF, FIVE_SITES, EAGER) instanceof Pass.Scout scout) {
+        if (new Planner().firstPass(sql, SampleLogs.AS_OF, FIVE_SITES, EAGER)
+            instanceof Pass.Scout scout) {
           trials.add(question.ask(scout, findings(before, scout)));
           List<Integer> fresh = findings(after, scout);
           for (int lie = 0; lie < FALSE_HINTS; lie++) {

@@ -1,13 +1,14 @@
 package org.muster.sql.fuzz;
-import java.util.ArrayList;
+
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import org.muster.sql.reference.SampleLogs;
-import org.muster.engine.SiteProfile;
 import java.util.SplittableRandom;
-import com.google.common.base.Splitter;
 import org.muster.core.plan.Table;
+import org.muster.engine.SiteProfile;
+import org.muster.sql.reference.SampleLogs;
 
 /**
  * Logs on which hints are often only just right or only just wrong. There are a few dozen sources,

@@ -55,7 +55,8 @@ class PeerQuestionsTest {
       Terms terms = Terms.newBuilder().setDeadlineMillis(500).build();
 
       assertThat(
-              new PeerQuestions(loop, frozenStack(), commons, () -> SiteStatistics.NONE, () -> 1, false)
+              new PeerQuestions(
+                      loop, frozenStack(), commons, () -> SiteStatistics.NONE, () -> 1, false)
                   .ask(new Question("analyst", SQL, 0, terms)))
           .succeedsWithin(Duration.ofMinutes(1))
           .matches(
@@ -72,7 +73,12 @@ class PeerQuestionsTest {
     try (Commons commons = new Commons(1, folder)) {
       PeerQuestions questions =
           new PeerQuestions(
-              commons.loops.newLoop(), frozenStack(), commons, () -> SiteStatistics.NONE, () -> 1, false);
+              commons.loops.newLoop(),
+              frozenStack(),
+              commons,
+              () -> SiteStatistics.NONE,
+              () -> 1,
+              false);
       Question question =
           new Question("analyst", SQL, 0, Terms.newBuilder().setDeadlineMillis(2_000).build());
       List<String> order = new CopyOnWriteArrayList<>();
@@ -112,7 +118,12 @@ class PeerQuestionsTest {
           new Question("analyst", SQL, 0, Terms.newBuilder().setDeadlineMillis(1).build());
       var verdict =
           new PeerQuestions(
-                  commons.loops.newLoop(), frozenStack(), commons, () -> SiteStatistics.NONE, () -> 1, false)
+                  commons.loops.newLoop(),
+                  frozenStack(),
+                  commons,
+                  () -> SiteStatistics.NONE,
+                  () -> 1,
+                  false)
               .ask(question);
 
       // Timers of one thread keep their order, however slow the machine.
@@ -136,7 +147,12 @@ class PeerQuestionsTest {
     try (Commons commons = new Commons(1, folder)) {
       PeerQuestions questions =
           new PeerQuestions(
-              commons.loops.newLoop(), frozenStack(), commons, () -> SiteStatistics.NONE, () -> 1, false);
+              commons.loops.newLoop(),
+              frozenStack(),
+              commons,
+              () -> SiteStatistics.NONE,
+              () -> 1,
+              false);
       Terms patient = Terms.newBuilder().setDeadlineMillis(120_000).build();
       List<CompletableFuture<Verdict>> abandoned =
           Stream.generate(() -> questions.ask(new Question("analyst", hard, 0, patient)))

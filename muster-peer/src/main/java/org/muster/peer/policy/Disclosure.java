@@ -1,9 +1,9 @@
 package org.muster.peer.policy;
-import org.muster.core.plan.Plan;
-import org.muster.core.plan.Type;
 
 import java.util.EnumMap;
 import java.util.Map;
+import org.muster.core.plan.Plan;
+import org.muster.core.plan.Type;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
@@ -110,13 +110,16 @@ final class Disclosure {
   }
 
   /**
-   * What each of up to n sorted values carries. Their order tells nothing, so with v possible values
-   * there are C(v + n, n) results, which is at most (e (v + n) / n)^n. A scout's result is like this.
+   * What each of up to n sorted values carries. Their order tells nothing, so with v possible
+   * values there are C(v + n, n) results, which is at most (e (v + n) / n)^n. A scout's result is
+   * like this.
    */
   private static Size inOrder(Size row, double rows) {
     double bits = Weight.log2(Math.E * (Math.pow(2, row.bits()) + rows) / rows);
     Weight packed = Weight.packed(bits, Weight.Detail.IDENTITY);
-    return bits < row.bits() ? new Size(bits, Math.min(row.identifying(), packed.identifying())) : row;
+    return bits < row.bits()
+        ? new Size(bits, Math.min(row.identifying(), packed.identifying()))
+        : row;
   }
 
   private Size rowOf(RowBound relation) {

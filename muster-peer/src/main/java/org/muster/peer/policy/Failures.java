@@ -1,7 +1,7 @@
 package org.muster.peer.policy;
-import org.muster.core.plan.Proofs;
 
 import com.google.common.collect.ImmutableList;
+import org.muster.core.plan.Proofs;
 
 /**
  * Error messages, which are a way for values to reach the asker: a failed cast quotes its input.
@@ -16,7 +16,7 @@ final class Failures {
           "invalid mask length",
           "the plan is not valid",
           "the query is too complex",
- Proofs.FAILED,
+          Proofs.FAILED,
           "more than one row returned by a subquery used as an expression",
           "the answer has more than 100,000 rows; add a LIMIT or a filter",
           "the answer is larger than 48 MB",

@@ -50,7 +50,10 @@ final class PassRules {
 
   private static boolean wasDeclined(Outcome outcome) {
     List<MissingSite> missing = outcome.getRefusal().getMissingList();
-    return 2 * missing.stream().filter(site -> site.getReason() == MissingSite.Reason.DECLINED).count()
+    return 2
+            * missing.stream()
+                .filter(site -> site.getReason() == MissingSite.Reason.DECLINED)
+                .count()
         > missing.size();
   }
 
@@ -58,7 +61,9 @@ final class PassRules {
   private static Pass following(Pass.Scout scout, Outcome outcome) {
     JsonNode rows;
     try {
-      rows = JSON.readTree(SignedAnswer.parse(AnswerCodec.open(outcome.getAnswer())).rows().newInput());
+      rows =
+          JSON.readTree(
+              SignedAnswer.parse(AnswerCodec.open(outcome.getAnswer())).rows().newInput());
     } catch (IOException malformed) {
       return scout.plain();
     }

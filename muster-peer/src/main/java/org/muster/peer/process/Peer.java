@@ -89,7 +89,12 @@ final class Peer implements Closeable {
           closer.register(new StatisticsCache(store, commons.housekeeping));
       questions =
           new PeerQuestions(
-              loop, stack, commons, statistics, () -> books.disclosureLeft(configuration.site()), books.policy().limits(Resource.DISCLOSED_ROWS));
+              loop,
+              stack,
+              commons,
+              statistics,
+              () -> books.disclosureLeft(configuration.site()),
+              books.policy().limits(Resource.DISCLOSED_ROWS));
       List<String> contacts =
           Objects.requireNonNullElse(configuration.links().contacts(), List.of());
       Checkup checkup =

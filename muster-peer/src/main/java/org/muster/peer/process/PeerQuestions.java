@@ -1,9 +1,4 @@
 package org.muster.peer.process;
-import java.util.function.Function;
-import org.muster.sql.passes.Pass;
-import org.muster.sql.passes.PassPlanner;
-import org.muster.client.Question;
-import java.util.function.DoubleSupplier;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
@@ -21,11 +16,13 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
+import org.muster.client.Question;
 import org.muster.client.display.DeclineText;
-import org.muster.core.plan.Plan;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
@@ -45,6 +42,8 @@ import org.muster.sql.InvalidQueryException;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.sql.explain.TooExpensive;
+import org.muster.sql.passes.Pass;
+import org.muster.sql.passes.PassPlanner;
 
 /** Takes a client's question through the planner, onto the loop, and back. */
 @SuppressWarnings("UndefinedEquals") // A future is equal only to itself, which is what is meant.
@@ -65,15 +64,15 @@ final class PeerQuestions implements Questions {
   private final Commons commons;
   private final Supplier<SiteStatistics> statistics;
   private final DoubleSupplier disclosureLeft;
- private final boolean announcesRows;
+  private final boolean announcesRows;
   private final Set<CompletableFuture<Verdict>> open = ConcurrentHashMap.newKeySet();
   private volatile boolean leaving;
 
   /**
    * Takes the questions of one peer.
    *
-   * @param disclosureLeft the share of its budget for disclosure that this site has left as an asker,
-   *     by its own books. It is read on the loop
+   * @param disclosureLeft the share of its budget for disclosure that this site has left as an
+   *     asker, by its own books. It is read on the loop
    * @param announcesRows whether to tell the sites how long an answer should be, which is needless
    *     in a pact without limits. See {@link AnnouncedRows}
    */
@@ -81,8 +80,10 @@ final class PeerQuestions implements Questions {
       Loop loop,
       ProtocolStack stack,
       Commons commons,
-      Supplier<SiteStatistics> statistics, DoubleSupplier disclosureLeft, boolean announcesRows) {
- this.disclosureLeft = disclosureLeft;
+      Supplier<SiteStatistics> statistics,
+      DoubleSupplier disclosureLeft,
+      boolean announcesRows) {
+    this.disclosureLeft = disclosureLeft;
     this.statistics = statistics;
     this.announcesRows = announcesRows;
     this.loop = loop;
@@ -137,7 +138,6 @@ final class PeerQuestions implements Questions {
     private final long deadline;
     private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
     private volatile boolean isPut;
-    
 
     // Touched only on the loop.
     private Cancellable timer = Cancellable.NOTHING;
@@ -192,7 +192,8 @@ final class PeerQuestions implements Questions {
 
     private void startPlanning() {
       PassPlanner passes = PassPlanner.within(disclosureLeft.getAsDouble());
-      plan(estimator -> commons.planner.firstPass(question.sql(), asOf(), estimator, passes),
+      plan(
+          estimator -> commons.planner.firstPass(question.sql(), asOf(), estimator, passes),
           Outcome.getDefaultInstance());
     }
 
@@ -200,8 +201,9 @@ final class PeerQuestions implements Questions {
       return Instant.ofEpochMilli(question.asOfMillis());
     }
 
-    private void plan(Function<CostEstimator, Pass> planner, Outcome previous) { if (!verdict.isDone()) {
- int members = Math.max(1, stack.overlay().roster().members().size());
+    private void plan(Function<CostEstimator, Pass> planner, Outcome previous) {
+      if (!verdict.isDone()) {
+        int members = Math.max(1, stack.overlay().roster().members().size());
         planning = commons.planningThreads.submit(0, 0, new Planning(members, planner, previous));
       }
     }
@@ -229,10 +231,13 @@ final class PeerQuestions implements Questions {
           CostEstimator estimator = new CostEstimator(statistics.get(), members);
           Pass pass = planner.apply(estimator);
           Duration allowed = Duration.ofMillis(question.terms().getDeadlineMillis());
-          Optional<TooExpensive> objection = TooExpensive.check(pass.plan(), asOf(), estimator, allowed);
+          Optional<TooExpensive> objection =
+              TooExpensive.check(pass.plan(), asOf(), estimator, allowed);
           if (objection.isEmpty()) {
             int announced =
-                announcesRows && !(pass instanceof Pass.Scout) ? AnnouncedRows.guess(pass.plan()) : 0;
+                announcesRows && !(pass instanceof Pass.Scout)
+                    ? AnnouncedRows.guess(pass.plan())
+                    : 0;
             loop.execute(() -> put(pass, announced));
           } else if (previous.hasRefusal() || previous.hasOverloaded()) {
             // With a hint it could have been answered, so the pact's state is the real reason.
@@ -262,10 +267,15 @@ final class PeerQuestions implements Questions {
       Terms terms = question.terms().toBuilder().setAnnouncedRows(announced).build();
       var planned =
           new PlannedQuestion(
-              question.sql(), pass.plan(), question.asOfMillis(), terms, question.analyst(), pass instanceof Pass.Scout);
+              question.sql(),
+              pass.plan(),
+              question.asOfMillis(),
+              terms,
+              question.analyst(),
+              pass instanceof Pass.Scout);
       // Negative if planning ran over, so that its grace and the dataflow's do not add up.
       long millis = PassRules.millisFor(pass, deadline - loop.now());
- Asking asking = stack.ask(planned, millis, outcome -> afterPass(pass, outcome));
+      Asking asking = stack.ask(planned, millis, outcome -> afterPass(pass, outcome));
       query = asking;
       if (watcher != null) {
         watch(asking, watcher);
@@ -320,7 +330,8 @@ final class PeerQuestions implements Questions {
                 verdict.completeExceptionally(bug);
               }
             });
-      } catch (RejectedExecutionException full) { tooManyWaiting();
+      } catch (RejectedExecutionException full) {
+        tooManyWaiting();
       }
     }
 

@@ -157,7 +157,8 @@ final class Operators {
       List<Field> fields = Field.of(column.type());
       for (int part = 0; part < fields.size(); part++) {
         hash =
-            "hash_%1$s(%2$s, CAST(%3$s AS %1$s))".formatted(fields.get(part), hash, column.part(part));
+            "hash_%1$s(%2$s, CAST(%3$s AS %1$s))"
+                .formatted(fields.get(part), hash, column.part(part));
       }
     }
     return "bucket_of(%s, %s)".formatted(hash, sql(0));

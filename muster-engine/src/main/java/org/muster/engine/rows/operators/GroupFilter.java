@@ -1,10 +1,10 @@
 package org.muster.engine.rows.operators;
-import org.muster.core.plan.BucketSet;
 
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongPriorityQueue;
 import java.util.Iterator;
 import java.util.function.ToIntBiFunction;
+import org.muster.core.plan.BucketSet;
 import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;

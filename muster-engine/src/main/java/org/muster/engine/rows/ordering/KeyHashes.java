@@ -132,7 +132,7 @@ public final class KeyHashes {
   }
 
   /** The last step of a hash, once all fields are included. */
- public static long mix(long value) {
+  public static long mix(long value) {
     return SplitMix.at(value, 0);
   }
 }
