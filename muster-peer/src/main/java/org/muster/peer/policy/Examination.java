@@ -117,9 +117,14 @@ final class Examination implements Cancellable {
     }
     Contribution.Rows rows = contribution.getRows();
     long bytes = rows.getBundle().getSerializedSize();
+    byte[] hintedPlan = query.getPlan().hasCounterexamples() ? query.getPlan().toByteArray() : null;
     try {
       Map<Resource, Long> cost = requireNonNull(disclosure).ofReleasing(rows.getBundle());
       cost.put(Resource.TRANSIT_BYTES, bytes);
+      if (hintedPlan != null) {
+        // In Base64, three bytes take four.
+        cost.put(Resource.AUDIT_BYTES, 4L * Math.ceilDiv(hintedPlan.length, 3));
+      }
       take(cost);
     } catch (Declined no) {
       decline(no);
@@ -132,7 +137,7 @@ final class Examination implements Cancellable {
     end(
         Outcome.RELEASED,
         null,
-        new Release(snapshot, rows.getSnapshot().getSequence(), count, bytes, columns));
+        new Release(snapshot, rows.getSnapshot().getSequence(), count, bytes, columns, hintedPlan));
   }
 
   /** Charges the asker for all of these amounts, or declines and charges for none. */

@@ -1,4 +1,9 @@
 package org.muster.peer.process;
+import java.util.ArrayList;
+import org.muster.peer.audit.AuditFiles;
+import java.time.Duration;
+import java.nio.file.Path;
+import org.muster.core.attestation.Subject;
 
 import static org.muster.peer.api.Replies.JSON;
 
@@ -38,8 +43,10 @@ import org.muster.protocol.verification.SignedAnswer;
 import org.muster.sql.InvalidQueryException;
 
 /** Shows an operator what their site put into an answer, by computing it again. Nothing leaves. */
-record Replays(String site, Questions questions, LocalEngine engine, Commons commons) {
-  void addTo(Routes routes) {
+record Replays(String site, Path stateDir, Questions questions, LocalEngine engine, Commons commons) {
+  private static final Duration CLOCK_SLACK = Duration.ofHours(1);
+
+ void addTo(Routes routes) {
     routes.add("GET /v1/contributions/{id}", Right.ADMINISTER, this::serve);
   }
 
@@ -62,14 +69,38 @@ record Replays(String site, Questions questions, LocalEngine engine, Commons com
       SignedAnswer answer = SignedAnswer.parse(text.get());
       for (CoveredSite snapshot : answer.manifest().getCoveredList()) {
         if (snapshot.getSite().equals(site)) {
-          Instant asOf = Instant.ofEpochMilli(answer.subject().asOfMillis());
-          return replay(commons.planner.plan(answer.subject().sql(), asOf), snapshot);
+          return replay(planOf(answer.subject(), snapshot), snapshot);
         }
       }
       return refuse(409, "not_covered", "This answer does not cover " + site + ".");
     } catch (IOException | InvalidQueryException problem) {
       return refuse(422, "query_failed", String.valueOf(problem.getMessage()));
     }
+  }
+
+  /** A plan that followed a hint is in the audit log. Any other is made again from its SQL. */
+  private Plan planOf(Subject subject, CoveredSite snapshot) throws IOException {
+    // The answer does not say when it was asked, but that was after its records were logged.
+    long after =
+        snapshot.hasNewestRecordMillis()
+            ? Math.min(subject.asOfMillis(), snapshot.getNewestRecordMillis())
+            : subject.asOfMillis();
+    String key = HexFormat.of().toHexDigits(subject.key());
+    List<byte[]> hinted = new ArrayList<>();
+    AuditFiles.under(stateDir)
+        .read(
+            Instant.ofEpochMilli(after).minus(CLOCK_SLACK),
+            entry -> {
+              if (entry.release() != null
+                  && entry.release().hintedPlan() != null
+                  && entry.asked().query().equals(key)
+                  && entry.asked().site().equals(subject.askingSite())) {
+                hinted.add(entry.release().hintedPlan());
+              }
+            });
+    return hinted.isEmpty()
+        ? commons.planner.plan(subject.sql(), Instant.ofEpochMilli(subject.asOfMillis()))
+        : Plan.parseFrom(hinted.getFirst());
   }
 
   private CompletableFuture<JsonNode> replay(Plan plan, CoveredSite snapshot) {

@@ -1,4 +1,8 @@
 package org.muster.peer.policy;
+import org.muster.sql.cost.CostEstimator;
+import org.muster.sql.passes.Pass;
+import org.muster.sql.passes.PassPlanner;
+import org.muster.sql.Planner;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -45,6 +49,36 @@ class DisclosureTest {
     assertThat(cost(plan(sql), MANY))
         .isEqualTo(Map.of(Resource.DISCLOSED_ROWS, rows, Resource.DISCLOSED_BYTES, bytes));
   }
+
+  @Test
+  void aScoutIsChargedForTheBitsOfItsBuckets() throws Declined {
+    String sql = "SELECT src_ip, dst_ip, sum(bytes) FROM flows GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 20";
+    var scout =
+        (Pass.Scout)
+            new Planner()
+                .firstPass(sql, SampleQuestions.NOW, CostEstimator.TYPICAL, PassPlanner.within(1));
+    Plan hinted = scout.next().apply(List.of(7, 16_384 + 2_400)).plan();
+    
+
+    // As addresses, its hundred candidates would cost a hundred rows.
+    assertThat(rowsCharged(scout.plan(), MANY)).isBetween(25L, 35L);
+    assertThat(hinted.hasCounterexamples()).isTrue();
+    assertThat(cost(hinted, MANY)).isEqualTo(cost(plan(sql), MANY));
+  }
+
+  /** The order of a thousand bytes can spell as much again, unless their values decide it. */
+  @Test
+  void onlyIntegersThatAreSortedByThemselvesAreChargedAsASet() throws Declined {
+    String bytes = "SELECT (" + OCTET + " & 255)::integer AS n FROM flows ORDER BY %s LIMIT 1000";
+
+    assertThat(cost(plan(bytes.formatted("ts")), MANY).get(Resource.DISCLOSED_BYTES))
+        .isGreaterThanOrEqualTo(1_000);
+    // There are C(1256, 256) such results, which is 114 bytes.
+    assertThat(cost(plan(bytes.formatted("n")), MANY).get(Resource.DISCLOSED_BYTES))
+        .isBetween(114L, 250L);
+  }
+
+  
 
   @Test
   void aShortContributionIsChargedForItself() throws Declined {

@@ -1,4 +1,6 @@
 package org.muster.sql.passes;
+import com.google.common.collect.Sets;
+import org.muster.sql.tree.Uniqueness;
 
 import static java.util.Objects.requireNonNull;
 
@@ -120,14 +122,33 @@ record Leaders(
         Monotonicity.growsWithRows(requireNonNull(groups.measures().get(measure)), input)
             ? withoutTestsAcrossSites(input, Terms.variables(groups.keys().values()))
             : input;
-    return Home.runs(relaxed)
+    return Home.runs(relaxed) && !countsSites(groups, measure, relaxed)
         ? Optional.of(new Leaders(top, groups, measure, rank, floor, relaxed))
         : Optional.empty();
   }
 
+  /** Where each site counts at most one row of a group, no group stands out at any site. */
+  private static boolean countsSites(Node.Aggregate groups, Variable measure, Node atHome) {
+    Set<Variable> columns = Uniqueness.plain(groups.keys().values());
+    
+    return requireNonNull(groups.measures().get(measure)).kind() == Aggregation.Kind.COUNT
+        && isUniqueAtSite(atHome, columns);
+  }
+
+  /** A projection may have dropped the site's name, since nothing above reads it. */
+  private static boolean isUniqueAtSite(Node rows, Set<Variable> columns) {
+    if (rows instanceof Node.Project project) {
+      Set<Variable> below =
+          Uniqueness.plain(columns.stream().map(key -> key.substitute(project.assignments())).toList());
+      return isUniqueAtSite(project.input(), below);
+    }
+    return Uniqueness.holds(rows, Sets.union(columns, Home.siteColumns(rows).orElseThrow()));
+  }
+
   /**
    * Whether the column is a whole number that is at most the sum of each site's own. That holds for
-   * any distinct count, but is of no use where sites count the same few values, such as ports.
+   * any distinct count, but is of no use where many sites count the same values: ports, or the
+   * addresses within a network that is the group.
    */
   private static boolean isBoundedBySites(Node.Aggregate groups, Variable column) {
     Aggregation measure = groups.measures().get(column);
@@ -137,6 +158,7 @@ record Leaders(
     return measure.distinct()
         ? measure.kind() == Aggregation.Kind.COUNT
             && Variety.greatest(measure.arguments()).atLeast(Variety.MANY)
+ && !Terms.variables(measure.arguments()).containsAll(Terms.variables(groups.keys().values()))
         : measure.kind() == Aggregation.Kind.COUNT || measure.kind() == Aggregation.Kind.SUM;
   }
 
@@ -171,10 +193,22 @@ record Leaders(
                 .allMatch(test -> Floor.of(test).isPresent());
   }
 
-  /** Whether the sites' own measures include rows that the query drops. */
+  /**
+   * Whether the groups that lead by the sites' own measures may well not lead in the end. Sites may
+   * count rows that a join drops, or groups that a HAVING drops.
+   */
   @SuppressWarnings("ReferenceEquality") // A tree that nothing has changed is the same object.
   boolean isOverstated() {
-    return atHome != groups.input();
+    int tests = 0;
+    for (Node at = top; at != groups; at = at.inputs().getFirst()) {
+      tests += at instanceof Node.Filter filter ? Terms.conjuncts(filter.condition()).size() : 0;
+    }
+    return atHome != groups.input()
+        || (rank != null && tests > (floor == null ? 0 : 1));
+  }
+
+  boolean countsDistinctValues() {
+    return requireNonNull(groups.measures().get(measure)).distinct();
   }
 
   /** How many groups the sort must put in order; none if there is no sort. */
