@@ -22,12 +22,9 @@ class ManyMachinesIT {
           "--hosts=" + String.join(",", Hosts.loopback(2)),
           "--founded=" + System.currentTimeMillis() / 1000,
           "--sites=12",
-          "--per-process=3",
-          "--warm-up=0",
-          "--seconds=5",
-          "--rate=4",
-          "--surge-seconds=1",
-          "--analysts=3");
+          "--per-process=3");
+
+  private final List<Process> servers = new ArrayList<>();
 
   @TempDir Path folder;
 
@@ -39,9 +36,25 @@ class ManyMachinesIT {
   @Test
   void everyShapeOfQuestionIsExactOnAPactThatWasRestartedOnItsData() throws IOException {
     onBothMachines();
-    onBothMachines("--restart");
+    for (int machine = 0; machine < 2; machine++) {
+      servers.add(share(machine, "--restart", "--serve"));
+    }
+    for (Process server : servers) {
+      assertThat(server.inputReader(UTF_8).readLine()).contains("sites ready");
+    }
 
-    String output = outputOf(start("bench", List.of("--out=" + folder)));
+    String output =
+        outputOf(
+            start(
+                "bench",
+                List.of(
+                    "--out=" + folder,
+                    "--warm-up=0",
+                    "--seconds=5",
+                    "--rate=4",
+                    "--surge-seconds=1",
+                    "--analysts=3",
+                    "--churn=0")));
 
     JsonNode report = new ObjectMapper().readTree(folder.resolve("report.json").toFile());
     assertThat(report.at("/exactness/wrong")).isEmpty();
@@ -55,13 +68,17 @@ class ManyMachinesIT {
   private void onBothMachines(String... more) throws IOException {
     List<Process> shares = new ArrayList<>();
     for (int machine = 0; machine < 2; machine++) {
-      List<String> options = new ArrayList<>(List.of(more));
-      options.addAll(List.of("--index=" + machine, "--dir=" + folder.resolve("machine" + machine)));
-      shares.add(start("share", options));
+      shares.add(share(machine, more));
     }
     for (Process share : shares) {
       outputOf(share);
     }
+  }
+
+  private Process share(int machine, String... more) throws IOException {
+    List<String> options = new ArrayList<>(List.of(more));
+    options.addAll(List.of("--index=" + machine, "--dir=" + folder.resolve("machine" + machine)));
+    return start("share", options);
   }
 
   private Process start(String command, List<String> options) throws IOException {

@@ -1,0 +1,242 @@
+package org.muster.protocol.answers;
+
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.muster.core.runtime.Loop;
+import org.muster.protocol.answers.wire.Copy;
+import org.muster.protocol.answers.wire.CopyRequest;
+import org.muster.protocol.answers.wire.ListRequest;
+import org.muster.protocol.answers.wire.Listing;
+import org.muster.protocol.answers.wire.Offer;
+import org.muster.protocol.overlay.Overlay;
+
+/**
+ * Fetches the copies that other peers have offered and that this one lacks.
+ *
+ * <p>There is at most one pull from each holder. It lists the ranges whose digests differ, a page
+ * at a time, and fetches what is missing. The pulls share the work, so a copy is fetched once
+ * however many hold it, and a slow holder delays only the few copies that it has been asked for.
+ */
+final class RepairFetcher {
+  private static final int FETCHES_AT_ONCE = 16;
+
+  /** A pull ends when this many of its copies have been rejected, or have found no room. */
+  private static final int MOST_DECLINED = 8;
+
+  private static final long SHORTEST_REST_MILLIS = 60_000;
+  private static final long LONGEST_REST_MILLIS = 3_600_000;
+
+  /** What the last complete pull from a holder found. It saves repeating a pull in vain. */
+  private sealed interface Result {
+    /** This peer held all that these digests stand for, when its count of losses was this. */
+    record HeldAll(Map<Integer, Long> digestByRange, long losses) implements Result {}
+
+    record Declined(long at, long restMillis) implements Result {}
+  }
+
+  private final Loop loop;
+  private final BackgroundCalls calls;
+  private final ReplicaStore replicaStore;
+  private final CopyValidator validator;
+  private final Map<String, Pull> pullByHolder = new LinkedHashMap<>();
+  private final Map<String, Result> resultByHolder = new HashMap<>();
+  private final Set<String> fetching = new HashSet<>();
+
+  RepairFetcher(Overlay overlay, ReplicaStore replicaStore, CopyValidator validator) {
+    this.loop = overlay.loop();
+    this.calls = new BackgroundCalls(overlay);
+    this.replicaStore = replicaStore;
+    this.validator = validator;
+  }
+
+  /**
+   * Fetches all that this peer lacks and can take. After declining some of a holder's copies, it
+   * rests from that holder for a time that doubles with each such pull.
+   *
+   * @param done told false if the holder fell silent, or if a pull from it is under way already
+   */
+  void pull(String holder, Offer offer, Consumer<Boolean> done) {
+    if (resultByHolder.get(holder) instanceof Result.Declined(long at, long restMillis)
+        && loop.now() < at + restMillis) {
+      done.accept(true);
+    } else if (pullByHolder.containsKey(holder)) {
+      done.accept(false);
+    } else {
+      Pull pull = new Pull(holder, offer, done);
+      pullByHolder.put(holder, pull);
+      pull.listPage();
+    }
+  }
+
+  /** Whether the last pull from this holder left copies behind. */
+  boolean isDeclining(String holder) {
+    return resultByHolder.get(holder) instanceof Result.Declined;
+  }
+
+  private final class Pull {
+    private final String holder;
+    private final Offer offer;
+    private final Consumer<Boolean> done;
+    private final long lossesAtStart = replicaStore.losses();
+
+    /** What is left of the present page, with the copies that are being fetched. */
+    private final Set<String> wanted = new LinkedHashSet<>();
+
+    private String resumeAfter = "";
+    private boolean listing;
+    private int running;
+    private int declined;
+
+    Pull(String holder, Offer offer, Consumer<Boolean> done) {
+      this.holder = holder;
+      this.offer = offer;
+      this.done = done;
+    }
+
+    private void listPage() {
+      Map<Integer, Long> known =
+          resultByHolder.get(holder) instanceof Result.HeldAll last
+                  && last.losses() == lossesAtStart
+              ? last.digestByRange()
+              : Map.of();
+      List<Integer> differing =
+          differingDigests().entrySet().stream()
+              .filter(range -> !range.getValue().equals(known.get(range.getKey())))
+              .map(Map.Entry::getKey)
+              .toList();
+      if (differing.isEmpty()) {
+        end(true);
+        return;
+      }
+      listing = true;
+      calls.call(
+          holder,
+          AnswerProcedures.LIST,
+          ListRequest.newBuilder().addAllRanges(differing).setAfter(resumeAfter).build(),
+          page -> page.ifPresentOrElse(this::want, () -> end(false)));
+    }
+
+    private Map<Integer, Long> differingDigests() {
+      return Maps.filterEntries(
+          offer.getDigestByRangeMap(),
+          range ->
+              Placement.isRange(range.getKey())
+                  && !range.getValue().equals(replicaStore.digests().get(range.getKey())));
+    }
+
+    private void want(Listing page) {
+      resumeAfter = page.getResumeAfter();
+      replicaStore.findLacking(
+          page.getLocatorsList().stream().filter(AnswerCodec::isLocator).toList(),
+          lacking -> {
+            listing = false;
+            // In a fixed order, a few copies that are always declined would hold back the rest.
+            List<String> shuffled = new ArrayList<>(lacking);
+            Collections.shuffle(shuffled, loop.random());
+            wanted.addAll(shuffled);
+            advance();
+          });
+    }
+
+    private void advance() {
+      if (listing || !isOpen()) {
+        return;
+      }
+      int free = Math.max(1, FETCHES_AT_ONCE / pullByHolder.size()) - running;
+      wanted.stream()
+          .filter(locator -> !fetching.contains(locator))
+          .limit(Math.max(0, free))
+          .toList()
+          .forEach(this::fetch);
+      if (wanted.isEmpty() && resumeAfter.isEmpty()) {
+        end(true);
+      } else if (wanted.isEmpty()) {
+        listPage();
+      }
+    }
+
+    private void fetch(String locator) {
+      fetching.add(locator);
+      running++;
+      calls.call(
+          holder,
+          AnswerProcedures.GET,
+          CopyRequest.newBuilder().setLocator(locator).build(),
+          copy -> {
+            if (copy.isEmpty()) {
+              end(false);
+              fetched(locator, false);
+            } else if (copy.get().getCiphertext().isEmpty()) {
+              fetched(locator, false);
+            } else {
+              store(copy.get().toBuilder().setLocator(locator).build());
+            }
+          });
+    }
+
+    private void store(Copy copy) {
+      Consumer<Boolean> settle =
+          stored -> {
+            if (!stored && ++declined == MOST_DECLINED) {
+              end(true);
+            }
+            fetched(copy.getLocator(), stored);
+          };
+      validator.vet(
+          copy,
+          holder,
+          admitted -> {
+            if (admitted) {
+              replicaStore.write(copy, settle);
+            } else {
+              settle.accept(false);
+            }
+          });
+    }
+
+    private void fetched(String locator, boolean stored) {
+      fetching.remove(locator);
+      running--;
+      wanted.remove(locator);
+      for (Pull pull : List.copyOf(pullByHolder.values())) {
+        if (stored) {
+          pull.wanted.remove(locator);
+        }
+        pull.advance();
+      }
+    }
+
+    private boolean isOpen() {
+      return equals(pullByHolder.get(holder));
+    }
+
+    private void end(boolean complete) {
+      if (pullByHolder.remove(holder, this)) {
+        if (complete) {
+          resultByHolder.put(holder, result());
+        }
+        done.accept(complete);
+      }
+    }
+
+    private Result result() {
+      if (declined == 0) {
+        return new Result.HeldAll(Map.copyOf(differingDigests()), lossesAtStart);
+      }
+      long restMillis =
+          resultByHolder.get(holder) instanceof Result.Declined last
+              ? Math.min(2 * last.restMillis(), LONGEST_REST_MILLIS)
+              : SHORTEST_REST_MILLIS;
+      return new Result.Declined(loop.now(), restMillis);
+    }
+  }
+}
