@@ -40,14 +40,9 @@ public final class Planner {
     this.engines = engines;
   }
 
-  /** Plans a statement for a typical pact of full size. */
+  /** Plans a statement in one pass, for a typical pact of full size. */
   public Plan plan(String sql, Instant asOf) {
-    return plan(sql, asOf, CostEstimator.TYPICAL);
-  }
-
-  /** Plans a statement in one pass. */
-  public Plan plan(String sql, Instant asOf, CostEstimator estimator) {
-    return firstPass(sql, asOf, estimator, PassPlanner.NEVER).plan();
+    return firstPass(sql, asOf, CostEstimator.TYPICAL, PassPlanner.NEVER).plan();
   }
 
   /**

@@ -19,13 +19,15 @@ final class HintedQuestions {
   }
 
   private final Random random;
+ private final Postgres.Session reference;
 
-  HintedQuestions(Random random) {
+  HintedQuestions(Random random, Postgres.Session reference) {
+ this.reference = reference;
     this.random = random;
   }
 
   /** Wherever it has a LIMIT, the order is total. */
-  String draw(Kind kind) {
+  String draw(Kind kind) throws SQLException {
     return switch (kind) {
       case TOP -> top(measure());
       case TOP_DISTINCT -> top(pick("count(DISTINCT dst_ip)", "count(DISTINCT bytes)"));
@@ -50,19 +52,26 @@ final class HintedQuestions {
             pick("", "", ", count(DISTINCT site)", ", min(ts), count(DISTINCT dst_port)"),
             where(),
             key,
-            pick("", "", "", "HAVING " + floor(measure), "HAVING max(packets) = 3"),
+            pick("", "", "", "HAVING " + floor(measure), "HAVING count(*) NOT BETWEEN 2 AND 25"),
             pick("", " NULLS LAST", " NULLS LAST"),
             key,
             1 + random.nextInt(4),
             pick("", "", " OFFSET 1"));
   }
 
-  private String having() {
+  /** Half of these have a floor that some group just reaches. */
+  private String having() throws SQLException {
     String key = key();
     String measure = measure();
-    return "SELECT %s, %s, max(bytes) FROM flows %s GROUP BY %s HAVING %s%s"
+    String groups = "FROM flows %s GROUP BY %s".formatted(where(), key);
+    String reached = "SELECT %s %s ORDER BY 1 DESC NULLS LAST LIMIT 1 OFFSET %d".formatted(measure, groups, random.nextInt(2));
+    return "SELECT %s, %s, max(bytes) %s HAVING %s%s"
         .formatted(
-            key, measure, where(), key, floor(measure), pick("", "", " AND min(packets) = 1"));
+            key,
+            measure,
+            groups,
+            pick(floor(measure), measure + " >= " + reference.ask(reached).rows().getFirst().getFirst()),
+            pick("", "", " AND min(packets) = 1"));
   }
 
   private String topOfWidespread() {
@@ -73,7 +82,7 @@ final class HintedQuestions {
         .formatted(
             pick("count(DISTINCT site) > 1", "count(DISTINCT site) > 3", "count(*) >= 9"),
             pick("src_ip", "subnet(src_ip, 24)", "subnet(src_ip, 22)"),
-            pick(measure(), "sum(bytes - 12)"),
+            pick(measure(), measure(), "sum(5 - packets)"),
             pick(
                 "",
                 "WHERE EXISTS (SELECT 1 FROM blocklist b"
@@ -117,6 +126,7 @@ final class HintedQuestions {
         pick(
             "SELECT src_ip AS a, dst_port AS p FROM firewall WHERE action = 'reject'",
             "SELECT dst_ip AS a, dst_port AS p FROM flows WHERE bytes > 100",
+ "SELECT src_ip AS a, dst_port AS p FROM firewall WHERE coalesce(dst_port, 21) = 21",
             "SELECT src_ip AS a, dst_port AS p FROM flows GROUP BY 1, 2 HAVING count(*) > 4");
     String on =
         pick(
@@ -124,6 +134,7 @@ final class HintedQuestions {
             "a = dst_ip",
             "p = dst_port",
             "p IS NOT DISTINCT FROM dst_port",
+"p IS NOT DISTINCT FROM dst_port AND proto = 6",
             "a = src_ip AND p = dst_port",
             "subnet(a, 24) = subnet(src_ip, 24) AND p < dst_port");
     return pick(

@@ -46,6 +46,7 @@ final class HintsTest {
   private static final int THREADS = Integer.getInteger("fuzz.threads", 2);
   private static final int QUESTIONS_PER_PACT = 40;
   private static final int FALSE_HINTS = 3;
+ private static final List<Kind> KINDS = List.of(Kind.values());
 
   /** Takes every hint that it can, with margins so narrow that many groups stay at home. */
   private static final PassPlanner EAGER =
@@ -98,8 +99,8 @@ final class HintsTest {
         Postgres.Session reference = postgres.load(logs.after())) {
       for (int seed : seeds) {
         Random random = new Random(new SplittableRandom(seed).nextLong());
-        Kind kind = Kind.values()[seed % Kind.values().length];
-        String sql = new HintedQuestions(random).draw(kind);
+        Kind kind = KINDS.get(seed % KINDS.size());
+        String sql = new HintedQuestions(random, reference).draw(kind);
         Question question = new Question(seed, kind, sql, reference.ask(sql), after);
         if (new Planner().firstPass(sql, SampleLogs.AS_OF, FIVE_SITES, EAGER)
             instanceof Pass.Scout scout) {
@@ -128,7 +129,7 @@ final class HintsTest {
       changed.add(changed.removeLast() + random.nextInt(-8, 25));
     }
     for (int drops = random.nextInt(3); drops > 0 && changed.size() > 1; drops--) {
-      changed.remove(random.nextInt(changed.size() - 1));
+      changed.remove(/* index */ random.nextInt(changed.size() - 1));
     }
     return changed;
   }

@@ -19,7 +19,7 @@ import org.muster.sql.reference.SampleLogs;
  */
 record RankedLogs(SampleLogs before, SampleLogs after) {
   private static final int SITES = 6;
-  private static final int SOURCES = 40;
+  private static final int SOURCES = 34;
 
   static RankedLogs draw(long seed) {
     Random random = new Random(new SplittableRandom(seed).nextLong());
@@ -51,12 +51,12 @@ record RankedLogs(SampleLogs before, SampleLogs after) {
     return new RankedLogs(new SampleLogs(before), new SampleLogs(after));
   }
 
-  /** Lower numbers are commoner, but each site has a favourite of its own. */
+  /** Lower numbers are commoner, but each site has a favourite of its own, with many packets. */
   private static String source(Random random, int site) {
-    int number =
-        random.nextInt(8) == 0
-            ? SOURCES + site
-            : (int) (SOURCES * Math.pow(random.nextDouble(), 2.5));
+    return address(random.nextInt(8) == 0 ? SOURCES + site : (int) (SOURCES * Math.pow(random.nextDouble(), 2.5)));
+  }
+
+  private static String address(int number) {
     return number % 7 == 3
         ? "2001:db8:%d::%d".formatted(number % 3, number)
         : "203.0.%d.%d".formatted(100 + number % 17, number);
@@ -73,7 +73,7 @@ record RankedLogs(SampleLogs before, SampleLogs after) {
         random.nextInt(6) == 0 ? "" : "" + (20 + random.nextInt(1 + random.nextInt(30))),
         random.nextInt(4) == 0 ? "17" : "6",
         random.nextBoolean() ? "" : "" + 5 * random.nextInt(4),
-        "" + (1 + random.nextInt(3)),
+        source.equals(address(SOURCES + site)) ? "30" : "" + (1 + random.nextInt(3)),
         "" + (random.nextInt(40) == 0 ? 200 : 10 * random.nextInt(4)));
   }
 

@@ -1,26 +1,26 @@
 package org.muster.peer.process;
-import org.muster.client.Question;
-import org.junit.jupiter.api.AfterAll;
-import org.muster.client.Answer;
-import java.util.ArrayList;
-import org.muster.peer.audit.AuditFiles;
-import org.awaitility.Awaitility;
-import org.junit.jupiter.api.BeforeAll;
-import java.time.temporal.ChronoUnit;
-import java.time.Duration;
-import java.io.IOException;
-import java.time.Instant;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import org.muster.lab.testpact.PactDesign;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.muster.lab.testpact.TestPact;
-import org.muster.peer.audit.AuditEntry.Release;
 
 import static java.net.http.HttpRequest.BodyPublishers.ofString;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.muster.client.Answer;
+import org.muster.client.Question;
+import org.muster.lab.testpact.PactDesign;
+import org.muster.lab.testpact.TestPact;
+import org.muster.peer.audit.AuditEntry.Release;
+import org.muster.peer.audit.AuditFiles;
 
 /** Questions in two passes, on real processes under the default policy. */
 class PassesIT {
@@ -49,14 +49,15 @@ class PassesIT {
       String row = "%s,%d.%d.%d.%d,192.0.2.1,%d,6,1,%d\n";
       for (int n = 0; n < SMALL_FLOWS; n++) {
         flows.append(
-            row.formatted(now.minusMillis(n * 5L), 20 + site, n >> 16, n >> 8 & 255, n & 255, 80, 60));
+            row.formatted(
+                now.minusMillis(n * 5L), 20 + site, n >> 16, n >> 8 & 255, n & 255, 80, 60));
       }
       for (int n = 1; n <= LEADERS; n++) {
         flows.append(row.formatted(now, 198, 51, 100, n, 22, 1_000_000 / n));
       }
-      pact.site(site).client().ingest("flows", ofString(flows.toString()), "flows");
-    }
-    
+      pact.site(site).client().ingest("flows", ofString(flows.toString()), "flows"); }
+    // A peer samples its logs in the background, and only then knows how many sources there are.
+    Awaitility.await().until(() -> ask("EXPLAIN " + TOP).rows().toString().contains("Two passes"));
   }
 
   @AfterAll

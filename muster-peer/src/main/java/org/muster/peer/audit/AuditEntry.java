@@ -68,11 +68,17 @@ public record AuditEntry(
    * What left, and of which snapshot.
    *
    * @param columns the stored columns that the rows' values were made from
-   * @param hintedPlan the encoded plan, if it followed a hint and so cannot be made again from the SQL
+   * @param hintedPlan the encoded plan, if it followed a hint and so cannot be made again from the
+   *     SQL
    */
   @SuppressWarnings("ArrayRecordComponent") // Jackson writes an array of bytes as Base64.
- public record Release(
-      String snapshot, long sequence, long rows, long bytes, @Nullable List<String> columns, byte @Nullable [] hintedPlan) {}
+  public record Release(
+      String snapshot,
+      long sequence,
+      long rows,
+      long bytes,
+      @Nullable List<String> columns,
+      byte @Nullable [] hintedPlan) {}
 
   public Instant time() {
     return Instant.parse(at);

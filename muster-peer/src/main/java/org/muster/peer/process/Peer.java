@@ -193,7 +193,8 @@ final class Peer implements Closeable {
     TableCalls.addTo(routes, new PeerIntake(store, loop, stack.recovery(), commons));
     SourceCalls.addTo(routes, logs.statuses());
     QueryCalls.addTo(routes, questions);
-    new Replays(configuration.site(), configuration.stateDir(), questions, engine, commons).addTo(routes);
+    new Replays(configuration.site(), configuration.stateDir(), questions, engine, commons)
+        .addTo(routes);
     HttpServer.Settings settings =
         new HttpServer.Settings(
             SiteConfiguration.socket(configuration.api().listen()),

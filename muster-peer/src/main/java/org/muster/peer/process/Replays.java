@@ -1,9 +1,4 @@
 package org.muster.peer.process;
-import java.util.ArrayList;
-import org.muster.peer.audit.AuditFiles;
-import java.time.Duration;
-import java.nio.file.Path;
-import org.muster.core.attestation.Subject;
 
 import static org.muster.peer.api.Replies.JSON;
 
@@ -13,12 +8,16 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.muster.core.attestation.Claim;
+import org.muster.core.attestation.Subject;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Type;
 import org.muster.core.query.Batch;
@@ -36,6 +35,7 @@ import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Replies;
 import org.muster.peer.api.Routes;
+import org.muster.peer.audit.AuditFiles;
 import org.muster.peer.http.Exchange;
 import org.muster.peer.http.HttpException;
 import org.muster.protocol.dataflow.engine.Computed;
@@ -43,10 +43,11 @@ import org.muster.protocol.verification.SignedAnswer;
 import org.muster.sql.InvalidQueryException;
 
 /** Shows an operator what their site put into an answer, by computing it again. Nothing leaves. */
-record Replays(String site, Path stateDir, Questions questions, LocalEngine engine, Commons commons) {
+record Replays(
+    String site, Path stateDir, Questions questions, LocalEngine engine, Commons commons) {
   private static final Duration CLOCK_SLACK = Duration.ofHours(1);
 
- void addTo(Routes routes) {
+  void addTo(Routes routes) {
     routes.add("GET /v1/contributions/{id}", Right.ADMINISTER, this::serve);
   }
 

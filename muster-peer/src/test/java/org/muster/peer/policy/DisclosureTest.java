@@ -1,8 +1,4 @@
 package org.muster.peer.policy;
-import org.muster.sql.cost.CostEstimator;
-import org.muster.sql.passes.Pass;
-import org.muster.sql.passes.PassPlanner;
-import org.muster.sql.Planner;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,6 +21,10 @@ import org.muster.core.plan.Type;
 import org.muster.core.plan.Union;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
+import org.muster.sql.Planner;
+import org.muster.sql.cost.CostEstimator;
+import org.muster.sql.passes.Pass;
+import org.muster.sql.passes.PassPlanner;
 
 /**
  * What questions are charged, honest ones and those that are written to carry more than it seems.
@@ -52,13 +52,13 @@ class DisclosureTest {
 
   @Test
   void aScoutIsChargedForTheBitsOfItsBuckets() throws Declined {
-    String sql = "SELECT src_ip, dst_ip, sum(bytes) FROM flows GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 20";
+    String sql =
+        "SELECT src_ip, dst_ip, sum(bytes) FROM flows GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 20";
     var scout =
         (Pass.Scout)
             new Planner()
                 .firstPass(sql, SampleQuestions.NOW, CostEstimator.TYPICAL, PassPlanner.within(1));
     Plan hinted = scout.next().apply(List.of(7, 16_384 + 2_400)).plan();
-    
 
     // As addresses, its hundred candidates would cost a hundred rows.
     assertThat(rowsCharged(scout.plan(), MANY)).isBetween(25L, 35L);
@@ -77,8 +77,6 @@ class DisclosureTest {
     assertThat(cost(plan(bytes.formatted("n")), MANY).get(Resource.DISCLOSED_BYTES))
         .isBetween(114L, 250L);
   }
-
-  
 
   @Test
   void aShortContributionIsChargedForItself() throws Declined {

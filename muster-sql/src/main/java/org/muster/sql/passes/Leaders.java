@@ -1,10 +1,9 @@
 package org.muster.sql.passes;
-import com.google.common.collect.Sets;
-import org.muster.sql.tree.Uniqueness;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +22,7 @@ import org.muster.sql.tree.Nulls;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
+import org.muster.sql.tree.Uniqueness;
 import org.muster.sql.tree.Variable;
 import org.muster.sql.tree.Variety;
 
@@ -130,7 +130,7 @@ record Leaders(
   /** Where each site counts at most one row of a group, no group stands out at any site. */
   private static boolean countsSites(Node.Aggregate groups, Variable measure, Node atHome) {
     Set<Variable> columns = Uniqueness.plain(groups.keys().values());
-    
+
     return requireNonNull(groups.measures().get(measure)).kind() == Aggregation.Kind.COUNT
         && isUniqueAtSite(atHome, columns);
   }
@@ -139,7 +139,8 @@ record Leaders(
   private static boolean isUniqueAtSite(Node rows, Set<Variable> columns) {
     if (rows instanceof Node.Project project) {
       Set<Variable> below =
-          Uniqueness.plain(columns.stream().map(key -> key.substitute(project.assignments())).toList());
+          Uniqueness.plain(
+              columns.stream().map(key -> key.substitute(project.assignments())).toList());
       return isUniqueAtSite(project.input(), below);
     }
     return Uniqueness.holds(rows, Sets.union(columns, Home.siteColumns(rows).orElseThrow()));
@@ -158,7 +159,8 @@ record Leaders(
     return measure.distinct()
         ? measure.kind() == Aggregation.Kind.COUNT
             && Variety.greatest(measure.arguments()).atLeast(Variety.MANY)
- && !Terms.variables(measure.arguments()).containsAll(Terms.variables(groups.keys().values()))
+            && !Terms.variables(measure.arguments())
+                .containsAll(Terms.variables(groups.keys().values()))
         : measure.kind() == Aggregation.Kind.COUNT || measure.kind() == Aggregation.Kind.SUM;
   }
 
@@ -203,8 +205,7 @@ record Leaders(
     for (Node at = top; at != groups; at = at.inputs().getFirst()) {
       tests += at instanceof Node.Filter filter ? Terms.conjuncts(filter.condition()).size() : 0;
     }
-    return atHome != groups.input()
-        || (rank != null && tests > (floor == null ? 0 : 1));
+    return atHome != groups.input() || (rank != null && tests > (floor == null ? 0 : 1));
   }
 
   boolean countsDistinctValues() {

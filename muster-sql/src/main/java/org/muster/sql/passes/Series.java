@@ -1,9 +1,10 @@
 package org.muster.sql.passes;
-import com.google.common.collect.Streams;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.common.math.IntMath;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -43,12 +44,15 @@ record Series(
     boolean mayWiden,
     UnaryOperator<Plan> checking) {
   /**
-   * A scout that overstates the groups is likely to need the wider margins, so it starts there. If a
-   * distinct count fails its proof, then sites count the same values, and no margin will help.
+   * A scout that overstates the groups is likely to need the wider margins, so it starts there. If
+   * a distinct count fails its proof, then sites count the same values, and no margin will help.
    */
-  static Series of(QueryTree query, List<Hint> hints, Margins margins, UnaryOperator<Plan> checking) {
+  static Series of(
+      QueryTree query, List<Hint> hints, Margins margins, UnaryOperator<Plan> checking) {
     List<Leaders> rankings =
-        Streams.stream(Iterables.filter(hints, RankingHint.class)).map(RankingHint::leaders).toList();
+        Streams.stream(Iterables.filter(hints, RankingHint.class))
+            .map(RankingHint::leaders)
+            .toList();
     boolean wide = rankings.stream().anyMatch(Leaders::isOverstated);
     boolean mayWiden = !wide && rankings.stream().noneMatch(Leaders::countsDistinctValues);
     return new Series(query, hints, wide ? margins.widened() : margins, mayWiden, checking);
@@ -113,7 +117,7 @@ record Series(
 
   private Pass afterScout(List<Integer> numbers, UnaryOperator<Plan> finishing, Pass.Plain plain) {
     int buckets = buckets();
-    Map<Hint, List<List<Integer>>> findings = new IdentityHashMap<>();
+    IdentityHashMap<Hint, List<List<Integer>>> findings = new IdentityHashMap<>();
     int probe = 0;
     for (Hint hint : hints) {
       List<List<Integer>> own = new ArrayList<>();
