@@ -55,7 +55,7 @@ final class BucketFunctions {
       buckets.grow((int) arguments.rowCount());
       long[] values = buckets.values();
       for (int row = 0; row < buckets.size(); row++) {
-        values[row] = KeyHashes.partition(KeyHashes.mix(hashes[row]), count);
+        values[row] = KeyHashes.bucket(hashes[row], count);
       }
       VectorMemory.write(buckets, 0, buckets.size(), result, 0);
     }

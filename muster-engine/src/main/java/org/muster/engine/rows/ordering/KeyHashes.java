@@ -101,6 +101,11 @@ public final class KeyHashes {
     return product ^ (product >>> Integer.SIZE);
   }
 
+  /** The bucket of a key whose fields have all been {@linkplain #include included}, from zero. */
+  public static int bucket(long included, int buckets) {
+    return partition(mix(included), buckets);
+  }
+
   public static int partition(long hash, int partitions) {
     return (int) (((hash >>> Integer.SIZE) * partitions) >>> Integer.SIZE);
   }
@@ -131,8 +136,7 @@ public final class KeyHashes {
     return numbers;
   }
 
-  /** The last step of a hash, once all fields are included. */
-  public static long mix(long value) {
+  private static long mix(long value) {
     return SplitMix.at(value, 0);
   }
 }
