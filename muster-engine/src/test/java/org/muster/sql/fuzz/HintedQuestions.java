@@ -1,6 +1,8 @@
 package org.muster.sql.fuzz;
 
+import java.sql.SQLException;
 import java.util.Random;
+import org.muster.sql.reference.Postgres;
 
 /** Draws questions that a hint can help with, and near relatives that it must leave alone. */
 final class HintedQuestions {
@@ -19,10 +21,10 @@ final class HintedQuestions {
   }
 
   private final Random random;
- private final Postgres.Session reference;
+  private final Postgres.Session reference;
 
   HintedQuestions(Random random, Postgres.Session reference) {
- this.reference = reference;
+    this.reference = reference;
     this.random = random;
   }
 
@@ -64,13 +66,17 @@ final class HintedQuestions {
     String key = key();
     String measure = measure();
     String groups = "FROM flows %s GROUP BY %s".formatted(where(), key);
-    String reached = "SELECT %s %s ORDER BY 1 DESC NULLS LAST LIMIT 1 OFFSET %d".formatted(measure, groups, random.nextInt(2));
+    String reached =
+        "SELECT %s %s ORDER BY 1 DESC NULLS LAST LIMIT 1 OFFSET %d"
+            .formatted(measure, groups, random.nextInt(2));
     return "SELECT %s, %s, max(bytes) %s HAVING %s%s"
         .formatted(
             key,
             measure,
             groups,
-            pick(floor(measure), measure + " >= " + reference.ask(reached).rows().getFirst().getFirst()),
+            pick(
+                floor(measure),
+                measure + " >= " + reference.ask(reached).rows().getFirst().getFirst()),
             pick("", "", " AND min(packets) = 1"));
   }
 
@@ -126,7 +132,7 @@ final class HintedQuestions {
         pick(
             "SELECT src_ip AS a, dst_port AS p FROM firewall WHERE action = 'reject'",
             "SELECT dst_ip AS a, dst_port AS p FROM flows WHERE bytes > 100",
- "SELECT src_ip AS a, dst_port AS p FROM firewall WHERE coalesce(dst_port, 21) = 21",
+            "SELECT src_ip AS a, dst_port AS p FROM firewall WHERE coalesce(dst_port, 21) = 21",
             "SELECT src_ip AS a, dst_port AS p FROM flows GROUP BY 1, 2 HAVING count(*) > 4");
     String on =
         pick(
@@ -134,7 +140,7 @@ final class HintedQuestions {
             "a = dst_ip",
             "p = dst_port",
             "p IS NOT DISTINCT FROM dst_port",
-"p IS NOT DISTINCT FROM dst_port AND proto = 6",
+            "p IS NOT DISTINCT FROM dst_port AND proto = 6",
             "a = src_ip AND p = dst_port",
             "subnet(a, 24) = subnet(src_ip, 24) AND p < dst_port");
     return pick(

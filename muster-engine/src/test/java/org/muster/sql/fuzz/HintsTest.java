@@ -46,7 +46,7 @@ final class HintsTest {
   private static final int THREADS = Integer.getInteger("fuzz.threads", 2);
   private static final int QUESTIONS_PER_PACT = 40;
   private static final int FALSE_HINTS = 3;
- private static final List<Kind> KINDS = List.of(Kind.values());
+  private static final List<Kind> KINDS = List.of(Kind.values());
 
   /** Takes every hint that it can, with margins so narrow that many groups stay at home. */
   private static final PassPlanner EAGER =

@@ -53,7 +53,10 @@ record RankedLogs(SampleLogs before, SampleLogs after) {
 
   /** Lower numbers are commoner, but each site has a favourite of its own, with many packets. */
   private static String source(Random random, int site) {
-    return address(random.nextInt(8) == 0 ? SOURCES + site : (int) (SOURCES * Math.pow(random.nextDouble(), 2.5)));
+    return address(
+        random.nextInt(8) == 0
+            ? SOURCES + site
+            : (int) (SOURCES * Math.pow(random.nextDouble(), 2.5)));
   }
 
   private static String address(int number) {

@@ -32,7 +32,7 @@ class PassesIT {
   /** Sent at each site by 198.51.100.n, which therefore leads in the order of n. */
   private static final int LEADERS = 30;
 
-  private static final String RECENT = "ts > now() - INTERVAL '15 minutes'";
+  private static final String RECENT = "ts > now() - INTERVAL '30 minutes'";
   private static final String TOP =
       "SELECT src_ip, sum(bytes) FROM flows WHERE %s GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2"
           .formatted(RECENT);
@@ -50,12 +50,13 @@ class PassesIT {
       for (int n = 0; n < SMALL_FLOWS; n++) {
         flows.append(
             row.formatted(
-                now.minusMillis(n * 5L), 20 + site, n >> 16, n >> 8 & 255, n & 255, 80, 60));
+                now.minusMillis(n * 11L), 20 + site, n >> 16, n >> 8 & 255, n & 255, 80, 60));
       }
       for (int n = 1; n <= LEADERS; n++) {
         flows.append(row.formatted(now, 198, 51, 100, n, 22, 1_000_000 / n));
       }
-      pact.site(site).client().ingest("flows", ofString(flows.toString()), "flows"); }
+      pact.site(site).client().ingest("flows", ofString(flows.toString()), "flows");
+    }
     // A peer samples its logs in the background, and only then knows how many sources there are.
     Awaitility.await().until(() -> ask("EXPLAIN " + TOP).rows().toString().contains("Two passes"));
   }

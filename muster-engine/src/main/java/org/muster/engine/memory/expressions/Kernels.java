@@ -11,18 +11,21 @@ import static org.muster.core.plan.Type.Kind.INTERVAL;
 import static org.muster.core.plan.Type.Kind.TEXT;
 import static org.muster.core.plan.Type.Kind.TIMESTAMP;
 
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.muster.core.plan.BucketSet;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Literal;
 import org.muster.core.plan.Type;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.operators.KeyTable;
+import org.muster.engine.rows.ordering.KeyHashes;
 
 /** The table of the operators and types that the interpreter has a kernel for. */
 final class Kernels {
@@ -97,7 +100,9 @@ final class Kernels {
       case FAMILY -> strict(measuresAddress(), () -> Arithmetic.cast(kind));
       case MASKLEN -> strict(measuresAddress(), () -> Addresses::maskLength);
       case IN_BUCKETS -> when(count > 2 && kind == BOOLEAN, this::inBuckets);
-      default -> Optional.empty(); }; }
+      default -> Optional.empty();
+    };
+  }
 
   /** The interpreter evaluates only the key. The buckets are built into the kernel. */
   private Kernel inBuckets() {
