@@ -46,14 +46,21 @@ class PassesIT {
     Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     for (int site = 0; site < SITES; site++) {
       StringBuilder flows = new StringBuilder("ts,src_ip,dst_ip,dst_port,proto,packets,bytes\n");
-      String row = "%s,%d.%d.%d.%d,192.0.2.1,%d,6,1,%d\n";
+      String row = "%s,%d.%d.%d.%d,192.0.2.%d,%d,6,1,%d\n";
       for (int n = 0; n < SMALL_FLOWS; n++) {
         flows.append(
             row.formatted(
-                now.minusMillis(n * 11L), 20 + site, n >> 16, n >> 8 & 255, n & 255, 80, 60));
+                now.minusMillis(n * 11L),
+                20 + site,
+                n >> 16,
+                n >> 8 & 255,
+                n & 255,
+                n % 200,
+                80,
+                60));
       }
       for (int n = 1; n <= LEADERS; n++) {
-        flows.append(row.formatted(now, 198, 51, 100, n, 22, 1_000_000 / n));
+        flows.append(row.formatted(now, 198, 51, 100, n, 1, 22, 1_000_000 / n));
       }
       pact.site(site).client().ingest("flows", ofString(flows.toString()), "flows");
     }

@@ -181,13 +181,14 @@ record RankingHint(Leaders leaders, int sites) implements Hint {
     Aggregation greatest =
         Aggregation.of(Kind.MAX, measure.type(), excess).where(Terms.not(isCandidate));
     Variable greatestExcess = greatest.newColumn();
-    Variable covered = Aggregation.COUNT_ROWS.newColumn();
+    // The in-memory engine needs a column to add up.
+    Aggregation sites = Aggregation.of(Kind.SUM, SqlType.BIGINT, Constant.bigint(1));
+    Variable covered = sites.newColumn();
     Node both =
         Subtrees.beside(
             Subtrees.total(reported, ImmutableMap.of(greatestExcess, greatest)),
             Subtrees.total(
-                new Node.Scan(Table.SITES, ImmutableMap.of()),
-                ImmutableMap.of(covered, Aggregation.COUNT_ROWS)));
+                new Node.Scan(Table.SITES, ImmutableMap.of()), ImmutableMap.of(covered, sites)));
 
     // A group that no site reported has no excess.
     Term zero = Folding.fold(Terms.cast(Constant.bigint(0), measure.type()));

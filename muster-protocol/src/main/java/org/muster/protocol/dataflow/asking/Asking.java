@@ -69,7 +69,7 @@ public final class Asking implements Cancellable {
   private final Query query;
   private final SignedQuery signed;
   private final boolean isScout;
- private final long startedAt;
+  private final long startedAt;
   private final long deadline;
   private final long giveUpAt;
   private final Consumer<Outcome> done;
@@ -104,7 +104,7 @@ public final class Asking implements Cancellable {
     this.answerCheck = answerCheck;
     this.archive = archive;
     this.done = done;
- this.isScout = question.isScout();
+    this.isScout = question.isScout();
     this.roster = cells.roster();
     this.startedAt = context.loop().now();
     this.deadline = startedAt + rootsMillis(remainingMillis);
@@ -273,7 +273,9 @@ public final class Asking implements Cancellable {
       ownRefusal = outcome;
     } else if (!outcome.hasRefusal() || !hasWorkingRoot()) {
       // A root that was paused refuses on waking, while its successor may yet answer.
-      boolean believed = leadsToAnotherPass(outcome) || (lastResort == null && root.site().equals(context.self()))
+      boolean believed =
+          leadsToAnotherPass(outcome)
+              || (lastResort == null && root.site().equals(context.self()))
               || unconfirmed.containsKey(outcome.getKindCase())
               || (outcome.hasOverloaded() && context.admission().seesQueues());
       Outcome attributed = attributed(outcome, root.site());
@@ -319,7 +321,7 @@ public final class Asking implements Cancellable {
   /** An answer's ID is given out only once this peer has the replicas' receipts for it. */
   private void finish(Outcome outcome) {
     job.cancel();
- if (outcome.hasAnswer() && !isScout) {
+    if (outcome.hasAnswer() && !isScout) {
       storage = new AnswerStorage(outcome, done).start(context.loop(), archive, query, giveUpAt);
     } else {
       done.accept(outcome);
