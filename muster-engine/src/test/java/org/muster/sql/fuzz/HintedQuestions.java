@@ -165,6 +165,7 @@ final class HintedQuestions {
                     "max(%1$s) / 2",
                     "min(%1$s)",
                     "avg(%1$s) + stddev(%1$s)",
+"avg(%1$s) * 3 - 2 * avg(%1$s)",
                     "percentile_disc(0.7) WITHIN GROUP (ORDER BY %1$s)")
                 .formatted(value),
             pick(where(), "WHERE src_ip = '192.0.2.200'", "WHERE site = 'site-0001'"));

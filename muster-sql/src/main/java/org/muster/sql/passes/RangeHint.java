@@ -14,12 +14,13 @@ import org.muster.sql.tree.Uniqueness;
 
 /**
  * Compares rows with a value of the whole pact, such as an average, without sending them all. The
- * hint is a constant a little short of that value, and sites send only the rows that reach it. The
- * second pass computes the value again, and the proof is that it reaches the constant too.
+ * hint is a constant a little short of that value, and sites send only the rows beyond it. The
+ * second pass computes the value again, and the proof is that a row at the constant would not match.
  *
+ * @param condition the join's comparison, which reads the large side only through {@code ofRow}
  * @param above whether rows match by being above the value, rather than below it
  */
-record RangeHint(Sides sides, Term ofRow, Term value, boolean above) implements Hint {
+record RangeHint(Sides sides, Term condition, Term ofRow, Term value, boolean above) implements Hint {
   /** Steps of the {@link LogScale} by which the value may move between the passes. */
   private static final int SPARE_STEPS = 2;
 
@@ -32,13 +33,19 @@ record RangeHint(Sides sides, Term ofRow, Term value, boolean above) implements 
       return Optional.empty();
     }
     for (Term condition : sides.join().conditions()) {
-      boolean greater = condition.is(Operator.GREATER) || condition.is(Operator.GREATER_OR_EQUAL);
-      if (greater || condition.is(Operator.LESS) || condition.is(Operator.LESS_OR_EQUAL)) {
+      Term written = RefineInexactNumerics.asWritten(condition);
+      boolean greater = written.is(Operator.GREATER) || written.is(Operator.GREATER_OR_EQUAL);
+      if (greater || written.is(Operator.LESS) || written.is(Operator.LESS_OR_EQUAL)) {
         for (int place = 0; place < 2; place++) {
-          Term ofRow = ((Apply) condition).argument(place);
-          Term value = ((Apply) condition).argument(1 - place);
-          if (sides.spans(ofRow, value) && ofRow.type().isNumber() && Terms.cannotFail(ofRow)) {
-            return Optional.of(new RangeHint(sides, ofRow, value, greater == (place == 0)));
+          var hint =
+              new RangeHint(
+                  sides,
+                  condition,
+                  withoutCasts(((Apply) written).argument(place)),
+                  ((Apply) written).argument(1 - place),
+                  greater == (place == 0));
+          if (hint.isSound()) {
+            return Optional.of(hint);
           }
         }
       }
@@ -46,8 +53,26 @@ record RangeHint(Sides sides, Term ofRow, Term value, boolean above) implements 
     return Optional.empty();
   }
 
-  @Override
-  public Node target() {
+  /** A cast between numbers keeps their order. */
+  private static Term withoutCasts(Term term) {
+    return term instanceof Apply cast && cast.is(Operator.CAST) && cast.argument(0).type().isNumber()
+        ? withoutCasts(cast.argument(0))
+        : term;
+  }
+
+  private boolean isSound() {
+    return sides.spans(ofRow, value)
+        && ofRow.type().isNumber()
+        && value.type().isNumber()
+        && Terms.cannotFail(ofRow)
+        && matchesAt(constant(0)).readsOnly(sides.small().outputs());
+  }
+
+  private Term matchesAt(Term constant) {
+    return condition.replace(part -> part.equals(ofRow) ? constant : null);
+  }
+
+  @Override public Node target() {
     return sides.join();
   }
 
@@ -70,14 +95,13 @@ record RangeHint(Sides sides, Term ofRow, Term value, boolean above) implements 
     int code = findings.getFirst().getFirst();
     int spare = SPARE_STEPS * margins.leaders();
     double limit = LogScale.decode(above ? code - spare : code + 1 + spare);
-    Operator reaches = above ? Operator.GREATER_OR_EQUAL : Operator.LESS_OR_EQUAL;
+    Operator beyond = above ? Operator.GREATER : Operator.LESS;
     Sides now = sides.in(target);
-    Node large = new Node.Filter(now.large(), Terms.test(reaches, ofRow, constant(limit)));
-    // No row matches a value that is NULL, so that needs no proof.
-    Term fallsShort = Terms.not(Terms.test(reaches, value, constant(limit)));
+    Node large = new Node.Filter(now.large(), Terms.test(beyond, ofRow, constant(limit)));
+    
     return Optional.of(
         new Followed(
-            now.withLarge(large), Subtrees.ifAny(Subtrees.optimized(now.small()), fallsShort)));
+            now.withLarge(large), Subtrees.ifAny(Subtrees.optimized(now.small()), matchesAt(constant(limit)))));
   }
 
   private Term constant(double limit) {

@@ -27,7 +27,7 @@ import org.muster.sql.typing.Digits;
  * near a boundary. This wraps such terms in a cheap test for that, and computes them again from
  * their exact operands in the rows that meet it.
  */
-final class RefineInexactNumerics {
+public final class RefineInexactNumerics {
   /** A sum this much smaller than its operands has lost too many digits to stay within 1e-9. */
   private static final double CANCELLATION = 1e-4;
 
@@ -51,6 +51,22 @@ final class RefineInexactNumerics {
 
   static Node refine(Node root) {
     return trace(root).node;
+  }
+
+  /** The comparison as it was written, if this rule has wrapped it, and otherwise the term itself. */
+  public static Term asWritten(Term term) {
+    List<Term> branches = term.argumentsOf(Operator.CASE);
+    if (branches.size() != 3 || !(branches.getLast() instanceof Apply comparison)) {
+      return term;
+    }
+    // No query can ask for the sign of an exact sum by itself.
+    List<Term> exact = branches.get(1).argumentsOf(comparison.operator());
+    boolean wrapped =
+        exact.size() == 2
+            && exact.getLast().equals(ZERO)
+            && exact.getFirst().argumentsOf(Operator.CAST).stream()
+                .anyMatch(digits -> digits.is(Operator.SUM_DIGITS));
+    return wrapped ? comparison : term;
   }
 
   private static Traced trace(Node node) {

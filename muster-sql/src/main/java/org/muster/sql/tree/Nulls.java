@@ -123,6 +123,16 @@ public final class Nulls {
       columns.add(variable);
     } else if (term instanceof Apply apply && apply.is(Operator.IN)) {
       addNulling(apply.argument(0), columns);
+    } else if (term instanceof Apply apply && apply.is(Operator.CASE)) {
+      // Whichever branch is taken, it must be NULL.
+      Set<Variable> inEach = new HashSet<>();
+      addNulling(apply.arguments().getLast(), inEach);
+      for (int place = 1; place < apply.arguments().size(); place += 2) {
+        Set<Variable> inBranch = new HashSet<>();
+        addNulling(apply.argument(place), inBranch);
+        inEach.retainAll(inBranch);
+      }
+      columns.addAll(inEach);
     } else if (term instanceof Apply apply && isStrict(apply.operator())) {
       apply.arguments().forEach(argument -> addNulling(argument, columns));
     }
