@@ -1,4 +1,5 @@
 package org.muster.sql.passes;
+import org.muster.sql.rewrite.RefineInexactNumerics;
 
 import java.util.List;
 import java.util.Optional;
@@ -116,7 +117,7 @@ record RangeHint(Sides sides, Term condition, Term ofRow, Term value, boolean ab
 
   @Override
   public List<List<Integer>> example() {
-    return List.of(List.of(LogScale.ZERO));
+    return List.of(List.of(above ? LogScale.CODES - 1 : 0));
   }
 
   @Override
