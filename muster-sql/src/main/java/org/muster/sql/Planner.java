@@ -54,8 +54,7 @@ public final class Planner {
     try {
       Request request = Request.of(sql);
       QueryTree query =
-          Optimizer.simplify(
-              Optimizer.refine(QueryBinder.bind(Parser.parse(request.query()), asOf)));
+          Optimizer.prepare(QueryBinder.bind(Parser.parse(request.query()), asOf));
       Plan plan = checked(Distributor.distribute(Optimizer.optimize(query)));
       var question = new PassPlanner.Question(query, plan, estimator, asOf);
       Function<Plan, List<String>> explain =

@@ -34,7 +34,6 @@ import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
-import org.muster.engine.rows.operators.Combiner;
 
 /**
  * Chooses the engine for each relation of a plan. The in-memory engine takes every relation that it
@@ -198,10 +197,8 @@ public final class PhysicalPlanner {
 
   /** A pipeline without rows that stands for the relation, if no part of it needs DuckDB. */
   private Optional<Pipeline> foresee(Relation relation) {
-    Relation grouped = relation.getAggregate().getInput();
-    if (grouped.hasReceive()) {
-      List<Type> received = plan.getExchanges(grouped.getReceive()).getTypesList();
-      return Combiner.of(relation.getAggregate(), received).map(merge -> of(merge.resultTypes()));
+    if (relation.hasReceive()) {
+      return Optional.of(of(plan.getExchanges(relation.getReceive()).getTypesList()));
     }
     if (relation.hasShared()) {
       return shared.get(relation.getShared());

@@ -22,7 +22,7 @@ public final class Distributor {
     // The union only holds the trees together, so that they can share scans and exchanges.
     Node placed = unionOf(Placer.placeResults(roots));
     Node atSites = SharedScans.shareAtSites(SiteConstant.apply(SharedScans.shareExchanges(placed)));
-    List<Node> trees = UnequalPairs.subtract(atSites).inputs();
+    List<Node> trees = BandJoins.bucket(UnequalPairs.subtract(atSites)).inputs();
     return Stages.of(
         query.withRoot(trees.getFirst()),
         counterexamples.isEmpty() ? null : unionOf(trees.subList(1, trees.size())));

@@ -199,13 +199,18 @@ record Leaders(
    * Whether the groups that lead by the sites' own measures may well not lead in the end. Sites may
    * count rows that a join drops, or groups that a HAVING drops.
    */
-  @SuppressWarnings("ReferenceEquality") // A tree that nothing has changed is the same object.
-  boolean isOverstated() {
+  @SuppressWarnings("ReferenceEquality") // The groups are one place in the tree.
+ boolean isOverstated() {
     int tests = 0;
     for (Node at = top; at != groups; at = at.inputs().getFirst()) {
       tests += at instanceof Node.Filter filter ? Terms.conjuncts(filter.condition()).size() : 0;
     }
-    return atHome != groups.input() || (rank != null && tests > (floor == null ? 0 : 1));
+    return leavesOutJoins() || (rank != null && tests > (floor == null ? 0 : 1));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A tree that nothing has changed is the same object.
+  boolean leavesOutJoins() {
+    return atHome != groups.input();
   }
 
   boolean countsDistinctValues() {

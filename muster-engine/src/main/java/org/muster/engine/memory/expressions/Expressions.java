@@ -30,6 +30,10 @@ public final class Expressions {
         .build();
   }
 
+  public static Expression truth() {
+    return literal(Type.Kind.BOOLEAN, Literal.newBuilder().setBoolean(true));
+  }
+
   public static Expression text(String text) {
     return literal(Type.Kind.TEXT, Literal.newBuilder().setText(text));
   }
@@ -75,6 +79,14 @@ public final class Expressions {
   /** Whether every column that it reads is among the first so many. */
   public static boolean readsOnly(Expression expression, int width) {
     return columnsOf(expression).stream().allMatch(column -> column >= 0 && column < width);
+  }
+
+  static int countCalls(Expression expression) {
+    int count = expression.hasCall() ? 1 : 0;
+    for (Expression argument : expression.getCall().getArgumentsList()) {
+      count += countCalls(argument);
+    }
+    return count;
   }
 
   /** In ascending order, and each once. */
