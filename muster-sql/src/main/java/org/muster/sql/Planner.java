@@ -53,8 +53,7 @@ public final class Planner {
   public Pass firstPass(String sql, Instant asOf, CostEstimator estimator, PassPlanner passes) {
     try {
       Request request = Request.of(sql);
-      QueryTree query =
-          Optimizer.prepare(QueryBinder.bind(Parser.parse(request.query()), asOf));
+      QueryTree query = Optimizer.prepare(QueryBinder.bind(Parser.parse(request.query()), asOf));
       Plan plan = checked(Distributor.distribute(Optimizer.optimize(query)));
       var question = new PassPlanner.Question(query, plan, estimator, asOf);
       Function<Plan, List<String>> explain =

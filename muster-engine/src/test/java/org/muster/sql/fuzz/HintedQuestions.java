@@ -31,7 +31,7 @@ final class HintedQuestions {
   /** Wherever it has a LIMIT, the order is total. */
   String draw(Kind kind) throws SQLException {
     return switch (kind) {
-      case TOP -> top(measure());
+      case TOP -> random.nextInt(5) == 0 ? rankedWithShares() : top(measure());
       case TOP_DISTINCT -> top(pick("count(DISTINCT dst_ip)", "count(DISTINCT bytes)"));
       case HAVING -> having();
       case TOP_OF_WIDESPREAD -> topOfWidespread();
@@ -78,6 +78,12 @@ final class HintedQuestions {
                 floor(measure),
                 measure + " >= " + reference.ask(reached).rows().getFirst().getFirst()),
             pick("", "", " AND min(packets) = 1"));
+  }
+
+  private String rankedWithShares() {
+    return ("SELECT src_ip, rank() OVER (ORDER BY %1$s DESC), sum(%1$s) OVER () FROM flows %2$s"
+            + " GROUP BY 1 ORDER BY 2, 1 LIMIT %3$d")
+        .formatted(measure(), where(), 1 + random.nextInt(3));
   }
 
   private String topOfWidespread() {
@@ -165,7 +171,7 @@ final class HintedQuestions {
                     "max(%1$s) / 2",
                     "min(%1$s)",
                     "avg(%1$s) + stddev(%1$s)",
-"avg(%1$s) * 3 - 2 * avg(%1$s)",
+                    "avg(%1$s) * 3 - 2 * avg(%1$s)",
                     "percentile_disc(0.7) WITHIN GROUP (ORDER BY %1$s)")
                 .formatted(value),
             pick(where(), "WHERE src_ip = '192.0.2.200'", "WHERE site = 'site-0001'"));

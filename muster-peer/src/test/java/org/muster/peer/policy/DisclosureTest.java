@@ -57,7 +57,8 @@ class DisclosureTest {
     var scout =
         (Pass.Scout)
             new Planner()
-                .firstPass(sql, SampleQuestions.NOW, CostEstimator.TYPICAL, PassPlanner.suiting(1, false));
+                .firstPass(
+                    sql, SampleQuestions.NOW, CostEstimator.TYPICAL, PassPlanner.suiting(1, false));
     Plan hinted = scout.next().apply(List.of(7, 16_384 + 2_400)).plan();
 
     // As addresses, its hundred candidates would cost a hundred rows.

@@ -1,33 +1,33 @@
 package org.muster.peer.statistics;
-import java.util.ArrayList;
-import org.muster.core.query.Batch;
-import org.muster.sql.cost.CostEstimator;
-import org.muster.testkit.synthetic.Feeder;
-import java.nio.file.Files;
+
+import com.google.common.base.Splitter;
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import org.muster.core.plan.Plan;
+import org.muster.core.query.Batch;
+import org.muster.core.query.Query;
 import org.muster.engine.LocalPact;
-import org.muster.testkit.synthetic.LogDesign;
+import org.muster.engine.rows.QueryException;
+import org.muster.sql.Planner;
+import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.passes.Margins;
 import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
-import java.nio.file.Path;
-import org.muster.core.plan.Plan;
-import org.muster.sql.Planner;
-import org.muster.core.query.Query;
-import org.muster.engine.rows.QueryException;
 import org.muster.sql.reference.ResultRows;
-import java.sql.SQLException;
 import org.muster.store.Snapshot;
-import com.google.common.base.Splitter;
-
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
+import org.muster.testkit.synthetic.Feeder;
+import org.muster.testkit.synthetic.LogDesign;
 
 /**
- * Answers each question of a file in one pass and in two, alternately, on full-size two-way logs and
- * without a network. It prints what the mean site sent, and the processor time for each site.
+ * Answers each question of a file in one pass and in two, alternately, on full-size two-way logs
+ * and without a network. It prints what the mean site sent, and the processor time for each site.
  *
  * <p>The arguments are those of {@link QuestionBenchmark}. Each round moves the window a little.
  */
@@ -84,9 +84,7 @@ public final class PassesBenchmark {
     for (int round = 0; round < ROUNDS; round++) {
       plain.add(answer(sql, NOW.minusSeconds(20L * round), PassPlanner.NEVER));
       hinted.add(answer(sql, NOW.minusSeconds(20L * round + 10), EAGER));
-      same &=
-          round > 0
-              || answer(sql, NOW, EAGER).answer.equals(plain.getFirst().answer);
+      same &= round > 0 || answer(sql, NOW, EAGER).answer.equals(plain.getFirst().answer);
     }
     return describe(plain) + "\t" + describe(hinted) + (same ? "" : "\tthe rows differ");
   }

@@ -51,9 +51,21 @@ record JoinKeysHint(Node target, Sides sides, List<Term> largeKey, List<Term> sm
         small.add(sides.largeIsLeft() ? pair.right() : pair.left());
       }
     }
-    return large.isEmpty()
+    return large.isEmpty() || sides.small().contains(JoinKeysHint::mayVary)
         ? Optional.empty()
         : Optional.of(new JoinKeysHint(target, sides, large, small));
+  }
+
+  /**
+   * The join and its proof may each compute the small side, so both must get the same keys. The
+   * sort of a subquery breaks all ties, but a window need not, and sums of fractions depend on
+   * their order.
+   */
+  private static boolean mayVary(Node node) {
+    return node instanceof Node.Window
+        || (node instanceof Node.Aggregate groups
+            && groups.measures().values().stream()
+                .anyMatch(measure -> measure.type().isNumber() && !measure.type().isExact()));
   }
 
   private static Node withJoin(Node node, UnaryOperator<Node> change) {

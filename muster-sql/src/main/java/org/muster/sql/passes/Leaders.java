@@ -200,7 +200,7 @@ record Leaders(
    * count rows that a join drops, or groups that a HAVING drops.
    */
   @SuppressWarnings("ReferenceEquality") // The groups are one place in the tree.
- boolean isOverstated() {
+  boolean isOverstated() {
     int tests = 0;
     for (Node at = top; at != groups; at = at.inputs().getFirst()) {
       tests += at instanceof Node.Filter filter ? Terms.conjuncts(filter.condition()).size() : 0;

@@ -68,7 +68,8 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
       return NEVER;
     }
     double rows = isBusy ? ROWS_PER_PASS_WHEN_BUSY : ROWS_PER_PASS;
-    return new PassPlanner(Margins.STANDARD, disclosureLeft < LOW_BUDGET ? 2 * ROWS_PER_PASS : rows);
+    return new PassPlanner(
+        Margins.STANDARD, disclosureLeft < LOW_BUDGET ? 2 * ROWS_PER_PASS : rows);
   }
 
   /**

@@ -1,9 +1,9 @@
 package org.muster.sql.passes;
-import org.muster.sql.rewrite.RefineInexactNumerics;
 
 import java.util.List;
 import java.util.Optional;
 import org.muster.core.plan.Call.Operator;
+import org.muster.sql.rewrite.RefineInexactNumerics;
 import org.muster.sql.tree.Apply;
 import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.Folding;
@@ -16,12 +16,14 @@ import org.muster.sql.tree.Uniqueness;
 /**
  * Compares rows with a value of the whole pact, such as an average, without sending them all. The
  * hint is a constant a little short of that value, and sites send only the rows beyond it. The
- * second pass computes the value again, and the proof is that a row at the constant would not match.
+ * second pass computes the value again, and the proof is that a row at the constant would not
+ * match.
  *
  * @param condition the join's comparison, which reads the large side only through {@code ofRow}
  * @param above whether rows match by being above the value, rather than below it
  */
-record RangeHint(Sides sides, Term condition, Term ofRow, Term value, boolean above) implements Hint {
+record RangeHint(Sides sides, Term condition, Term ofRow, Term value, boolean above)
+    implements Hint {
   /** Steps of the {@link LogScale} by which the value may move between the passes. */
   private static final int SPARE_STEPS = 2;
 
@@ -56,7 +58,9 @@ record RangeHint(Sides sides, Term condition, Term ofRow, Term value, boolean ab
 
   /** A cast between numbers keeps their order. */
   private static Term withoutCasts(Term term) {
-    return term instanceof Apply cast && cast.is(Operator.CAST) && cast.argument(0).type().isNumber()
+    return term instanceof Apply cast
+            && cast.is(Operator.CAST)
+            && cast.argument(0).type().isNumber()
         ? withoutCasts(cast.argument(0))
         : term;
   }
@@ -73,7 +77,8 @@ record RangeHint(Sides sides, Term condition, Term ofRow, Term value, boolean ab
     return condition.replace(part -> part.equals(ofRow) ? constant : null);
   }
 
-  @Override public Node target() {
+  @Override
+  public Node target() {
     return sides.join();
   }
 
@@ -99,10 +104,11 @@ record RangeHint(Sides sides, Term condition, Term ofRow, Term value, boolean ab
     Operator beyond = above ? Operator.GREATER : Operator.LESS;
     Sides now = sides.in(target);
     Node large = new Node.Filter(now.large(), Terms.test(beyond, ofRow, constant(limit)));
-    
+
     return Optional.of(
         new Followed(
-            now.withLarge(large), Subtrees.ifAny(Subtrees.optimized(now.small()), matchesAt(constant(limit)))));
+            now.withLarge(large),
+            Subtrees.ifAny(Subtrees.optimized(now.small()), matchesAt(constant(limit)))));
   }
 
   private Term constant(double limit) {

@@ -46,13 +46,12 @@ record RankingHint(Leaders leaders, int sites) implements Hint {
 
   private static final int SPARE_FACTOR_WITHOUT_LIMIT = 4;
 
-  
-
- private static final long GREATEST_THRESHOLD = 1L << 40;
+  private static final long GREATEST_THRESHOLD = 1L << 40;
 
   /**
    * A floor that is too low for any site to keep a group of one row at home is of no use. Nor is a
-   * bound that leaves out a test across sites, in a pact with fewer sites than leaders, where most of them fail that test.
+   * bound that leaves out a test across sites, in a pact with fewer sites than leaders, where most
+   * of them fail that test.
    */
   boolean mayHelp() {
     Floor floor = leaders.floor();

@@ -26,8 +26,8 @@ public final class Optimizer {
   private Optimizer() {}
 
   /**
-   * The first steps for a bound query. They leave it simplified, with any ranking in it laid bare, and
-   * that is the form in which hints are looked for.
+   * The first steps for a bound query. They leave it simplified, with any ranking in it laid bare,
+   * and that is the form in which hints are looked for.
    */
   public static QueryTree prepare(QueryTree query) {
     Node node = simplify(query.withRoot(RefineInexactNumerics.refine(query.root()))).root();

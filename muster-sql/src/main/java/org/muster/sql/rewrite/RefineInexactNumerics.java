@@ -53,7 +53,9 @@ public final class RefineInexactNumerics {
     return trace(root).node;
   }
 
-  /** The comparison as it was written, if this rule has wrapped it, and otherwise the term itself. */
+  /**
+   * The comparison as it was written, if this rule has wrapped it, and otherwise the term itself.
+   */
   public static Term asWritten(Term term) {
     List<Term> branches = term.argumentsOf(Operator.CASE);
     if (branches.size() != 3 || !(branches.getLast() instanceof Apply comparison)) {
