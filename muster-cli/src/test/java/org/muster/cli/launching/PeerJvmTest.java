@@ -51,7 +51,10 @@ class PeerJvmTest {
     assertThatThrownBy(() -> options("", "100m")).hasMessageContaining("MUSTER_MEMORY");
   }
 
-  /** A package that has been renamed would otherwise just run slowly. */
+  /**
+   * A directive for a package that has been renamed gives no error, and the code would just run
+   * slowly.
+   */
   @Test
   void theCompilerDirectivesNamePackagesThatExist() throws IOException {
     String directives =

@@ -19,7 +19,7 @@ import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.Site;
 import org.muster.protocol.dataflow.wire.AggregateReport;
 
-/** What keeps a slow cell or a lost aggregator from costing a heavy query a whole round. */
+/** Tests that a slow cell or a lost aggregator does not cost a heavy query a whole round. */
 class LostAggregatorTest {
   private static final int SITES = 100;
 
@@ -69,7 +69,7 @@ class LostAggregatorTest {
     assertThat(lost).isNotEmpty();
   }
 
-  /** It still answers probes. */
+  /** The peer still answers probes, so it is never suspected. */
   @ParameterizedTest
   @CsvSource({
     "aggregate report, true",
