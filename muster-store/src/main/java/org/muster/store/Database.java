@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /** One open, sandboxed DuckDB instance: the connection that writes, and a pool that reads. */
 final class Database implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Database.class);
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final long CACHED_BYTES_KEPT = 16 << 20;
 
   private final StoreLimits limits;
@@ -58,8 +59,9 @@ final class Database implements AutoCloseable {
     }
     Database database = new Database(folder.database(), limits);
     try {
-      if (database.checkOwner(folder, site) < FORMAT_VERSION) {
-        database.upgrade();
+      int format = database.checkOwner(folder, site);
+      if (format < FORMAT_VERSION) {
+        database.upgrade(format);
       }
       database.execute(
           "SET enable_external_access = false; SET allowed_configs = ['memory_limit'];"
@@ -84,6 +86,7 @@ final class Database implements AutoCloseable {
         database.execute(StoredTables.definition(table));
       }
       database.execute(Ledger.DEFINITION);
+      database.execute(Segments.DEFINITION);
       database.execute(
           "CREATE TABLE owner AS SELECT %d AS version, '%s' AS site, %d AS created_at"
               .formatted(FORMAT_VERSION, site.replace("'", "''"), System.currentTimeMillis()));
@@ -116,14 +119,17 @@ final class Database implements AutoCloseable {
   }
 
   /** Changes no value and no line of the ledger, so every snapshot keeps its ID. */
-  private void upgrade() throws SQLException {
+  private void upgrade(int format) throws SQLException {
     LOG.info("Upgrading the logs to format {}", FORMAT_VERSION);
     execute("BEGIN");
-    for (Table table : StoredTables.LOGS) {
-      for (String statement : StoredTables.upgradeToFormat2(table)) {
-        execute(statement);
+    if (format < 2) {
+      for (Table table : StoredTables.LOGS) {
+        for (String statement : StoredTables.upgradeToFormat2(table)) {
+          execute(statement);
+        }
       }
     }
+    execute(Segments.DEFINITION);
     execute("UPDATE owner SET version = " + FORMAT_VERSION);
     execute("COMMIT; CHECKPOINT");
   }
@@ -138,14 +144,18 @@ final class Database implements AutoCloseable {
 
   /** Returns how many rows the statement changed. */
   int execute(String sql) throws SQLException {
-    try (Statement statement = writer.createStatement()) {
+    return execute(writer, sql);
+  }
+
+  static int execute(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
       return statement.getUpdateCount();
     }
   }
 
   /** The first value that the query gives; empty if there is none, or it is NULL. */
-  static OptionalLong number(DuckDBConnection connection, String sql) throws SQLException {
+  static OptionalLong number(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery(sql)) {
       boolean present = result.next() && result.getObject(1) != null;

@@ -84,15 +84,11 @@ public record Head(
     return covered.build();
   }
 
-  /** Picks this snapshot's rows from the table, which may hold newer and hidden ones too. */
-  String condition(Table table) {
-    if (table == Table.BLOCKLIST) {
-      return "batch = " + blocklistSequence;
-    }
-    String committed = "batch <= " + sequence;
+  /** The times of the log records that retention has left. */
+  Period retained() {
     return retainedFromMillis == NEVER
-        ? committed
-        : committed + " AND ts >= " + StoredTables.timestamp(retainedFromMillis);
+        ? Period.ALWAYS
+        : new Period(retainedFromMillis * 1000, Long.MAX_VALUE);
   }
 
   private static ByteString shorten(HashCode hash) {

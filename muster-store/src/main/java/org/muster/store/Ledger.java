@@ -1,5 +1,9 @@
 package org.muster.store;
 
+import java.sql.Connection;
+import java.sql.Statement;
+import java.util.Map;
+import java.util.HashMap;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -109,6 +113,31 @@ final class Ledger {
     addLine(commit.head(), nowMillis, commit.rows(), batch);
     database.execute("COMMIT");
     return commit;
+  }
+
+  /** Its line counts only the rows that are in no segment, as {@link #rowsByHour} needs. */
+  void recordBulk(Head head, long rows, long nowMillis) throws SQLException {
+    addLine(head, nowMillis, rows, null);
+  }
+
+  /**
+   * An estimate of how many records have come in each hour of a period, by the time in microseconds
+   * at which the hour begins. It counts those of all tables, at the time of the newest so far.
+   */
+  static Map<Long, Long> rowsByHour(Connection reader, Period period) throws SQLException {
+    String sql =
+        """
+        SELECT newest_record // 3600000, sum(row_count)::BIGINT FROM ledger
+        WHERE newest_record > %d AND newest_record < %d GROUP BY 1"""
+            .formatted(period.fromMicros() / 1000, period.untilMicros() / 1000);
+    Map<Long, Long> rows = new HashMap<>();
+    try (Statement statement = reader.createStatement();
+        ResultSet hour = statement.executeQuery(sql)) {
+      while (hour.next()) {
+        rows.put(hour.getLong(1) * Period.HOUR_MICROS, hour.getLong(2));
+      }
+    }
+    return rows;
   }
 
   void recordRetention(Head head, long nowMillis) throws SQLException {

@@ -75,7 +75,11 @@ final class ReopeningDatabase implements Closeable {
     try {
       database = Database.open(folder, site, limits);
       Ledger ledger = new Ledger(database);
-      whenOpened.accept(ledger.lastHead().orElse(Head.empty(site)));
+      Head head = ledger.lastHead().orElse(Head.empty(site));
+      database.execute("BEGIN");
+      new Segments(database.writer()).dropAfter(head.sequence());
+      database.execute("COMMIT");
+      whenOpened.accept(head);
       Open opened = new Open(database, ledger, new LatestBatches());
       open = opened;
       return opened;

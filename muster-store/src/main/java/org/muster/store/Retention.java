@@ -4,7 +4,11 @@ import static java.util.stream.Collectors.joining;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.duckdb.DuckDBConnection;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
@@ -95,7 +99,8 @@ public final class Retention {
    * room would drop more rows every minute, for as long as queries overlap.
    */
   private static double liveShare(Snapshot snapshot) throws SQLException {
-    long stored = 0;
+    long stored =
+        Database.number(snapshot.connection(), "SELECT sum(row_count) FROM segments").orElse(0);
     for (Table table : StoredTables.LOGS) {
       String sql =
           "SELECT sum(count) FROM pragma_storage_info('%s') WHERE segment_type = 'TIMESTAMP'"
@@ -120,12 +125,19 @@ public final class Retention {
 
   private static OptionalLong overLogs(Snapshot snapshot, String value, String condition)
       throws SQLException {
-    String logs =
-        StoredTables.LOGS.stream()
-            .map(table -> "SELECT ts FROM " + snapshot.relation(table))
-            .collect(joining(" UNION ALL "));
-    return Database.number(
-        snapshot.connection(), "SELECT " + value + " FROM (" + logs + ") WHERE " + condition);
+    AtomicReference<OptionalLong> found = new AtomicReference<>(OptionalLong.empty());
+    snapshot.read(
+        reader -> {
+          List<String> logs = new ArrayList<>();
+          for (Table table : StoredTables.LOGS) {
+            logs.add("SELECT ts FROM " + reader.rows(table));
+          }
+          String sql =
+              "SELECT %s FROM (%s) WHERE %s"
+                  .formatted(value, String.join(" UNION ALL ", logs), condition);
+          found.set(Database.number(reader.connection(), sql));
+        });
+    return Objects.requireNonNull(found.get());
   }
 
   /** The file itself seldom shrinks: freed blocks are used again. */

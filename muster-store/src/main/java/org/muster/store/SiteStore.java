@@ -27,6 +27,9 @@ public final class SiteStore implements Closeable {
   /** Replaced blocklists stay for a while, so that the site can replay its contributions. */
   static final int KEPT_BLOCKLISTS = 24;
 
+  /** In bytes, for the sort's temporary files and for the new copy. */
+  private static final long ROOM_TO_MOVE_A_ROW = 200;
+
   private final StoreFolder folder;
   private final String site;
   private final StoreLimits limits;
@@ -84,7 +87,7 @@ public final class SiteStore implements Closeable {
           if (earlier.isPresent()) {
             return earlier.get();
           }
-          checkRoom();
+          checkRoom(0);
           boolean logIsNew = !Files.exists(folder.writeAheadLog());
           deleteReplacedBlocklists(open);
           Ledger.Commit commit =
@@ -108,6 +111,18 @@ public final class SiteStore implements Closeable {
       throws StoreException {
     Iterable<Row> rows = () -> CsvRows.strict(table, csv);
     return append(LogBatch.of(table, rows).withKey(key));
+  }
+
+  /** Appends a batch that is too large to pass row by row. It is stored whole or not at all. */
+  public synchronized void appendInBulk(BulkBatch batch) throws StoreException {
+    storage.exclusively(
+        open -> {
+          checkRoom(0);
+          Head after = batch.commit(open.database(), open.ledger(), head());
+          folder.syncNames();
+          pins.publish(after);
+          return after;
+        });
   }
 
   /** Opens the newest snapshot, without running a statement. The caller must close it. */
@@ -155,6 +170,7 @@ public final class SiteStore implements Closeable {
         head,
         connection,
         current.latest(),
+        () -> snapshot(() -> pins.pin(head)),
         () -> {
           database.giveBack(connection);
           pins.release(head);
@@ -199,12 +215,14 @@ public final class SiteStore implements Closeable {
   }
 
   /** Frees the room of records that retention has hidden. False if a snapshot still reads some. */
-  boolean deleteHiddenRecords() throws StoreException {
+  synchronized boolean deleteHiddenRecords() throws StoreException {
     return storage.exclusively(
         open -> {
           long mark = pins.least(Head::retainedFromMillis);
           if (mark > recordsDeletedBefore) {
+            open.database().execute("BEGIN");
             for (Table table : StoredTables.LOGS) {
+              new Segments(open.database().writer()).deleteBefore(table, mark);
               open.database()
                   .execute(
                       "DELETE FROM "
@@ -212,11 +230,47 @@ public final class SiteStore implements Closeable {
                           + " WHERE ts < "
                           + StoredTables.timestamp(mark));
             }
-            open.database().execute("CHECKPOINT");
+            open.database().execute("COMMIT; CHECKPOINT");
+            folder.syncNames();
             recordsDeletedBefore = mark;
           }
           return mark == head().retainedFromMillis();
         });
+  }
+
+  /** Statements that move rows without changing any snapshot. */
+  interface Reorganisation {
+    void run(DuckDBConnection connection) throws SQLException;
+  }
+
+  /**
+   * Runs the statements in one transaction, beside batches and queries. Only the commit takes its
+   * turn among the batches. The store's monitor keeps other reorganisations and deletions away.
+   */
+  synchronized void reorganise(long rows, Reorganisation reorganisation) throws StoreException {
+    checkRoom(rows * ROOM_TO_MOVE_A_ROW);
+    try (Snapshot snapshot = pin()) {
+      DuckDBConnection connection = snapshot.connection();
+      Database.execute(connection, "BEGIN");
+      try {
+        reorganisation.run(connection);
+      } catch (SQLException | RuntimeException e) {
+        Database.execute(connection, "ROLLBACK");
+        throw e;
+      }
+      storage.exclusively(
+          _ -> {
+            Database.execute(connection, "COMMIT; CHECKPOINT");
+            folder.syncNames();
+            return rows;
+          });
+    } catch (SQLException e) {
+      throw storage.failure(e);
+    }
+  }
+
+  StoreLimits limits() {
+    return limits;
   }
 
   /** Their idempotency keys go with them. */
@@ -233,9 +287,9 @@ public final class SiteStore implements Closeable {
     storage.close();
   }
 
-  private void checkRoom() throws StoreException {
+  private void checkRoom(long neededBytes) throws StoreException {
     long free = folder.freeBytes();
-    if (free < limits.reservedDiskBytes()) {
+    if (free - neededBytes < limits.reservedDiskBytes()) {
       throw new StoreException(
           "The disk of %s is full (%d MB free): make room, or keep fewer logs."
               .formatted(folder.database(), free >> 20),

@@ -18,18 +18,25 @@ import org.muster.core.schema.Schema;
 public final class Snapshot implements AutoCloseable {
   /** Statements that only read. */
   public interface Reading {
-    void run(DuckDBConnection connection) throws SQLException;
+    void run(TableReader reader) throws SQLException;
+  }
+
+  /** Opens the same snapshot again. */
+  interface Twin {
+    Snapshot open() throws StoreException;
   }
 
   private final String site;
   private final Head head;
   private final DuckDBConnection connection;
   private final LatestBatches latest;
+  private final Twin twin;
   private final Runnable release;
   private boolean closed;
 
   Snapshot(
-      String site, Head head, DuckDBConnection connection, LatestBatches latest, Runnable release) {
+      String site, Head head, DuckDBConnection connection, LatestBatches latest, Twin twin, Runnable release) {
+    this.twin = twin;
     this.latest = latest;
     this.site = site;
     this.head = head;
@@ -51,14 +58,15 @@ public final class Snapshot implements AutoCloseable {
    *
    * <p>DuckDB drops a filter that its statistics show to pass every row, when it prepares a
    * statement. Without a transaction it then runs the statement in a later one, and a batch that
-   * was committed in between gets past the condition of {@link #relation}.
+   * was committed in between gets past the snapshot's condition. The transaction also fixes where
+   * the rows lie.
    */
   public void read(Reading reading) throws SQLException {
-    execute("BEGIN");
+    Database.execute(connection, "BEGIN");
     try {
-      reading.run(connection);
+      reading.run(new TableReader(connection, head));
     } finally {
-      execute("ROLLBACK");
+      Database.execute(connection, "ROLLBACK");
     }
   }
 
@@ -78,14 +86,9 @@ public final class Snapshot implements AutoCloseable {
     return latest.between(table, sequence, head.sequence());
   }
 
-  /**
-   * A subquery in parentheses with this snapshot's rows. It has the table's stored columns in the
-   * order of the schema, and then {@code batch}.
-   */
-  public String relation(Table table) {
-    checkArgument(StoredTables.STORED.contains(table), "%s is not stored", table);
-    return "(SELECT %s FROM %s WHERE %s)"
-        .formatted(StoredTables.columns(table), Schema.name(table), head.condition(table));
+  /** The same snapshot with a connection of its own, for another thread. It must be closed too. */
+  public Snapshot duplicate() throws StoreException {
+    return twin.open();
   }
 
   @Override
@@ -93,12 +96,6 @@ public final class Snapshot implements AutoCloseable {
     if (!closed) {
       closed = true;
       release.run();
-    }
-  }
-
-  private void execute(String sql) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      statement.execute(sql);
     }
   }
 }

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
@@ -57,6 +58,15 @@ final class StoredTables {
   /** A select list of the stored columns in the order of the schema, and then {@code batch}. */
   static String columns(Table table) {
     return fields(table).stream().map(StoredField::name).collect(joining(", "));
+  }
+
+  /** The stored columns of those columns of the schema whose names pass a test. */
+  static List<String> fieldNames(Table table, Predicate<String> wanted) {
+    return Schema.ingestedColumns(table).stream()
+        .filter(column -> wanted.test(column.getName()))
+        .flatMap(StoredTables::fields)
+        .map(StoredField::name)
+        .toList();
   }
 
   static String timestamp(long millis) {

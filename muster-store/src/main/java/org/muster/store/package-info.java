@@ -6,5 +6,9 @@
  * org.muster.store.Snapshot} is only a condition on rows, and costs nothing to open; each reading
  * of it is one transaction. Rows that a new blocklist or retention has hidden are deleted once no
  * open snapshot can see them.
+ *
+ * <p>{@link org.muster.store.Compaction} moves rows that are over an hour old into sorted segments,
+ * which have an index by address and hourly summaries. A {@link org.muster.store.TableReader} reads
+ * only those parts of them that a question needs.
  */
 package org.muster.store;

@@ -53,10 +53,10 @@ public final class SampleRows {
       throws SQLException {
     List<String> rows = new ArrayList<>();
     snapshot.read(
-        connection -> {
+        reader -> {
           try (PreparedStatement statement =
-                  connection.prepareStatement(
-                      "SELECT " + columns + " FROM " + snapshot.relation(table));
+                  reader.connection().prepareStatement(
+                      "SELECT " + columns + " FROM " + reader.rows(table));
               ResultSet result = statement.executeQuery()) {
             while (result.next()) {
               List<String> values = new ArrayList<>();

@@ -36,10 +36,10 @@ class SnapshotTest {
     try (SiteStore store = SiteStore.open(folder, "site")) {
       append(store);
       try (Snapshot snapshot = store.pin()) {
-        String sql = "SELECT sum(bytes) FROM " + snapshot.relation(Table.FLOWS);
         snapshot.read(
-            connection -> {
-              try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            reader -> {
+ String sql = "SELECT sum(bytes) FROM " + reader.rows(Table.FLOWS);
+              try (PreparedStatement statement = reader.connection().prepareStatement(sql)) {
                 append(store);
                 ResultSet result = statement.executeQuery();
                 assertThat(result.next()).isTrue();

@@ -39,7 +39,7 @@ public final class Feeder implements AutoCloseable {
   private Feeder(SiteStore store, SiteLogs logs) throws StoreException {
     this.store = store;
     this.logs = logs;
-    next = store.position(SOURCE).map(Long::parseLong).orElse(0L) + 1;
+    next = store.position(SOURCE).map(Long::parseLong).orElse((long) logs.longBatches()) + 1;
     thread = Thread.ofPlatform().name("feeder-" + logs.number()).daemon().unstarted(this::feed);
   }
 
@@ -47,7 +47,7 @@ public final class Feeder implements AutoCloseable {
   public static Feeder start(SiteStore store, LogDesign scenario, String site)
       throws StoreException {
     Feeder feeder = new Feeder(store, scenario.site(LogDesign.siteNumber(site)));
-    while (feeder.next <= Batch.lastOfHistory(scenario)) {
+    while (feeder.next <= feeder.logs.longBatches() + Batch.lastOfHistory(scenario)) {
       feeder.storeNext();
     }
     feeder.thread.start();

@@ -11,9 +11,10 @@ import org.jspecify.annotations.Nullable;
  * @param originMillis when history ends and live ingest begins; usually when the pact was founded
  * @param historyMinutes how much a site has logged by then
  * @param twoWay null for the one-way traffic of the attack load
+ * @param longHistoryGigabytes the size of site 0's {@link LongHistory}; 0 for none
  */
 public record LogDesign(
-    long seed, double scale, long originMillis, int historyMinutes, @Nullable TwoWay twoWay) {
+    long seed, double scale, long originMillis, int historyMinutes, @Nullable TwoWay twoWay, double longHistoryGigabytes) {
   /**
    * Traffic in both directions, with planted attacks.
    *
@@ -32,7 +33,13 @@ public record LogDesign(
 
   public LogDesign {
     checkArgument(scale > 0 && scale <= 10, "The scale must be above 0 and at most 10.");
-    checkArgument(historyMinutes >= 0, "The history cannot be negative.");
+    checkArgument(historyMinutes >= 0 && longHistoryGigabytes >= 0, "The history cannot be negative.");
+  }
+
+  /** Without a long history. */
+  public LogDesign(
+      long seed, double scale, long originMillis, int historyMinutes, @Nullable TwoWay twoWay) {
+    this(seed, scale, originMillis, historyMinutes, twoWay, 0);
   }
 
   /** One-way traffic. */
@@ -48,6 +55,10 @@ public record LogDesign(
   /** The number in a test pact's site name, such as 7 in {@code site-0007}. */
   public static int siteNumber(String site) {
     return Integer.parseInt(site, site.lastIndexOf('-') + 1, site.length(), 10);
+  }
+
+  public LogDesign withLongHistory(double gigabytes) {
+    return new LogDesign(seed, scale, originMillis, historyMinutes, twoWay, gigabytes);
   }
 
   public SiteLogs site(int number) {

@@ -24,7 +24,7 @@ final class OneWayTraffic implements TrafficModel {
   private final Pace flows;
   private final Pace firewallRows;
 
-  OneWayTraffic(LogDesign scenario, int number, long key, Population population) {
+  OneWayTraffic(LogDesign scenario, int number, long key, Population population, double density) {
     originMillis = scenario.originMillis();
     this.number = number;
     this.key = key;
@@ -33,7 +33,7 @@ final class OneWayTraffic implements TrafficModel {
       attackers[attacker] = population.attacker(attacker);
     }
     slots = new Slots(key, scenario.scaled(MEDIAN_SLOTS * SiteLogs.size(number)));
-    flows = Pace.perWindow(MEDIAN_FLOWS_PER_WINDOW * scenario.scale() * SiteLogs.size(number));
+    flows = Pace.perWindow(MEDIAN_FLOWS_PER_WINDOW * scenario.scale() * SiteLogs.size(number) * density);
     firewallRows = new Pace(flows.perSlice() * FIREWALL_ROWS_PER_FLOW);
   }
 

@@ -12,6 +12,8 @@ public final class SiteLogs {
   private final Population population;
   private final long key;
   private final TrafficModel traffic;
+  private final TrafficModel longHistory;
+  private final int longBatches;
   private final long sliceZeroMillis;
 
   SiteLogs(LogDesign scenario, int number) {
@@ -19,11 +21,10 @@ public final class SiteLogs {
     this.number = number;
     population = new Population(scenario);
     key = Dice.roll(scenario.seed(), number);
-    traffic =
-        scenario.twoWay() == null
-            ? new OneWayTraffic(scenario, number, key, population)
-            : new TwoWayTraffic(
-                scenario, scenario.twoWay().floodAt(number), number, key, population);
+    traffic = traffic(1);
+    boolean hasLongHistory = number == 0 && scenario.longHistoryGigabytes() > 0;
+    longHistory = hasLongHistory ? traffic(LongHistory.density(scenario)) : traffic;
+    longBatches = hasLongHistory ? LongHistory.BATCHES.size() : 0;
     // Sites' slices are staggered, or the whole pact would write to its disks at one instant.
     sliceZeroMillis = scenario.originMillis() - Dice.below(key, Batch.SLICE_MILLIS);
   }
@@ -41,7 +42,21 @@ public final class SiteLogs {
   }
 
   public Batch batch(long sequence) {
-    return Batch.numbered(sequence, scenario);
+    return sequence > longBatches
+        ? Batch.numbered(sequence - longBatches, scenario)
+        : new Batch(
+            LongHistory.BATCHES.get((int) sequence - 1),
+            -LongHistory.LENGTH.toMillis() / Batch.SLICE_MILLIS,
+            firstOrdinarySlice());
+  }
+
+  /** How many batches the site's {@link LongHistory} has, before the ordinary ones. */
+  int longBatches() {
+    return longBatches;
+  }
+
+  long sliceAt(long millis) {
+    return Math.floorDiv(millis - sliceZeroMillis, Batch.SLICE_MILLIS);
   }
 
   /** When the last of a batch's rows has happened, so that it can be ingested. */
@@ -87,9 +102,21 @@ public final class SiteLogs {
     for (long slice = batch.firstSlice(); slice < batch.endSlice(); slice++) {
       long start = startOf(slice);
       if (start + Batch.SLICE_MILLIS > fromMillis) {
-        traffic.scan(batch.table(), slice, start, start >= fromMillis ? visitor : lateEnough);
+        (slice < firstOrdinarySlice() ? longHistory : traffic).scan(batch.table(), slice, start, start >= fromMillis ? visitor : lateEnough);
       }
     }
+  }
+
+  /** Density is the number of rows against the usual, from the same sources. */
+  private TrafficModel traffic(double density) {
+    return scenario.twoWay() == null
+        ? new OneWayTraffic(scenario, number, key, population, density)
+        : new TwoWayTraffic(
+            scenario, scenario.twoWay().floodAt(number), number, key, population, density);
+  }
+
+  private long firstOrdinarySlice() {
+    return -scenario.historyMinutes() * 60_000L / Batch.SLICE_MILLIS;
   }
 
   private long startOf(long slice) {

@@ -1,0 +1,84 @@
+package org.muster.store;
+
+import com.google.common.base.Throwables;
+import com.google.common.hash.HashCode;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.duckdb.DuckDBConnection;
+import org.muster.core.plan.Table;
+import org.muster.core.schema.Schema;
+
+/**
+ * One very large batch of log records, given as queries that DuckDB runs. Each query has the
+ * table's stored columns by name, without {@code batch}.
+ *
+ * @param olderParts each becomes a segment at once
+ * @param recentPart is appended to the table, as an ordinary batch is
+ * @param content goes into the snapshot's ID, so it must differ whenever the rows do
+ * @param threads how many segments are written at once; they share the store's memory
+ */
+public record BulkBatch(
+    Table table, List<String> olderParts, String recentPart, HashCode content, int threads) {
+
+  /**
+   * Each segment is a transaction of its own. No snapshot sees its rows until the ledger has the
+   * batch, and a store that is opened without that line drops them.
+   */
+  Head commit(Database database, Ledger ledger, Head before) throws SQLException {
+    long sequence = before.sequence() + 1;
+    Segments segments = new Segments(database.writer());
+    segments.createSummaries(table);
+    writeSegments(database, segments.nextNumber(), sequence);
+    database.execute("BEGIN");
+    String name = Schema.name(table);
+    long rows = database.execute("INSERT INTO " + name + " BY NAME " + numbered(recentPart, sequence));
+    String newestRecent = "SELECT epoch_ms(max(ts)) FROM " + name + " WHERE batch = " + sequence;
+    long newestMillis = Database.number(database.writer(), newestRecent).orElse(Head.NEVER);
+    for (Segment segment : segments.of(table)) {
+      if (segment.lastBatch() == sequence) {
+        newestMillis = Math.max(newestMillis, Math.floorDiv(segment.lastMicros(), 1000));
+      }
+    }
+    Head after = before.after(table, content, newestMillis);
+    ledger.recordBulk(after, rows, System.currentTimeMillis());
+    database.execute("COMMIT; CHECKPOINT");
+    return after;
+  }
+
+  private void writeSegments(Database database, int firstNumber, long sequence)
+      throws SQLException {
+    try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+      List<Future<?>> written = new ArrayList<>();
+      for (String part : olderParts) {
+        int number = firstNumber + written.size();
+        written.add(pool.submit(() -> writeSegment(database, number, numbered(part, sequence))));
+      }
+      try {
+        for (Future<?> segment : written) {
+          segment.get();
+        }
+      } catch (ExecutionException | InterruptedException e) {
+        pool.shutdownNow();
+        throw new SQLException(Throwables.getRootCause(e).getMessage(), e);
+      }
+    }
+  }
+
+  private int writeSegment(Database database, int number, String query) throws SQLException {
+    DuckDBConnection connection = database.borrow();
+    Database.execute(connection, "BEGIN");
+    new Segments(connection).write(table, number, query);
+    Database.execute(connection, "COMMIT");
+    database.giveBack(connection);
+    return number;
+  }
+
+  private static String numbered(String query, long sequence) {
+    return "SELECT *, " + sequence + " AS batch FROM (" + query + ")";
+  }
+}

@@ -1,0 +1,42 @@
+package org.muster.store;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.BitSet;
+import java.util.HexFormat;
+
+/** Turns a set of a segment's pages into a condition by which DuckDB skips the others. */
+final class Pages {
+  /**
+   * The size of DuckDB's vectors. The column {@code page} is then constant in each, so a condition
+   * on it is evaluated once for the page, and not for each row.
+   */
+  static final int ROWS = 2048;
+
+  private static final int PAGES_PER_ROW_GROUP = 60;
+
+  /** A list makes DuckDB probe each row of a row group, at four times the cost of a bitmap. */
+  private static final int COST_OF_A_LIST = 4;
+
+  private Pages() {}
+
+  /**
+   * A range or a list lets DuckDB skip whole row groups by their statistics. A bitmap does not, and
+   * so is used only for pages that are spread over many. The set must not be empty.
+   */
+  static String condition(BitSet pages, long rowsOfSegment) {
+    int first = pages.nextSetBit(0);
+    int last = pages.length() - 1;
+    if (pages.cardinality() == last - first + 1) {
+      return "page BETWEEN " + first + " AND " + last;
+    }
+    int allPages = (int) Math.ceilDiv(rowsOfSegment, ROWS);
+    long rowGroups = pages.stream().map(page -> page / PAGES_PER_ROW_GROUP).distinct().count();
+    if (rowGroups * PAGES_PER_ROW_GROUP * COST_OF_A_LIST < allPages) {
+      return pages.stream().mapToObj(Integer::toString).collect(joining(", ", "page IN (", ")"));
+    }
+    byte[] bitmap = new byte[Math.ceilDiv(allPages, Byte.SIZE)];
+    pages.stream().forEach(page -> bitmap[page / 8] |= (byte) (0x80 >> (page % 8)));
+    return "get_bit(unhex('" + HexFormat.of().formatHex(bitmap) + "')::BIT, page) = 1";
+  }
+}

@@ -1,0 +1,25 @@
+package org.muster.store;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a log table that a reader wants.
+ *
+ * @param addresses null if any will do
+ */
+public record Restriction(Period period, @Nullable Addresses addresses) {
+  public static final Restriction NONE = new Restriction(Period.ALWAYS, null);
+
+  /**
+   * A row is wanted if either test holds for it. Each is SQL over the three stored columns of that
+   * address and no others, or null if no row is wanted for that address.
+   */
+  public record Addresses(@Nullable String sourceTest, @Nullable String destinationTest) {
+    String condition() {
+      if (sourceTest == null) {
+        return destinationTest == null ? "false" : destinationTest;
+      }
+      return destinationTest == null ? sourceTest : "(" + sourceTest + " OR " + destinationTest + ")";
+    }
+  }
+}

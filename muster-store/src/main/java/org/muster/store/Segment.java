@@ -1,0 +1,34 @@
+package org.muster.store;
+
+import org.muster.core.plan.Table;
+import org.muster.core.schema.Schema;
+
+/**
+ * A DuckDB table that holds some of the older rows of a log table, usually those of one hour. The
+ * times of two segments may overlap, because records can arrive late.
+ *
+ * @param firstMicros the time of its earliest record
+ * @param lastMicros the time of its latest record
+ * @param rows how many it was written with, including any that retention has deleted since
+ * @param lastBatch the latest batch of which it holds rows
+ */
+record Segment(
+    int number, Table table, long firstMicros, long lastMicros, long rows, long lastBatch) {
+  static String name(Table table, int number) {
+    return Schema.name(table) + "_" + number;
+  }
+
+  String name() {
+    return name(table, number);
+  }
+
+  boolean overlaps(Period period) {
+    return !period.isEmpty()
+        && lastMicros >= period.fromMicros()
+        && firstMicros < period.untilMicros();
+  }
+
+  boolean liesWithin(Period period) {
+    return firstMicros >= period.fromMicros() && lastMicros < period.untilMicros();
+  }
+}

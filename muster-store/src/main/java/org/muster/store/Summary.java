@@ -1,0 +1,89 @@
+package org.muster.store;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Ascii;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.muster.core.plan.Table;
+import org.muster.core.schema.Schema;
+
+/**
+ * A table of hourly totals for the rows of a log table's segments.
+ *
+ * <p>One row of a summary stands for rows of one segment and one hour that agree in the summary's
+ * keys. It has their number as {@code row_count}, their earliest and latest times as {@code ts} and
+ * {@code last_ts}, and the sums of their {@code packets} and {@code bytes}. It also has the first
+ * and last of their pages, which makes the two summaries by address the segments' index.
+ */
+public enum Summary {
+  BY_PORT("proto", "dst_port"),
+  BY_DESTINATION("dst_ip"),
+  BY_SOURCE("src_ip");
+
+  /** The columns of which a summary holds sums. */
+  public static final Set<String> SUMMED = Set.of("packets", "bytes");
+
+  /** Keys of every summary. They have few values, and many questions filter by them. */
+  private static final Set<String> COMMON_KEYS = Set.of("direction", "reply", "action");
+
+  /**
+   * An address that occurs in few stripes of a segment gets a row for each, so that the pages
+   * between them are skipped. One that is scattered more widely gets one row for them all.
+   */
+  private static final int PAGES_PER_STRIPE = 8;
+
+  private static final int MOST_STRIPES = 64;
+
+  /** A record with a larger count gets a row of its own, so that no sum overflows a BIGINT. */
+  private static final long LARGEST_SUMMAND = 1L << 32;
+
+  @SuppressWarnings("ImmutableEnumChecker") // Set.of is immutable.
+  private final Set<String> ownKeys;
+
+  Summary(String... ownKeys) {
+    this.ownKeys = Set.of(ownKeys);
+  }
+
+  /** Whether this column of the common schema is among the keys. */
+  public boolean hasKey(String column) {
+    return ownKeys.contains(column) || COMMON_KEYS.contains(column);
+  }
+
+  String tableName(Table table) {
+    return Schema.name(table) + "_" + Ascii.toLowerCase(name());
+  }
+
+  /** The query that gives the summary's rows, for a relation with a segment's columns. */
+  String query(Table table, int segment, String relation) {
+    String keys = String.join(", ", StoredTables.fieldNames(table, this::hasKey));
+    List<String> summed = StoredTables.fieldNames(table, SUMMED::contains);
+    String sums = summed.stream().map(", sum(%1$s)::BIGINT AS %1$s"::formatted).collect(joining());
+    String largest = summed.stream().map(name -> ", " + name).collect(joining());
+    String stripe = this == BY_PORT ? "0" : "page // " + PAGES_PER_STRIPE;
+    String byStripe =
+        """
+        SELECT %s, floor(epoch_ms(ts) / 3600000) AS hour, %s AS stripe,
+          CASE WHEN greatest(0%s) > %d THEN rowid END AS alone, count(*) AS row_count,
+          min(ts) AS first_ts, max(ts) AS last_ts, min(page) AS first_page, max(page) AS last_page%s
+        FROM %s GROUP BY ALL"""
+            .formatted(keys, stripe, largest, LARGEST_SUMMAND, sums, relation);
+    return """
+    SELECT %1$d AS segment, %2$s, sum(row_count)::BIGINT AS row_count, min(first_ts) AS ts,
+      max(last_ts) AS last_ts, min(first_page) AS first_page, max(last_page) AS last_page%3$s
+    FROM (SELECT *, count(*) OVER (PARTITION BY %2$s, hour) AS stripes FROM (%4$s))
+    GROUP BY %2$s, hour, alone, CASE WHEN stripes <= %5$d THEN stripe END ORDER BY %2$s"""
+        .formatted(segment, keys, sums, byStripe, MOST_STRIPES);
+  }
+
+  /** A select list like {@link StoredTables#columns}, with NULL for what the summary lacks. */
+  String columns(Table table) {
+    List<String> held =
+        StoredTables.fieldNames(
+            table, column -> hasKey(column) || SUMMED.contains(column) || column.equals("ts"));
+    return Stream.concat(StoredTables.fieldNames(table, _ -> true).stream(), Stream.of("batch"))
+        .map(name -> held.contains(name) ? name : "NULL AS " + name)
+        .collect(joining(", "));
+  }
+}
