@@ -1,5 +1,6 @@
 package org.muster.engine;
 
+import org.muster.engine.lanes.ScanThreads;
 import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.sql.Connection;
@@ -32,9 +33,11 @@ final class Contributions {
   private final SiteStore store;
   private final SiteProfile profile;
   private final Memory memory;
+  private final ScanThreads scanThreads;
   private final Set<Connection> equipped = Collections.newSetFromMap(new WeakHashMap<>());
 
-  Contributions(SiteStore store, SiteProfile profile, Memory memory) {
+  Contributions(SiteStore store, SiteProfile profile, Memory memory, ScanThreads scanThreads) {
+    this.scanThreads = scanThreads;
     this.store = store;
     this.profile = profile;
     this.memory = memory;
@@ -83,7 +86,7 @@ final class Contributions {
                 pseudonyms,
                 store,
                 snapshot,
-                kept));
+                kept, scanThreads));
     return Contribution.Rows.newBuilder()
         .setSnapshot(snapshot.covered().toBuilder().setMasked(pseudonyms.masks()))
         .setBundle(bundle)

@@ -46,7 +46,7 @@ public final class LocalEngine implements Engine {
     this.loop = loop;
     this.workers = workers;
     this.site = profile.site();
-    this.contributions = new Contributions(store, profile, workers.memory());
+    this.contributions = new Contributions(store, profile, workers.memory(), workers.scanThreads());
   }
 
   @Override

@@ -1,5 +1,7 @@
 package org.muster.engine;
 
+import org.muster.engine.lanes.Lanes;
+import org.muster.engine.lanes.ScanThreads;
 import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -36,6 +38,7 @@ public final class Workers implements AutoCloseable {
   private final Semaphore heapKilobytes;
   private final Path spillDirectory;
   private final Lanes lanes;
+  private final ScanThreads scanThreads;
 
   /** The most recently used is first, since it is the likeliest to have a statement prepared. */
   private final Deque<Workspace> idleWorkspaces = new ArrayDeque<>();
@@ -44,18 +47,19 @@ public final class Workers implements AutoCloseable {
   private boolean closed;
 
   /** Empties the directory: what a killed process spilled there is other sites' data. */
-  public Workers(int threads, Path spillDirectory) throws IOException {
-    this(threads, spillDirectory, Runtime.getRuntime().maxMemory() * 2 / 3, Ticker.systemTicker());
+  public Workers(int threads, int threadsForScans, Path spillDirectory) throws IOException {
+    this(threads, new ScanThreads(threadsForScans), spillDirectory, Runtime.getRuntime().maxMemory() * 2 / 3, Ticker.systemTicker());
   }
 
   /** With no memory to hold rows in, every query reads the store and DuckDB does all the work. */
-  Workers(int threads, Path spillDirectory, long memoryBytes, Ticker ticker) throws IOException {
+  Workers(int threads, ScanThreads scanThreads, Path spillDirectory, long memoryBytes, Ticker ticker) throws IOException {
     memory = new Memory(memoryBytes * 3 / 5, ticker);
     heapKilobytes = new Semaphore(Ints.saturatedCast(memoryBytes * 2 / 5 / 1024));
     this.spillDirectory = spillDirectory;
     Files.createDirectories(spillDirectory);
     MoreFiles.deleteDirectoryContents(spillDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
     lanes = new Lanes("engine", threads, MAX_WAITING, NICENESS);
+    this.scanThreads = scanThreads;
   }
 
   Cancellable submit(Query query, Work work) {
@@ -81,6 +85,10 @@ public final class Workers implements AutoCloseable {
         });
   }
 
+  ScanThreads scanThreads() {
+    return scanThreads;
+  }
+
   Memory memory() {
     return memory;
   }
@@ -100,6 +108,7 @@ public final class Workers implements AutoCloseable {
   @Override
   public void close() {
     lanes.close();
+    scanThreads.close();
     synchronized (this) {
       closed = true;
       idleWorkspaces.forEach(Workspace::close);

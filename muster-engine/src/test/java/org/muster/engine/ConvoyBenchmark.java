@@ -1,5 +1,6 @@
 package org.muster.engine;
 
+import org.muster.engine.lanes.ScanThreads;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
@@ -92,7 +93,7 @@ public final class ConvoyBenchmark {
           Bundle bundle =
               new Computation(plan, workspace)
                   .contribute(
-                      new SiteData(name, "isp", "eu", Pseudonyms.NONE, store, snapshot, memory));
+                      new SiteData(name, "isp", "eu", Pseudonyms.NONE, store, snapshot, memory, new ScanThreads(1)));
           if (bundle.getSerializedSize() > Calls.CONTROL_BYTES) {
             contributions.add(
                 bundle.getBatchesList().stream().map(batch -> cargo(plan, batch)).toList());

@@ -1,5 +1,6 @@
 package org.muster.engine;
 
+import org.muster.engine.lanes.ScanThreads;
 import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -191,7 +192,7 @@ public final class EngineBenchmark {
                     pseudonyms.get(site),
                     stores.get(site),
                     snapshot,
-                    memory));
+                    memory, new ScanThreads(1)));
       }
       double millis = (cpuNanos() - start) / 1e6;
       add(Figure.SITE_MS, millis / stores.size());

@@ -1,5 +1,6 @@
 package org.muster.engine;
 
+import org.muster.engine.lanes.ScanThreads;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
@@ -195,7 +196,7 @@ public final class ExchangeBenchmark {
                   Pseudonyms.NONE,
                   store,
                   snapshot,
-                  memory);
+                  memory, new ScanThreads(1));
           for (SyntheticQuestion question : QUESTIONS) {
             new Computation(plan(question, hour), own).contribute(site).writeDelimitedTo(out);
             own.tidy();

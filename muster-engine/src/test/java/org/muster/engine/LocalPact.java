@@ -1,5 +1,6 @@
 package org.muster.engine;
 
+import org.muster.engine.lanes.ScanThreads;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
@@ -29,6 +30,9 @@ import org.muster.store.SiteStore;
 
 /** Real stores and engines without a network: takes a plan through every step, in order. */
 public final class LocalPact implements AutoCloseable {
+  /** So few that ordinary tests also have scans that run in slices. */
+  private static final long ROWS_PER_SLICE = 4_000;
+
   private final EventLoops loops = new EventLoops(1);
   private final AtomicLong nanos = new AtomicLong();
   private final Workers workers;
@@ -58,6 +62,7 @@ public final class LocalPact implements AutoCloseable {
     workers =
         new Workers(
             2,
+            new ScanThreads(2, ROWS_PER_SLICE),
             directory.resolve("spill"),
             memoryBytes,
             new Ticker() {

@@ -19,7 +19,7 @@ class WorkersTest {
     List<String> order = new CopyOnWriteArrayList<>();
     CountDownLatch submitted = new CountDownLatch(1);
     CountDownLatch finished = new CountDownLatch(1);
-    try (Workers workers = new Workers(1, directory)) {
+    try (Workers workers = new Workers(1, 1, directory)) {
       submit(workers, 0, 0, () -> Uninterruptibles.awaitUninterruptibly(submitted));
       submit(workers, 9, 0, finished::countDown);
       submit(workers, 2, 1, () -> order.add("later"));

@@ -15,6 +15,10 @@ public record Restriction(Period period, @Nullable Addresses addresses) {
    * address and no others, or null if no row is wanted for that address.
    */
   public record Addresses(@Nullable String sourceTest, @Nullable String destinationTest) {
+    boolean testsBoth() {
+      return sourceTest != null && destinationTest != null;
+    }
+
     String condition() {
       if (sourceTest == null) {
         return destinationTest == null ? "false" : destinationTest;

@@ -64,7 +64,7 @@ record Segments(Connection connection) {
 
   /** Must precede the table's first segment. A store that never has one does without them. */
   void createSummaries(Table table) throws SQLException {
-    String noRows = "(SELECT *, rowid, 0 AS page FROM " + Schema.name(table) + " LIMIT 0)";
+    String noRows = "(SELECT *, 0 AS page FROM " + Schema.name(table) + " LIMIT 0)";
     for (Summary summary : Summary.values()) {
       execute(
           "CREATE TABLE IF NOT EXISTS %s AS %s"

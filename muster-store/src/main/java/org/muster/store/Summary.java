@@ -15,7 +15,8 @@ import org.muster.core.schema.Schema;
  * <p>One row of a summary stands for rows of one segment and one hour that agree in the summary's
  * keys. It has their number as {@code row_count}, their earliest and latest times as {@code ts} and
  * {@code last_ts}, and the sums of their {@code packets} and {@code bytes}. It also has the first
- * and last of their pages, which makes the two summaries by address the segments' index.
+ * and last of their pages, which makes the two summaries by address the segments' index. Rows
+ * whose source is also their destination are kept apart, as {@code to_self}.
  */
 public enum Summary {
   BY_PORT("proto", "dst_port"),
@@ -35,6 +36,9 @@ public enum Summary {
   private static final int PAGES_PER_STRIPE = 8;
 
   private static final int MOST_STRIPES = 64;
+
+  private static final String TO_SELF =
+      "src_ip_low = dst_ip_low AND src_ip_high = dst_ip_high AND src_ip_family = dst_ip_family";
 
   /** A record with a larger count gets a row of its own, so that no sum overflows a BIGINT. */
   private static final long LARGEST_SUMMAND = 1L << 32;
@@ -57,7 +61,7 @@ public enum Summary {
 
   /** The query that gives the summary's rows, for a relation with a segment's columns. */
   String query(Table table, int segment, String relation) {
-    String keys = String.join(", ", StoredTables.fieldNames(table, this::hasKey));
+    String keys = String.join(", ", StoredTables.fieldNames(table, this::hasKey)) + ", to_self";
     List<String> summed = StoredTables.fieldNames(table, SUMMED::contains);
     String sums = summed.stream().map(", sum(%1$s)::BIGINT AS %1$s"::formatted).collect(joining());
     String largest = summed.stream().map(name -> ", " + name).collect(joining());
@@ -65,10 +69,10 @@ public enum Summary {
     String byStripe =
         """
         SELECT %s, floor(epoch_ms(ts) / 3600000) AS hour, %s AS stripe,
-          CASE WHEN greatest(0%s) > %d THEN rowid END AS alone, count(*) AS row_count,
+          CASE WHEN greatest(0%s) > %d THEN place END AS alone, count(*) AS row_count,
           min(ts) AS first_ts, max(ts) AS last_ts, min(page) AS first_page, max(page) AS last_page%s
-        FROM %s GROUP BY ALL"""
-            .formatted(keys, stripe, largest, LARGEST_SUMMAND, sums, relation);
+        FROM (SELECT *, row_number() OVER () AS place, %s AS to_self FROM %s) GROUP BY ALL"""
+            .formatted(keys, stripe, largest, LARGEST_SUMMAND, sums, TO_SELF, relation);
     return """
     SELECT %1$d AS segment, %2$s, sum(row_count)::BIGINT AS row_count, min(first_ts) AS ts,
       max(last_ts) AS last_ts, min(first_page) AS first_page, max(last_page) AS last_page%3$s
@@ -77,13 +81,16 @@ public enum Summary {
         .formatted(segment, keys, sums, byStripe, MOST_STRIPES);
   }
 
-  /** A select list like {@link StoredTables#columns}, with NULL for what the summary lacks. */
-  String columns(Table table) {
+  /**
+   * A query with the table's stored columns, NULL where the summary lacks them, and then {@code
+   * batch}, {@code row_count} and {@code last_ts}.
+   */
+  String select(Table table, String condition) {
     List<String> held =
         StoredTables.fieldNames(
             table, column -> hasKey(column) || SUMMED.contains(column) || column.equals("ts"));
     return Stream.concat(StoredTables.fieldNames(table, _ -> true).stream(), Stream.of("batch"))
         .map(name -> held.contains(name) ? name : "NULL AS " + name)
-        .collect(joining(", "));
+        .collect(joining(", ", "SELECT ", ", row_count, last_ts FROM " + tableName(table) + " WHERE " + condition));
   }
 }

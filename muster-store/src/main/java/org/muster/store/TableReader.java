@@ -27,6 +27,9 @@ public final class TableReader {
   /** An empty LIMIT clause, through which DuckDB moves no condition. */
   private static final String BARRIER = " OFFSET 0";
 
+  /** About how many rows can be tested for an address in the time that one takes to aggregate. */
+  private static final int TESTS_PER_ROW_READ = 10;
+
   private final DuckDBConnection connection;
   private final Head head;
   private final Map<Table, List<Segment>> segments = new EnumMap<>(Table.class);
@@ -63,7 +66,7 @@ public final class TableReader {
           .formatted(columns, head.blocklistSequence());
     }
     Period period = wanted.period().intersect(head.retained());
-    List<String> parts = new ArrayList<>(List.of(uncompacted(table, period, columns)));
+    List<String> parts = new ArrayList<>(List.of(uncompacted(table, period, wanted, columns)));
     parts.addAll(scans(overlapping(table, period), period, wanted.addresses(), columns, "true"));
     return union(parts, wanted.addresses());
   }
@@ -71,7 +74,9 @@ public final class TableReader {
   /**
    * As {@link #rows}, but whole hours come from a summary where they can, so that one row may stand
    * for many. The columns {@code row_count} and {@code last_ts} follow. The caller must use only
-   * what {@link Summary} holds, also in the tests of the addresses.
+   * what {@link Summary} holds, also in the tests of the addresses. As an exception, one single
+   * address may be sought on both sides. The caller then names {@link Summary#BY_SOURCE}, and uses
+   * neither address.
    *
    * <p>An hour that retention has cut short is not whole, so its summary is never read.
    */
@@ -85,19 +90,21 @@ public final class TableReader {
       (usable ? summarised : others).add(segment);
     }
     String columns = StoredTables.columns(table) + ", 1::BIGINT AS row_count, ts AS last_ts";
-    List<String> parts = new ArrayList<>(List.of(uncompacted(table, period, columns)));
+    List<String> parts = new ArrayList<>(List.of(uncompacted(table, period, wanted, columns)));
     parts.addAll(scans(others, period, wanted.addresses(), columns, "true"));
     if (!summarised.isEmpty()) {
       List<Segment> atEdges = summarised.stream().filter(each -> !each.liesWithin(hours)).toList();
       String outsideHours = "NOT (" + hours.condition() + ")";
       parts.addAll(scans(atEdges, period, wanted.addresses(), columns, outsideHours));
-      parts.add(
-          "SELECT %s, row_count, last_ts FROM %s WHERE segment IN (%s) AND %s"
-              .formatted(
-                  summary.columns(table),
-                  summary.tableName(table),
-                  summarised.stream().map(each -> "" + each.number()).collect(joining(", ")),
-                  hours.condition()));
+      String inHours =
+          summarised.stream()
+              .map(segment -> Integer.toString(segment.number()))
+              .collect(joining(", ", "segment IN (", ") AND " + hours.condition()));
+      parts.add(summary.select(table, inHours));
+      if (wanted.addresses() != null && wanted.addresses().testsBoth()) {
+        checkArgument(summary == Summary.BY_SOURCE, "one address is sought on both sides");
+        parts.add(Summary.BY_DESTINATION.select(table, inHours + " AND NOT to_self"));
+      }
     }
     return union(parts, wanted.addresses());
   }
@@ -142,11 +149,11 @@ public final class TableReader {
   }
 
   /** The rows that are in no segment. */
-  private String uncompacted(Table table, Period period, String columns) throws SQLException {
+  private String uncompacted(Table table, Period period, Restriction wanted, String columns) throws SQLException {
     long compactedUntil =
         segments(table).stream().mapToLong(Segment::lastMicros).max().orElse(Long.MIN_VALUE);
     Ledger.rowsByHour(connection, period.intersect(new Period(compactedUntil, Long.MAX_VALUE)))
-        .forEach(this::willScan);
+        .forEach((hour, rows) -> willScan(hour, wanted.addresses() == null ? rows : rows / TESTS_PER_ROW_READ));
     return "SELECT %s FROM %s WHERE batch <= %d AND %s"
         .formatted(columns, Schema.name(table), head.sequence(), period.condition());
   }

@@ -159,14 +159,54 @@ public final class Pseudonyms {
     return masks() && opaque.contains(shown);
   }
 
-  /** Whether every address in the network is shown as it is, and no other is shown inside it. */
-  public boolean leavesAlone(IpNetwork network) {
+  /**
+   * Networks that hold exactly those logged addresses that are shown inside this one. Empty if they
+   * cannot be listed: for a part of a block, whose hosts are scattered, and for opaque addresses.
+   */
+  public Optional<List<IpNetwork>> loggedAs(IpNetwork shown) {
+    if (masks() && overlap(shown, opaque)) {
+      return Optional.empty();
+    }
+    List<IpNetwork> logged = new ArrayList<>();
     for (Block block : blocks) {
-      if (overlap(network, block.own()) || overlap(network, RANGE)) {
-        return false;
+      if (overlap(shown, block.shown())) {
+        if (hostBits(shown) >= hostBits(block.shown())) {
+          logged.add(block.own());
+        } else if (hostBits(shown) == 0) {
+          IpAddress host = block.hostOf(shown.address());
+          logged.add(new IpNetwork(host, host.width()));
+        } else {
+          return Optional.empty();
+        }
       }
     }
-    return true;
+    addShownAsTheyAre(shown, logged);
+    return Optional.of(logged);
+  }
+
+  /** Adds what is left of a network without the site's own networks and the range of pseudonyms. */
+  private void addShownAsTheyAre(IpNetwork network, List<IpNetwork> parts) {
+    boolean split = false;
+    for (Block block : blocks) {
+      for (IpNetwork hidden : List.of(block.own(), RANGE)) {
+        if (overlap(network, hidden) && network.bits() >= hidden.bits()) {
+          return;
+        }
+        split |= overlap(network, hidden);
+      }
+    }
+    if (!split) {
+      parts.add(network);
+      return;
+    }
+    IpAddress first = network.address();
+    int bit = hostBits(network) - 1;
+    IpAddress middle =
+        bit >= Long.SIZE
+            ? new IpAddress(first.family(), first.high() | 1L << (bit - Long.SIZE), first.low())
+            : new IpAddress(first.family(), first.high(), first.low() | 1L << bit);
+    addShownAsTheyAre(new IpNetwork(first, network.bits() + 1), parts);
+    addShownAsTheyAre(new IpNetwork(middle, network.bits() + 1), parts);
   }
 
   private @Nullable Block blockOf(int family, long high, long low) {

@@ -77,6 +77,11 @@ public final class Execution {
     return this;
   }
 
+  /** Runs code that writes the statement, and whose own queries may call the added functions. */
+  public String prepare(Supplier<String> writing) {
+    return ScopedValue.where(CURRENT, this).call(writing::get);
+  }
+
   /** Throws {@link QueryException} if the query is at fault, and SQLException if this peer is. */
   public void run(Connection connection, String sql) throws SQLException {
     run(

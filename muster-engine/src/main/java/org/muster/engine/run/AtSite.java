@@ -1,5 +1,10 @@
 package org.muster.engine.run;
 
+import java.util.ArrayList;
+import org.muster.store.Period;
+import org.muster.store.TableReader;
+import org.muster.engine.lanes.Lanes;
+import org.muster.engine.duckdb.sql.StoredLogs;
 import com.google.common.collect.Iterables;
 import java.sql.SQLException;
 import java.util.List;
@@ -45,21 +50,57 @@ record AtSite(SiteData site, Workspace workspace) implements Place {
   @Override
   public void execute(Inputs inputs, List<Relation> shared, List<Target> targets)
       throws SQLException {
-    String sql =
-        inputs.statement(
-            shared,
-            targets,
-            new HomeSite(site.kind(), site.region(), site.pseudonyms(), site.snapshot()::relation));
-    Execution execution = inputs.execution(site.name(), targets).masking(site.pseudonyms());
-    if (Iterables.all(
+    if (!readsStore(shared, targets)) {
+      HomeSite home = new HomeSite(site.kind(), site.region(), site.pseudonyms(), StoredLogs.UNREAD);
+      inputs
+          .execution(site.name(), targets)
+          .masking(site.pseudonyms())
+          .run(workspace, inputs.statement(shared, targets, home));
+      return;
+    }
+    List<Period> slices = new ArrayList<>();
+    site.snapshot()
+        .read(
+            reader -> {
+              StoreStatement.Written statement = write(reader, inputs, shared, targets);
+              if (reader.rowsToScan() <= site.scanThreads().rowsPerSlice()) {
+                statement.run();
+              } else {
+                slices.addAll(reader.slices(site.scanThreads().rowsPerSlice()));
+              }
+            });
+    if (!slices.isEmpty()) {
+      executeLong(new LongScan(site, workspace, inputs, slices), shared, targets);
+    }
+  }
+
+  private void executeLong(LongScan scan, List<Relation> shared, List<Target> targets)
+      throws SQLException {
+    Lanes.declareLong();
+    List<Relation> sharedLeft = new ArrayList<>();
+    for (Relation relation : shared) {
+      sharedLeft.add(scan.rewrite(relation));
+    }
+    List<Target> left = new ArrayList<>();
+    for (Target target : targets) {
+      left.add(new Target(scan.rewrite(target.relation()), target.types(), target.sink()));
+    }
+    site.snapshot().read(reader -> write(reader, scan.inputs(), sharedLeft, left).run());
+  }
+
+  private StoreStatement.Written write(
+      TableReader reader, Inputs inputs, List<Relation> shared, List<Target> targets)
+      throws SQLException {
+    return new StoreStatement(reader, inputs, Period.ALWAYS, 0)
+        .write(site, site.pseudonyms(), shared, targets);
+  }
+
+  private static boolean readsStore(List<Relation> shared, List<Target> targets) {
+    return !Iterables.all(
         Iterables.concat(shared, Iterables.transform(targets, Target::relation)),
         relation ->
             Trees.allLeaves(
-                relation, leaf -> !leaf.hasScan() || leaf.getScan().getTable() == Table.SITES))) {
-      execution.run(workspace, sql);
-    } else {
-      site.snapshot().read(connection -> execution.run(connection, sql));
-    }
+                relation, leaf -> !leaf.hasScan() || leaf.getScan().getTable() == Table.SITES));
   }
 
   @Override

@@ -49,8 +49,17 @@ final class Inputs {
   }
 
   Relation add(NetworkSet networks) {
+    return add(new Input.OfNetworks(addNetworkSet(networks)));
+  }
+
+  /** Returns the number by which the function {@code listed} knows the set. */
+  int addNetworkSet(NetworkSet networks) {
     networkSets.add(networks);
-    return add(new Input.OfNetworks(networkSets.size() - 1));
+    return networkSets.size() - 1;
+  }
+
+  NetworkSet networkSet(int number) {
+    return networkSets.get(number);
   }
 
   List<Input> described() {

@@ -1,5 +1,6 @@
 package org.muster.engine.run;
 
+import org.muster.engine.lanes.ScanThreads;
 import org.muster.core.masking.Pseudonyms;
 import org.muster.engine.memory.Memory;
 import org.muster.store.SiteStore;
@@ -16,4 +17,4 @@ public record SiteData(
     Pseudonyms pseudonyms,
     SiteStore store,
     Snapshot snapshot,
-    Memory memory) {}
+    Memory memory, ScanThreads scanThreads) {}

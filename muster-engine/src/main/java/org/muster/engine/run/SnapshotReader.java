@@ -1,5 +1,6 @@
 package org.muster.engine.run;
 
+import org.muster.store.Period;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -32,8 +33,7 @@ record SnapshotReader(SiteData site, Table table) implements TableCopy.Reader {
 
   @Override
   public void readSpan(long fromMicros, long untilMicros, RowSink sink) throws SQLException {
-    String until = untilMicros == Long.MAX_VALUE ? "true" : "ts < " + timestamp(untilMicros);
-    read(until + since(fromMicros), sink);
+    read(new Period(fromMicros, untilMicros), 0, sink);
   }
 
   /** A statement costs milliseconds however few rows it gives, and more as the history grows. */
@@ -41,7 +41,7 @@ record SnapshotReader(SiteData site, Table table) implements TableCopy.Reader {
   public void readBatchesAfter(long sequence, long fromMicros, RowSink sink) throws SQLException {
     Optional<List<HeldBatch>> held = site.snapshot().batchesAfter(table, sequence);
     if (held.isEmpty()) {
-      read("batch > " + sequence + since(fromMicros), sink);
+      read(new Period(fromMicros, Long.MAX_VALUE), sequence, sink);
       return;
     }
     long retainedFromMillis = site.snapshot().head().retainedFromMillis();
@@ -80,22 +80,18 @@ record SnapshotReader(SiteData site, Table table) implements TableCopy.Reader {
     }
   }
 
-  private void read(String condition, RowSink sink) throws SQLException {
-    Snapshot snapshot = site.snapshot();
-    String rows = "(SELECT * FROM %s WHERE %s)".formatted(snapshot.relation(table), condition);
+  private void read(Period period, long afterBatch, RowSink sink) throws SQLException {
     List<Type> types = types();
     Scan.Builder scan = Scan.newBuilder().setTable(table);
     IntStream.rangeClosed(1, types.size()).forEach(scan::addColumns);
     List<Target> targets =
         List.of(new Target(Relation.newBuilder().setScan(scan).build(), types, masked(sink)));
-    Inputs none = new Inputs();
-    String sql =
-        none.statement(
-            List.of(),
-            targets,
-            new HomeSite(site.kind(), site.region(), Pseudonyms.NONE, _ -> rows));
-    Execution execution = none.execution(site.name(), targets);
-    snapshot.read(connection -> execution.run(connection, sql));
+    site.snapshot()
+        .read(
+            reader ->
+                new StoreStatement(reader, new Inputs(), period, afterBatch)
+                    .write(site, Pseudonyms.NONE, List.of(), targets)
+                    .run());
   }
 
   private RowSink masked(RowSink sink) {
@@ -104,13 +100,5 @@ record SnapshotReader(SiteData site, Table table) implements TableCopy.Reader {
 
   private List<Type> types() {
     return Schema.ingestedColumns(table).stream().map(Column::getType).toList();
-  }
-
-  private static String since(long micros) {
-    return micros == Selection.ALWAYS ? "" : " AND ts >= " + timestamp(micros);
-  }
-
-  private static String timestamp(long micros) {
-    return "make_timestamp(CAST(" + micros + " AS BIGINT))";
   }
 }

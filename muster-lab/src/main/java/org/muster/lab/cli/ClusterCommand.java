@@ -1,5 +1,7 @@
 package org.muster.lab.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -47,6 +49,12 @@ public final class ClusterCommand {
         names = "--scale",
         description = "Of the synthetic logs; 1 is full size. Default: ${DEFAULT-VALUE}.")
     private double scale = PactDesign.DEFAULT_SCALE;
+
+    @Option(
+        names = "--history-gigabytes",
+        paramLabel = "<size>",
+        description = "Also give site-0000 this much of synthetic logs, over the last 7 days.")
+    private double historyGigabytes;
 
     @Option(
         names = "--two-way",
@@ -103,7 +111,12 @@ public final class ClusterCommand {
               .withJavaOptions(javaOptions);
       design = wideArea ? design.withNetwork(PactDesign.Network.WIDE_AREA) : design;
       LogDesign.TwoWay traffic = new LogDesign.TwoWay(floodedSites, floodSources);
-      return empty ? design : design.withLogs(scale, twoWay || floodedSites > 0 ? traffic : null);
+      if (empty) {
+        checkArgument(historyGigabytes == 0, "An empty pact can have no history.");
+        return design;
+      }
+      design = design.withLogs(scale, twoWay || floodedSites > 0 ? traffic : null);
+      return design.withLogs(requireNonNull(design.logs()).withLongHistory(historyGigabytes));
     }
   }
 

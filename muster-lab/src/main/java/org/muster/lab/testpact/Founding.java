@@ -1,5 +1,7 @@
 package org.muster.lab.testpact;
 
+import org.muster.testkit.synthetic.LogDesign;
+import org.muster.testkit.synthetic.LongHistory;
 import com.google.common.base.Suppliers;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
@@ -85,6 +87,10 @@ public final class Founding {
           .writeBeside(file);
       ConfigurationFile.write(
           file, configuration(number, writeIdentity(folder, number), state, pidFile));
+      LogDesign logs = design.logs();
+      if (isNew && number == 0 && logs != null && logs.longHistoryGigabytes() > 0) {
+        LongHistory.write(logs, state.resolve("logs"), details.getSite());
+      }
       if (isNew && design.enrolment().hasJoinedEarlier(number)) {
         StoredRoster.write(
             new FileDisk(state.resolve("roster")),

@@ -87,14 +87,17 @@ public record SiteConfiguration(
           @Nullable Map<String, Long> perHour,
       @Comment("The most memory for work on this site's logs. Default: 512.")
           @Nullable Integer memoryMegabytes,
+      @Comment("The most cores for long scans of the logs, at a low priority. Default: all.")
+          @Nullable Integer scanCores,
       @Comment("How much of the audit log is kept. Default: 2048.")
           @Nullable Integer auditMegabytes) {
-    public static final Rules STANDARD = new Rules(null, null, null, null, null, null, null);
-    public static final Rules UNLIMITED = new Rules(true, null, null, null, null, null, null);
+    public static final Rules STANDARD = new Rules(null, null, null, null, null, null, null, null);
+    public static final Rules UNLIMITED = new Rules(true, null, null, null, null, null, null, null);
 
     public Rules {
       checkArgument(
           memoryMegabytes == null || memoryMegabytes >= 64, "Allow at least 64 MB of memory");
+      checkArgument(scanCores == null || scanCores >= 1, "Allow at least one core for scans");
       checkArgument(auditMegabytes == null || auditMegabytes > 0, "Keep some of the audit log");
     }
   }

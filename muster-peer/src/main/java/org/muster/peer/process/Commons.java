@@ -1,5 +1,6 @@
 package org.muster.peer.process;
 
+import org.muster.engine.lanes.ThreadPriority;
 import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -21,7 +22,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.muster.core.roster.Charter;
 import org.muster.core.roster.Roster;
-import org.muster.engine.Lanes;
+import org.muster.engine.lanes.Lanes;
 import org.muster.engine.Workers;
 import org.muster.runtime.loop.EventLoops;
 import org.muster.runtime.transport.Tls;
@@ -36,6 +37,9 @@ final class Commons implements Closeable {
 
   /** The planner recurses as deep as a question is nested. */
   private static final long STACK_BYTES = 8 << 20;
+
+  /** Not the lowest priority, because batches wait while that thread commits. */
+  private static final int LOG_KEEPING_NICENESS = 12;
 
   private final Closer closer = Closer.create();
   private final Map<ByteString, Roster> foundingRosters = new HashMap<>();
@@ -64,10 +68,19 @@ final class Commons implements Closeable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("housekeeping").daemon().factory());
 
-  Commons(int peers, Path spillFolder) throws IOException {
+  /** For retention and compaction, whose steps take seconds and yield to everything else. */
+  final ScheduledExecutorService logKeeping =
+      Executors.newSingleThreadScheduledExecutor(
+          work ->
+              Thread.ofPlatform()
+                  .name("log-keeping")
+                  .daemon()
+                  .unstarted(ThreadPriority.lowered(LOG_KEEPING_NICENESS, work)));
+
+  Commons(int peers, int scanCores, Path spillFolder) throws IOException {
     int cores = Runtime.getRuntime().availableProcessors();
     tls = Tls.create();
-    workers = new Workers(cores, spillFolder);
+    workers = new Workers(cores, Math.min(cores, scanCores), spillFolder);
     loops = new EventLoops(peers);
     httpThreads =
         new MultiThreadIoEventLoopGroup(
@@ -80,6 +93,7 @@ final class Commons implements Closeable {
     var _ = housekeeping.scheduleWithFixedDelay(new OldGarbage(), 2, 2, TimeUnit.SECONDS);
     var _ = housekeeping.scheduleWithFixedDelay(workers::tidy, 30, 30, TimeUnit.SECONDS);
     closer.register(housekeeping::shutdown);
+    closer.register(logKeeping::shutdown);
     closer.register(planningThreads::close);
     closer.register(loops::close);
     closer.register(workers::close);

@@ -1,5 +1,6 @@
 package org.muster.peer.process;
 
+import org.muster.store.Compaction;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.io.Closer;
@@ -34,7 +35,7 @@ import org.muster.store.StoreException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the log sources and the retention that a site's configuration asks for. */
+/** Runs the log sources, the compaction and the retention that a site's configuration asks for. */
 final class PeerLogs implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(PeerLogs.class);
   private static final int TIDY_EVERY_SECONDS = 60;
@@ -42,13 +43,18 @@ final class PeerLogs implements Closeable {
   private final Closer closer = Closer.create();
   private final SiteStore store;
   private final Retention retention;
-  private final ScheduledExecutorService housekeeping;
+  private final Compaction compaction;
+  private final ScheduledExecutorService logKeeping;
   private final Sources sources;
+
+  /** Whether a step of compaction is waiting for the thread. Only that thread touches it. */
+  private boolean compacting;
 
   PeerLogs(SiteConfiguration configuration, SiteStore store, Commons commons) throws IOException {
     this.store = store;
     retention = retention(store, configuration.retention());
-    housekeeping = commons.housekeeping;
+    compaction = new Compaction(store);
+    logKeeping = commons.logKeeping;
     sources = closer.register(new Sources(store));
     try {
       startSources(configuration);
@@ -61,9 +67,9 @@ final class PeerLogs implements Closeable {
   /** A clock that is wrong for a minute must not cost the site its logs, so others confirm it. */
   void keepTidy(Supplier<CompletableFuture<OptionalLong>> confirmedTime) {
     Future<?> regularly =
-        housekeeping.scheduleWithFixedDelay(
+        logKeeping.scheduleWithFixedDelay(
             () -> {
-              var _ = confirmedTime.get().thenAcceptAsync(this::tidy, housekeeping);
+              var _ = confirmedTime.get().thenAcceptAsync(this::tidy, logKeeping);
             },
             ThreadLocalRandom.current().nextInt(TIDY_EVERY_SECONDS),
             TIDY_EVERY_SECONDS,
@@ -130,6 +136,22 @@ final class PeerLogs implements Closeable {
       store.releaseMemory();
     } catch (StoreException e) {
       LOG.warn("The logs could not be tidied: {}", e.getMessage());
+    }
+    if (!compacting) {
+      compact();
+    }
+  }
+
+  /** One step at a time, so that retention and the process's other sites get their turns. */
+  private void compact() {
+    compacting = false;
+    try {
+      if (compaction.step(System.currentTimeMillis())) {
+        logKeeping.execute(this::compact);
+        compacting = true;
+      }
+    } catch (StoreException e) {
+      LOG.warn("The logs could not be compacted: {}", e.getMessage());
     }
   }
 }

@@ -26,7 +26,7 @@ import org.muster.core.query.Progress;
 import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
-import org.muster.engine.Lanes;
+import org.muster.engine.lanes.Lanes;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Verdict;
 import org.muster.peer.policy.AnnouncedRows;

@@ -1,5 +1,6 @@
 package org.muster.peer.process;
 
+import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -54,6 +55,14 @@ final class SiteRules {
     StoreLimits usual = StoreLimits.DEFAULT;
     int megabytes = requireNonNullElse(rules(site).memoryMegabytes(), usual.memoryMegabytes());
     return new StoreLimits(megabytes, usual.threads(), usual.reservedDiskBytes());
+  }
+
+  /** The sites of one process share their threads, so the lowest limit holds for all. */
+  static int scanCores(List<SiteConfiguration> sites) {
+    return sites.stream()
+        .mapToInt(site -> requireNonNullElse(rules(site).scanCores(), Integer.MAX_VALUE))
+        .min()
+        .orElseThrow();
   }
 
   static Bookkeeper openBooks(SiteConfiguration site, Loop loop) throws IOException {

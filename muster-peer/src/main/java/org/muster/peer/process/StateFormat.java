@@ -17,7 +17,7 @@ import org.muster.runtime.files.FileDisk;
  */
 final class StateFormat {
   /** CONTRIBUTING.md says when to raise it. */
-  static final int CURRENT = 1;
+  static final int CURRENT = 2;
 
   private static final String FILE = "format";
 

@@ -1,5 +1,7 @@
 package org.muster.engine.duckdb.sql;
 
+import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.IpNetwork;
 import java.util.List;
 import org.muster.core.plan.Type;
 
@@ -64,6 +66,26 @@ final class AddressSql {
             lowMask(network.part(0), bits),
             network.part(2),
             inner.kind() == Type.Kind.CIDR ? " AND " + inner.part(3) + " >= " + bits : "");
+  }
+
+  /** Whether the stored address of this name is in a network, as ranges that a scan can skip by. */
+  static String storedIn(String name, IpNetwork network) {
+    IpAddress first = network.address();
+    int hostBits = first.width() - network.bits();
+    long lastHigh = first.high() | trailingOnes(hostBits - Long.SIZE);
+    long lastLow = first.low() | trailingOnes(hostBits);
+    return "(%1$s_low BETWEEN %2$s AND %3$s AND %1$s_high BETWEEN %4$s AND %5$s AND %1$s_family = %6$d)"
+        .formatted(
+            name,
+            Literals.unsigned(first.low()),
+            Literals.unsigned(lastLow),
+            Literals.unsigned(first.high()),
+            Literals.unsigned(lastHigh),
+            first.family());
+  }
+
+  private static long trailingOnes(int count) {
+    return count <= 0 ? 0 : count >= Long.SIZE ? -1 : (1L << count) - 1;
   }
 
   static String length(Value value) {

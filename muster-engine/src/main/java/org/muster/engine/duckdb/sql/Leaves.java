@@ -1,5 +1,7 @@
 package org.muster.engine.duckdb.sql;
 
+import java.util.Optional;
+import org.muster.core.schema.IpNetwork;
 import static org.muster.engine.rows.QueryException.checkPlan;
 import static org.muster.engine.rows.QueryException.invalidPlan;
 
@@ -35,25 +37,25 @@ final class Leaves {
     return new Value(Value.typeOf(Type.Kind.TEXT), "site_name()");
   }
 
-  /** The conditions are those of filters just above the scan, which the caller must apply. */
-  Select scan(Scan scan, List<Expression> conditions) {
-    checkPlan(scan.getTable() != Table.UNRECOGNIZED, "no such table");
-    if (scan.getTable() == Table.SITES) {
-      List<Value> row = List.of(siteName(), text(home().kind()), text(home().region()));
-      Select all = new Select("(SELECT 1)", row);
-      return all.with(all.columns(scan.getColumnsList()));
-    }
-    List<Type> types =
-        Schema.ingestedColumns(scan.getTable()).stream().map(Column::getType).toList();
-    Select stored = names.alias(home().relation().apply(scan.getTable()), types);
-    Select all = stored.with(Joins.concat(List.of(siteName()), stored.columns()));
-    Select wanted = all.with(all.columns(scan.getColumnsList()));
-    if (!home().pseudonyms().masks()) {
-      return wanted;
-    }
-    List<Column> columns =
-        scan.getColumnsList().stream().map(Schema.columns(scan.getTable())::get).toList();
-    return new MaskedScan(columns, home().pseudonyms(), this).over(wanted, conditions);
+  Names names() {
+    return names;
+  }
+
+  /** The one row of the table {@code sites}. Every other table is read by a {@link StoredScan}. */
+  Select ownSite(Scan scan) {
+    List<Value> row = List.of(siteName(), text(home().kind()), text(home().region()));
+    Select all = new Select("(SELECT 1)", row);
+    return all.with(all.columns(scan.getColumnsList()));
+  }
+
+  /** A stored value of this column, as the site lets a plan see it. */
+  Value shown(Column column, Value stored) {
+    return home().pseudonyms().masks() ? MaskedColumns.shown(column, stored) : stored;
+  }
+
+  /** The networks of a set, if a scan of the store could look for them. */
+  Optional<List<IpNetwork>> networksIn(int networkSet) {
+    return home == null ? Optional.empty() : home.logs().networkSet(networkSet);
   }
 
   OptionalInt networkSet(Relation relation) {
@@ -76,7 +78,7 @@ final class Leaves {
     return rows.with(columns);
   }
 
-  private HomeSite home() {
+  HomeSite home() {
     if (home == null) {
       throw invalidPlan("only the first stage runs at a site");
     }

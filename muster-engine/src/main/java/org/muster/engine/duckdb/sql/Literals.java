@@ -58,14 +58,19 @@ final class Literals {
     return Value.cast(Long.toString(value), type);
   }
 
-  private static Value network(Network network, Type type) {
+  /** An address is given as a network of one. */
+  static IpNetwork networkOf(Network network, Type type) {
     int length = network.getAddress().size();
     checkPlan(length == 4 || length == 16, "a malformed address");
-    IpAddress address = IpAddress.of(network.getAddress().toByteArray());
+    int bits = type.getKind() == Type.Kind.CIDR ? network.getBits() : 8 * length;
+    checkPlan(bits >= 0 && bits <= 8 * length, "a malformed network");
+    return IpNetwork.holding(IpAddress.of(network.getAddress().toByteArray()), bits);
+  }
+
+  private static Value network(Network network, Type type) {
+    IpAddress address = networkOf(network, type).address();
     List<String> parts = new ArrayList<>();
     if (type.getKind() == Type.Kind.CIDR) {
-      checkPlan(network.getBits() >= 0 && network.getBits() <= 8 * length, "a malformed network");
-      address = IpNetwork.holding(address, network.getBits()).address();
       parts.add(network.getBits() + "::UTINYINT");
     }
     parts.addAll(

@@ -30,6 +30,12 @@ final class Names {
     return alias("(" + select.text() + clauses + ")", typesOf(select.columns()));
   }
 
+  /** The keys, and then the measures. */
+  Select group(Select input, List<Value> keys, List<Value> measures) {
+    String groups = keys.isEmpty() ? "()" : String.join(", ", Value.partsOf(keys));
+    return close(input.with(Joins.concat(keys, measures)), " GROUP BY " + groups);
+  }
+
   Select distinct(Select select) {
     String list =
         select.columns().isEmpty() ? "1" : String.join(", ", Value.partsOf(select.columns()));

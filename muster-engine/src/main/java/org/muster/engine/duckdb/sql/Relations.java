@@ -1,5 +1,6 @@
 package org.muster.engine.duckdb.sql;
 
+import java.util.Optional;
 import static org.muster.engine.rows.QueryException.checkPlan;
 import static org.muster.engine.rows.QueryException.invalidPlan;
 
@@ -32,15 +33,19 @@ final class Relations {
   }
 
   Select render(Relation relation) {
-    return render(relation, List.of());
+    return render(relation, Optional.empty());
   }
 
-  /** The conditions are those of the filters just above the relation. A scan may use them early. */
-  private Select render(Relation relation, List<Expression> conditions) {
+  /** The result may lack rows that have none of the sought addresses. */
+  private Select render(Relation relation, Optional<SoughtAddresses> sought) {
     Interruption.check();
-
+    Optional<StoredScan> stored = StoredScan.match(relation, sought, leaves);
+    if (stored.isPresent()) {
+      return stored.get().render();
+    }
+    Optional<SoughtAddresses> below = sought.flatMap(addresses -> addresses.below(relation));
     return switch (relation.getKindCase()) {
-      case SCAN -> leaves.scan(relation.getScan(), conditions);
+      case SCAN -> leaves.ownSite(relation.getScan());
       case RECEIVE -> leaves.receive(relation.getReceive());
       case SHARED -> {
         checkPlan(
@@ -51,16 +56,15 @@ final class Relations {
       case VALUES -> values(relation.getValues());
       case FILTER -> {
         Expression condition = relation.getFilter().getCondition();
-        List<Expression> all = Stream.concat(conditions.stream(), Stream.of(condition)).toList();
-        Select input = names.plain(render(relation.getFilter().getInput(), all));
+        Select input = names.plain(render(relation.getFilter().getInput(), below));
         yield input.where(Operators.render(condition, input.columns(), leaves).sql());
       }
       case PROJECT -> {
-        Select input = plain(relation.getProject().getInput());
+        Select input = names.plain(render(relation.getProject().getInput(), below));
         yield input.with(
             Operators.render(relation.getProject().getExpressionsList(), input.columns(), leaves));
       }
-      case AGGREGATE -> aggregate(relation.getAggregate());
+      case AGGREGATE -> aggregate(relation.getAggregate(), below);
       case JOIN -> join(relation.getJoin());
       case SORT -> sort(relation.getSort());
       case UNION -> union(relation.getUnion());
@@ -90,24 +94,62 @@ final class Relations {
     return names.alias("(VALUES " + String.join(", ", rows) + ")", types);
   }
 
-  private Select aggregate(Aggregate aggregate) {
-    Select input = plain(aggregate.getInput());
+  private Select aggregate(Aggregate aggregate, Optional<SoughtAddresses> sought) {
+    Optional<StoredAggregate> stored = StoredAggregate.match(aggregate, sought, leaves);
+    if (stored.isPresent()) {
+      return stored.get().render(leaves);
+    }
+    Select input = names.plain(render(aggregate.getInput(), sought));
     List<Value> keys = input.columns(aggregate.getKeysList());
     List<Value> measures =
         aggregate.getMeasuresList().stream().map(each -> Measures.render(each, input, "")).toList();
-    String groups = keys.isEmpty() ? "()" : String.join(", ", Value.partsOf(keys));
-    return names.close(input.with(Joins.concat(keys, measures)), " GROUP BY " + groups);
+    return names.group(input, keys, measures);
   }
 
   private Select join(Join join) {
-    Select left = render(join.getLeft());
     OptionalInt networks = leaves.networkSet(join.getRight());
+    Select left = render(join.getLeft(), soughtOnLeft(join, networks));
     if (networks.isPresent()) {
       return search(join, names.plain(left), networks.getAsInt());
     }
-    Select right = render(join.getRight());
+    Select right = render(join.getRight(), soughtOnRight(join, left.columns().size()));
     JoinConditions conditions = JoinConditions.of(join.getConditionsList(), left.columns().size());
     return new Joins(names, leaves, conditions).render(join.getKind(), left, right);
+  }
+
+  /** The addresses for which a left row can find a match, if it needs one among constants. */
+  private Optional<SoughtAddresses> soughtOnLeft(Join join, OptionalInt networks) {
+    if (join.getKind() != Join.Kind.INNER && join.getKind() != Join.Kind.SEMI) {
+      return Optional.empty();
+    }
+    if (networks.isPresent()) {
+      int column = join.getConditions(0).getCall().getArguments(0).getColumn();
+      return leaves.networksIn(networks.getAsInt()).map(all -> SoughtAddresses.in(column, all));
+    }
+    return join.getRight().hasValues()
+        ? widthOf(join.getLeft())
+            .flatMap(width -> SoughtAddresses.among(join.getRight().getValues(), width, join))
+        : Optional.empty();
+  }
+
+  private static Optional<SoughtAddresses> soughtOnRight(Join join, int leftWidth) {
+    return join.getKind() == Join.Kind.INNER && join.getLeft().hasValues()
+        ? SoughtAddresses.among(join.getLeft().getValues(), 0, join)
+            .flatMap(sought -> sought.renumbered(column -> column - leftWidth))
+        : Optional.empty();
+  }
+
+  /** For the kinds of relation through which sought addresses reach a scan. */
+  private static Optional<Integer> widthOf(Relation relation) {
+    return switch (relation.getKindCase()) {
+      case SCAN -> Optional.of(relation.getScan().getColumnsCount());
+      case FILTER -> widthOf(relation.getFilter().getInput());
+      case PROJECT -> Optional.of(relation.getProject().getExpressionsCount());
+      case AGGREGATE ->
+          Optional.of(
+              relation.getAggregate().getKeysCount() + relation.getAggregate().getMeasuresCount());
+      default -> Optional.empty();
+    };
   }
 
   private static Select search(Join join, Select left, int networks) {

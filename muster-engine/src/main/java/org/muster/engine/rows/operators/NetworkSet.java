@@ -1,5 +1,9 @@
 package org.muster.engine.rows.operators;
 
+import java.util.ArrayList;
+import java.util.Optional;
+import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.IpNetwork;
 import java.util.List;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;
@@ -30,6 +34,37 @@ public final class NetworkSet implements RowSink {
 
   private Rows pending =
       Rows.empty(List.of(Field.UTINYINT, Field.UBIGINT, Field.UBIGINT, Field.UTINYINT));
+
+  public static NetworkSet of(List<IpNetwork> networks) {
+    NetworkSet set = new NetworkSet();
+    List<Vector> parts = set.pending.vectors();
+    parts.forEach(part -> part.grow(networks.size()));
+    for (int row = 0; row < networks.size(); row++) {
+      IpAddress first = networks.get(row).address();
+      parts.get(0).values()[row] = first.family();
+      parts.get(1).values()[row] = first.high();
+      parts.get(2).values()[row] = first.low();
+      parts.get(3).values()[row] = networks.get(row).bits();
+    }
+    set.finish();
+    return set;
+  }
+
+  /** The outermost networks, unless there are more than so many. */
+  public Optional<List<IpNetwork>> networks(int most) {
+    if (families.length > most) {
+      return Optional.empty();
+    }
+    List<IpNetwork> networks = new ArrayList<>();
+    for (int i = 0; i < families.length; i++) {
+      if (families[i] != 0) {
+        IpAddress first =
+            new IpAddress((int) families[i], highs[i] ^ Long.MIN_VALUE, lows[i] ^ Long.MIN_VALUE);
+        networks.add(IpNetwork.holding(first, (int) lengths[i] - (128 - first.width())));
+      }
+    }
+    return Optional.of(networks);
+  }
 
   /** Takes rows of one CIDR column. NULL has family 0, as no address has. */
   @Override

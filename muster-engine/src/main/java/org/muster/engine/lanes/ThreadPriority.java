@@ -1,4 +1,4 @@
-package org.muster.engine;
+package org.muster.engine.lanes;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
@@ -7,12 +7,20 @@ import java.lang.foreign.Linker;
 import org.slf4j.LoggerFactory;
 
 /** A peer that is busy computing must still answer probes, or others would take it for dead. */
-final class ThreadPriority {
+public final class ThreadPriority {
   private ThreadPriority() {}
+
+  /** For the start of a thread: lowers its priority by so much niceness, and then does the work. */
+  public static Runnable lowered(int niceness, Runnable work) {
+    return () -> {
+      lowerBy(niceness);
+      work.run();
+    };
+  }
 
   /** Java's own priorities do nothing on Linux, where {@code nice} acts on the calling thread. */
   @SuppressWarnings("ThreadPriorityCheck")
-  static void lowerBy(int niceness) {
+  private static void lowerBy(int niceness) {
     if (niceness == 0) {
       return;
     }

@@ -1,5 +1,6 @@
-package org.muster.engine;
+package org.muster.engine.lanes;
 
+import java.util.function.LongConsumer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -26,7 +27,8 @@ import org.slf4j.LoggerFactory;
  * its own queue, and every job starts in the first. A job that has used more processor time than
  * its lane allows moves to the next lane, which frees its place. If the next lane has room, the job
  * simply goes on running. Otherwise it is stopped, and starts again when its turn comes there,
- * because a DuckDB statement cannot be paused. So a job never waits for longer than its lane's
+ * because a DuckDB statement cannot be paused. A job that finds out early that it is long says so,
+ * and moves on at once. So a job never waits for longer than its lane's
  * limit for each job ahead of it, and the number of jobs that hold memory is bounded.
  *
  * <p>All lanes have the same priority in the kernel. With a lower one, a large merge would get
@@ -48,6 +50,9 @@ public final class Lanes implements AutoCloseable {
   private static final long STACK_BYTES = 8 << 20;
 
   private static final ThreadMXBean THREAD_TIMES = ManagementFactory.getThreadMXBean();
+
+  /** Adds nanoseconds to the processor time of the job that the calling thread runs. */
+  private static final ScopedValue<LongConsumer> CHARGE = ScopedValue.newInstance();
 
   /** What a job does. */
   public interface Work {
@@ -108,6 +113,7 @@ public final class Lanes implements AutoCloseable {
     final Interruption interruption = new Interruption();
     final long threadId = Thread.currentThread().threadId();
     final long processorNanosAtStart = THREAD_TIMES.getCurrentThreadCpuTime();
+    long chargedNanos;
     Lane lane;
     long enteredLaneAtNanos = System.nanoTime();
 
@@ -124,7 +130,7 @@ public final class Lanes implements AutoCloseable {
     }
 
     long processorNanos() {
-      return THREAD_TIMES.getThreadCpuTime(threadId) - processorNanosAtStart;
+      return THREAD_TIMES.getThreadCpuTime(threadId) - processorNanosAtStart + chargedNanos;
     }
   }
 
@@ -165,8 +171,30 @@ public final class Lanes implements AutoCloseable {
     return () -> cancel(job);
   }
 
+  /**
+   * Says that the calling job is not a short one, so that it leaves the first lane at once. Like
+   * {@link Interruption#check}, this throws if the job has to stop.
+   */
+  public static void declareLong() {
+    charge(SHORT_LIMIT);
+  }
+
+  /** Counts processor time that other threads have spent on the calling job. It may throw too. */
+  static void charge(Duration processorTime) {
+    CHARGE.orElse(_ -> {}).accept(processorTime.toNanos());
+    Interruption.check();
+  }
+
+  private synchronized void charge(Run run, long nanos) {
+    run.chargedNanos += nanos;
+    moveIfOverLimit(run);
+    if (run.mustStop()) {
+      throw new CancellationException();
+    }
+  }
+
   /** About how long the waiting jobs will take. Long jobs delay nobody else, and do not count. */
-  synchronized long backlogMillis() {
+  public synchronized long backlogMillis() {
     double nanos = 0;
     for (Lane lane : lanes.subList(0, 2)) {
       nanos += lane.waiting.size() * lane.typicalNanos / lane.places;
@@ -207,7 +235,7 @@ public final class Lanes implements AutoCloseable {
       notify();
     }
     for (; idleThreads < startable; idleThreads++) {
-      threads.add(threadBuilder.start(this::serve));
+      threads.add(threadBuilder.start(ThreadPriority.lowered(niceness, this::serve)));
     }
   }
 
@@ -216,11 +244,12 @@ public final class Lanes implements AutoCloseable {
   }
 
   private void serve() {
-    ThreadPriority.lowerBy(niceness);
     for (Run run = take(); run != null; run = take()) {
       boolean stopped = false;
       try {
-        run.interruption.run(run.job.work::run);
+        Run current = run;
+        ScopedValue.where(CHARGE, nanos -> charge(current, nanos))
+            .run(() -> current.interruption.run(current.job.work::run));
       } catch (CancellationException e) {
         stopped = true;
       } catch (RuntimeException | Error bug) {

@@ -1,4 +1,4 @@
-package org.muster.engine;
+package org.muster.engine.lanes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;

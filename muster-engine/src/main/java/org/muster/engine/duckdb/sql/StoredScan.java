@@ -1,0 +1,247 @@
+package org.muster.engine.duckdb.sql;
+
+import static java.util.stream.Collectors.toSet;
+import static java.util.stream.Collectors.joining;
+import static org.muster.engine.rows.QueryException.checkPlan;
+
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.math.LongMath;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Call;
+import org.muster.core.plan.Column;
+import org.muster.core.plan.Expression;
+import org.muster.core.plan.Relation;
+import org.muster.core.plan.Scan;
+import org.muster.core.plan.Table;
+import org.muster.core.plan.Type;
+import org.muster.core.schema.IpNetwork;
+import org.muster.core.schema.Schema;
+import org.muster.store.Period;
+import org.muster.store.Restriction;
+import org.muster.store.Summary;
+
+/**
+ * A scan of the store, with the filters above it. Bounds on the time, and one test of addresses
+ * against constants, become a {@link Restriction}, by which the store reads little.
+ *
+ * <p>At a site that masks its own hosts, the plan is given only masked columns. The constants of
+ * that test are therefore turned back into the addresses that were logged. The test must then pass
+ * <em>exactly</em> the rows that it would pass on the masked columns. Otherwise a second condition
+ * that fails the query would show which stored addresses had got that far.
+ */
+final class StoredScan {
+  /** Longer lists are searched in a set, which costs a call from DuckDB to Java. */
+  private static final int MOST_PLAIN_NETWORKS = 4;
+
+  private static final Type BIGINT = Value.typeOf(Type.Kind.BIGINT);
+  private static final Type TIMESTAMP = Value.typeOf(Type.Kind.TIMESTAMP);
+
+  private final Scan scan;
+  private final Leaves leaves;
+  private final List<Expression> conditions = new ArrayList<>();
+  private Period period = Period.ALWAYS;
+
+  /** In the addresses that were logged. */
+  private @Nullable SoughtAddresses sought;
+
+  private StoredScan(Scan scan, Leaves leaves) {
+    this.scan = scan;
+    this.leaves = leaves;
+  }
+
+  /**
+   * Matches a scan of a stored table under any number of filters.
+   *
+   * @param wantedAbove lets the scan leave out rows that nothing above it needs
+   */
+  static Optional<StoredScan> match(
+      Relation relation, Optional<SoughtAddresses> wantedAbove, Leaves leaves) {
+    List<Expression> filters = new ArrayList<>();
+    Relation input = relation;
+    for (; input.hasFilter(); input = input.getFilter().getInput()) {
+      filters.addFirst(input.getFilter().getCondition());
+    }
+    if (!input.hasScan() || input.getScan().getTable() == Table.SITES) {
+      return Optional.empty();
+    }
+    checkPlan(input.getScan().getTable() != Table.UNRECOGNIZED, "no such table");
+    StoredScan matched = new StoredScan(input.getScan(), leaves);
+    filters.forEach(matched::add);
+    if (input.getScan().getTable() != Table.BLOCKLIST) {
+      matched.chooseAddresses(wantedAbove);
+    }
+    return Optional.of(matched);
+  }
+
+  Table table() {
+    return scan.getTable();
+  }
+
+  int width() {
+    return scan.getColumnsCount();
+  }
+
+  /** The column of the common schema at this position of the scan. */
+  Column column(int position) {
+    List<Column> all = Schema.columns(table());
+    checkPlan(position >= 0 && position < width(), "no such column");
+    int number = scan.getColumns(position);
+    checkPlan(number >= 0 && number < all.size(), "no such column");
+    return all.get(number);
+  }
+
+  /** The conditions that are tested on the rows that the store gives. */
+  List<Expression> conditions() {
+    return conditions;
+  }
+
+  /** The names of the columns whose addresses the store tests. */
+  Set<String> soughtColumns() {
+    return sought == null
+        ? Set.of()
+        : sought.networks().keySet().stream().map(at -> column(at).getName()).collect(toSet());
+  }
+
+  /** Whether the store looks for one single address, as the source or as the destination. */
+  boolean seeksOneAddressOnBothSides() {
+    return sought != null
+        && soughtColumns().size() == 2
+        && Set.copyOf(sought.networks().values()).size() == 1
+        && sought.networks().values().stream().allMatch(one -> one.bits() == one.address().width());
+  }
+
+  Select render() {
+    return render(Optional.empty(), Set.of());
+  }
+
+  /**
+   * With a summary, two columns follow the scan's own: how many records a row stands for, and the
+   * time of the latest.
+   *
+   * @param unmasked the positions of columns that the caller will mask itself
+   */
+  Select render(Optional<Summary> summary, Set<Integer> unmasked) {
+    List<Type> types =
+        new ArrayList<>(Schema.ingestedColumns(table()).stream().map(Column::getType).toList());
+    int stored = types.size();
+    // The batch's number lies between the stored columns and those two.
+    summary.ifPresent(_ -> types.addAll(List.of(BIGINT, BIGINT, TIMESTAMP)));
+    Restriction wanted = new Restriction(period, addressTests());
+    Select all = leaves.names().alias(leaves.home().logs().rows(table(), summary, wanted), types);
+    List<Value> columns = new ArrayList<>();
+    for (int position = 0; position < width(); position++) {
+      Column column = column(position);
+      int number = scan.getColumns(position);
+      Value value = number == 0 ? leaves.siteName() : all.column(number - 1);
+      columns.add(unmasked.contains(position) ? value : leaves.shown(column, value));
+    }
+    summary.ifPresent(_ -> columns.addAll(all.columns(List.of(stored + 1, stored + 2))));
+    Select rows = all.with(columns);
+    for (Expression condition : conditions) {
+      rows = leaves.names().plain(rows);
+      rows = rows.where(Operators.render(condition, rows.columns(), leaves).sql());
+    }
+    return rows;
+  }
+
+  private void add(Expression condition) {
+    Call call = condition.getCall();
+    if (condition.hasCall() && call.getOperator() == Call.Operator.AND) {
+      call.getArgumentsList().forEach(this::add);
+    } else {
+      periodOf(call)
+          .ifPresentOrElse(
+              bound -> period = period.intersect(bound), () -> conditions.add(condition));
+    }
+  }
+
+  /** The times that a call lets through, if it compares the time with a constant. */
+  private Optional<Period> periodOf(Call call) {
+    if (call.getArgumentsCount() != 2) {
+      return Optional.empty();
+    }
+    boolean mirrored = call.getArguments(0).hasLiteral();
+    Expression subject = call.getArguments(mirrored ? 1 : 0);
+    Expression constant = call.getArguments(mirrored ? 0 : 1);
+    if (!subject.hasColumn()
+        || !column(subject.getColumn()).getName().equals("ts")
+        || !constant.getLiteral().hasInteger()
+        || constant.getType().getKind() != Type.Kind.TIMESTAMP) {
+      return Optional.empty();
+    }
+    long at = constant.getLiteral().getInteger();
+    long justAfter = LongMath.saturatedAdd(at, 1);
+    Period before = new Period(Long.MIN_VALUE, at);
+    Period upTo = new Period(Long.MIN_VALUE, justAfter);
+    Period from = new Period(at, Long.MAX_VALUE);
+    Period after = new Period(justAfter, Long.MAX_VALUE);
+    return switch (call.getOperator()) {
+      case LESS -> Optional.of(mirrored ? after : before);
+      case LESS_OR_EQUAL -> Optional.of(mirrored ? from : upTo);
+      case GREATER -> Optional.of(mirrored ? before : after);
+      case GREATER_OR_EQUAL -> Optional.of(mirrored ? upTo : from);
+      case EQUAL -> Optional.of(from.intersect(upTo));
+      default -> Optional.empty();
+    };
+  }
+
+  /** Takes the narrowest test. The store applies it exactly, so it need not be repeated. */
+  private void chooseAddresses(Optional<SoughtAddresses> wantedAbove) {
+    record Candidate(SoughtAddresses logged, @Nullable Expression replaces) {}
+    List<Candidate> candidates = new ArrayList<>();
+    for (Expression condition : conditions) {
+      SoughtAddresses.of(condition)
+          .flatMap(this::asLogged)
+          .ifPresent(own -> candidates.add(new Candidate(own, own.exact() ? condition : null)));
+    }
+    wantedAbove.flatMap(this::asLogged).ifPresent(above -> candidates.add(new Candidate(above, null)));
+    candidates.stream()
+        .min(Comparator.comparing(Candidate::logged, SoughtAddresses.BY_BREADTH))
+        .ifPresent(
+            chosen -> {
+              sought = chosen.logged();
+              conditions.remove(chosen.replaces());
+            });
+  }
+
+  private Optional<SoughtAddresses> asLogged(SoughtAddresses shown) {
+    ImmutableListMultimap.Builder<Integer, IpNetwork> logged = ImmutableListMultimap.builder();
+    for (var entry : shown.networks().entries()) {
+      Optional<List<IpNetwork>> networks = leaves.home().pseudonyms().loggedAs(entry.getValue());
+      if (networks.isEmpty() || column(entry.getKey()).getType().getKind() != Type.Kind.INET) {
+        return Optional.empty();
+      }
+      logged.putAll(entry.getKey(), networks.get());
+    }
+    return Optional.of(new SoughtAddresses(logged.build(), shown.exact()));
+  }
+
+  private Restriction.@Nullable Addresses addressTests() {
+    return sought == null
+        ? null
+        : new Restriction.Addresses(test(sought, "src_ip"), test(sought, "dst_ip"));
+  }
+
+  private @Nullable String test(SoughtAddresses addresses, String name) {
+    List<IpNetwork> networks =
+        addresses.networks().keySet().stream()
+            .filter(position -> column(position).getName().equals(name))
+            .flatMap(position -> addresses.networks().get(position).stream())
+            .toList();
+    if (networks.size() > MOST_PLAIN_NETWORKS) {
+      return "listed(%d, %2$s_family, %2$s_high, %2$s_low)"
+          .formatted(leaves.home().logs().addNetworkSet(networks), name);
+    }
+    return networks.isEmpty()
+        ? null
+        : networks.stream()
+            .map(network -> AddressSql.storedIn(name, network))
+            .collect(joining(" OR ", "(", ")"));
+  }
+}

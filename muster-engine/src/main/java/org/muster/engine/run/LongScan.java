@@ -1,0 +1,129 @@
+package org.muster.engine.run;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.muster.core.plan.Aggregate;
+import org.muster.core.plan.Measure;
+import org.muster.core.plan.Relation;
+import org.muster.core.plan.RelationTrees;
+import org.muster.core.plan.Table;
+import org.muster.core.plan.Type;
+import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.duckdb.sql.Statements;
+import org.muster.engine.lanes.ScanThreads;
+import org.muster.engine.rows.HeldRows;
+import org.muster.engine.rows.RowSink;
+import org.muster.engine.rows.Rows;
+import org.muster.store.Period;
+import org.muster.store.Snapshot;
+import org.muster.store.StoreException;
+
+/**
+ * Computes the aggregates of a statement that scans many stored rows, slice by slice, on the {@link
+ * ScanThreads}. A slice is a period of time, so each row is in exactly one, even if compaction moves
+ * it between two slices' transactions.
+ *
+ * @param inputs those of the statement, to which the slices' results are added
+ */
+record LongScan(SiteData site, Workspace workspace, Inputs inputs, List<Period> slices) {
+  /** Results that outgrow this are left to one statement, which can spill to disk. */
+  private static final long MOST_BYTES_HELD = 128 << 20;
+
+  /** Ends the slices when their results do not fit on the heap. */
+  private static final class TooManyGroups extends RuntimeException {}
+
+  /** Takes rows from several threads. */
+  private final class Partials implements RowSink {
+    private final HeldRows rows = new HeldRows();
+    private long bytes;
+
+    @Override
+    public synchronized void accept(Rows run) {
+      bytes += run.bytes();
+      if (bytes > MOST_BYTES_HELD || !workspace.reserveHeap(run.bytes(), 1)) {
+        throw new TooManyGroups();
+      }
+      rows.accept(run);
+    }
+  }
+
+  /**
+   * An equal relation, which combines the slices' results where it can. The inputs of a join stay as
+   * they are, since the join may tell their scans which addresses it needs.
+   */
+  Relation rewrite(Relation relation) throws SQLException {
+    if (relation.hasJoin()) {
+      return relation;
+    }
+    if (isDivisible(relation)) {
+      return inSlices(relation);
+    }
+    List<Relation> below = new ArrayList<>();
+    for (Relation input : RelationTrees.inputs(relation)) {
+      below.add(rewrite(input));
+    }
+    return RelationTrees.withInputs(relation, below);
+  }
+
+  private Relation inSlices(Relation relation) throws SQLException {
+    List<Type> types = Statements.typesOf(relation, List.of(), List.of());
+    Partials partials = new Partials();
+    Target target = new Target(relation, types, partials);
+    try {
+      site.scanThreads()
+          .runAll(slices.stream().<ScanThreads.Slice>map(each -> () -> scan(target, each)).toList());
+    } catch (TooManyGroups e) {
+      return relation;
+    }
+    Aggregate partial = relation.getAggregate();
+    Aggregate.Builder whole = Aggregate.newBuilder().setInput(inputs.add(types, partials.rows));
+    for (int key = 0; key < partial.getKeysCount(); key++) {
+      whole.addKeys(key);
+    }
+    for (Measure measure : partial.getMeasuresList()) {
+      int column = partial.getKeysCount() + whole.getMeasuresCount();
+      boolean counts = measure.getFunction() == Measure.Function.COUNT;
+      whole
+          .addMeasuresBuilder()
+          .setFunction(counts ? Measure.Function.SUM : measure.getFunction())
+          .addArguments(column)
+          .setType(measure.getType());
+    }
+    return Relation.newBuilder().setAggregate(whole).build();
+  }
+
+  private void scan(Target target, Period slice) throws SQLException {
+    try (Snapshot own = site.snapshot().duplicate()) {
+      own.read(
+          reader ->
+              new StoreStatement(reader, new Inputs(), slice, 0)
+                  .write(site, site.pseudonyms(), List.of(), List.of(target))
+                  .run());
+    } catch (StoreException e) {
+      throw new SQLException(e.getMessage(), e);
+    }
+  }
+
+  private static boolean isDivisible(Relation relation) {
+    Aggregate aggregate = relation.getAggregate();
+    Relation input = aggregate.getInput();
+    while (input.hasFilter() || input.hasProject()) {
+      input = RelationTrees.inputs(input).getFirst();
+    }
+    return input.hasScan()
+        && List.of(Table.FLOWS, Table.FIREWALL).contains(input.getScan().getTable())
+        && aggregate.getKeysCount() + aggregate.getMeasuresCount() > 0
+        && aggregate.getMeasuresList().stream().allMatch(LongScan::isDivisible);
+  }
+
+  private static boolean isDivisible(Measure measure) {
+    return switch (measure.getFunction()) {
+      case COUNT, SUM -> !measure.getDistinct();
+      case MIN, MAX, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR -> true;
+      case STRING_AGG, COVARIANCE, UNRECOGNIZED -> false;
+    };
+  }
+}

@@ -1,0 +1,87 @@
+package org.muster.engine.run;
+
+import org.muster.engine.rows.operators.NetworkSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import org.muster.core.masking.Pseudonyms;
+import org.muster.core.plan.Relation;
+import org.muster.core.plan.Table;
+import org.muster.core.schema.IpNetwork;
+import org.muster.engine.duckdb.Execution;
+import org.muster.engine.duckdb.sql.HomeSite;
+import org.muster.engine.duckdb.sql.StoredLogs;
+import org.muster.store.Period;
+import org.muster.store.Restriction;
+import org.muster.store.Summary;
+import org.muster.store.TableReader;
+
+/**
+ * One statement over a site's store. It is written inside the transaction that runs it, because
+ * its text depends on where the rows lie and on what the index says.
+ */
+final class StoreStatement implements StoredLogs {
+  /** A whole blocklist, for example, matches too much of the logs for the index to help. */
+  private static final int MOST_SOUGHT_NETWORKS = 20_000;
+
+  /** Carries an exception through the code that writes SQL, which throws no checked ones. */
+  private static final class ReadFailure extends RuntimeException {
+    ReadFailure(SQLException cause) {
+      super(cause);
+    }
+  }
+
+  private final TableReader reader;
+  private final Inputs inputs;
+  private final Period period;
+  private final long afterBatch;
+
+  /** The statement sees only the log records of that period, in the batches after that one. */
+  StoreStatement(TableReader reader, Inputs inputs, Period period, long afterBatch) {
+    this.reader = reader;
+    this.inputs = inputs;
+    this.period = period;
+    this.afterBatch = afterBatch;
+  }
+
+  /** A statement that is ready to run. */
+  interface Written {
+    void run() throws SQLException;
+  }
+
+  Written write(SiteData site, Pseudonyms pseudonyms, List<Relation> shared, List<Target> targets)
+      throws SQLException {
+    Execution execution = inputs.execution(site.name(), targets).masking(pseudonyms);
+    HomeSite home = new HomeSite(site.kind(), site.region(), pseudonyms, this);
+    try {
+      String sql = execution.prepare(() -> inputs.statement(shared, targets, home));
+      return () -> execution.run(reader.connection(), sql);
+    } catch (ReadFailure failure) {
+      throw (SQLException) failure.getCause();
+    }
+  }
+
+  @Override
+  public String rows(Table table, Optional<Summary> summary, Restriction wanted) {
+    Restriction narrowed = new Restriction(wanted.period().intersect(period), wanted.addresses());
+    try {
+      String rows =
+          summary.isPresent()
+              ? reader.totals(table, summary.get(), narrowed)
+              : reader.rows(table, narrowed);
+      return afterBatch == 0 ? rows : "(SELECT * FROM %s WHERE batch > %d)".formatted(rows, afterBatch);
+    } catch (SQLException e) {
+      throw new ReadFailure(e);
+    }
+  }
+
+  @Override
+  public int addNetworkSet(List<IpNetwork> networks) {
+    return inputs.addNetworkSet(NetworkSet.of(networks));
+  }
+
+  @Override
+  public Optional<List<IpNetwork>> networkSet(int number) {
+    return inputs.networkSet(number).networks(MOST_SOUGHT_NETWORKS);
+  }
+}
