@@ -1,5 +1,6 @@
 package org.muster.engine;
 
+import org.muster.engine.duckdb.sql.StoredLogs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -166,7 +167,7 @@ class MaskedViewTest {
         List.of(),
         List.of(),
         List.of(new Statements.Output(sent.getSource(), sent.getTypesList())),
-        new HomeSite("isp", "eu", MASK, _ -> "stored"));
+        new HomeSite("isp", "eu", MASK, StoredLogs.UNREAD));
   }
 
   private static String outcome(LocalPact pact, Plan plan) {

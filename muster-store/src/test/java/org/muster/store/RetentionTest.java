@@ -65,7 +65,7 @@ class RetentionTest {
       store.releaseMemory();
       assertThat(store.memoryBytes()).isLessThan(24 << 20);
       try (Snapshot after = store.pin()) {
-        String needsMemory = "SELECT count(DISTINCT ts) FROM " + after.relation(Table.FLOWS);
+        String needsMemory = "SELECT count(DISTINCT ts) FROM flows";
         assertThat(Database.number(after.connection(), needsMemory)).hasValue(4_000_000);
       }
     }

@@ -14,6 +14,7 @@ public final class LabMain {
             ClusterCommand.class,
             SimulateCommand.class,
             BenchCommand.class,
+            HistoryBenchCommand.class,
             ChaosCommand.class,
             ShareCommand.class,
             TestPeerCommand.class),

@@ -152,8 +152,7 @@ public final class GeneratedRows
       this.logs = logs;
       this.request = request;
       Batch whole = logs.batch(LongHistory.BATCHES.indexOf(request.table()) + 1);
-      // A reply can belong to the slice before that of its own time.
-      slice = Math.max(whole.firstSlice(), logs.sliceAt(request.fromMillis()) - 1);
+      slice = Math.max(whole.firstSlice(), logs.sliceAt(request.fromMillis()));
       endSlice = Math.min(whole.endSlice(), logs.sliceAt(request.untilMillis()) + 1);
     }
 
