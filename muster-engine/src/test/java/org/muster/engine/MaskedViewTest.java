@@ -137,13 +137,6 @@ class MaskedViewTest {
   }
 
   @Test
-  void aLookUpIsMadeOnTheStoredColumnBeforeAnyRowIsMasked() {
-    String outsider = statement("src_ip = '8.8.8.8' OR dst_ip = '8.8.8.8'");
-    assertThat(outsider).containsPattern("FROM stored [^)]*\\) WHERE \\(+c\\d+ = [^t]*134744072");
-    assertThat(statement("src_ip = '" + PSEUDONYM + "'")).contains(0x0a010203 + "::UBIGINT");
-  }
-
-  @Test
   void aReplayGivesWhatWasSentEvenFromBeforeTheSiteMasked() {
     Query query = Query.newBuilder().setPlan(plan("SELECT DISTINCT src_ip FROM recent")).build();
     Contribution.Rows sent = fromMemory.contribute(0, query).getRows();
@@ -159,15 +152,6 @@ class MaskedViewTest {
 
   private static Contribution.Rows replay(Query query, CoveredSite snapshot) {
     return LocalPact.value(done -> fromMemory.engine(0).replay(query, snapshot, done));
-  }
-
-  private static String statement(String condition) {
-    Exchange sent = plan("SELECT count(*) FROM firewall WHERE " + condition).getExchanges(0);
-    return Statements.render(
-        List.of(),
-        List.of(),
-        List.of(new Statements.Output(sent.getSource(), sent.getTypesList())),
-        new HomeSite("isp", "eu", MASK, StoredLogs.UNREAD));
   }
 
   private static String outcome(LocalPact pact, Plan plan) {

@@ -1,5 +1,7 @@
 package org.muster.store;
 
+import com.google.common.collect.Lists;
+import java.util.concurrent.Callable;
 import com.google.common.base.Throwables;
 import com.google.common.hash.HashCode;
 import java.sql.SQLException;
@@ -46,26 +48,29 @@ public record BulkBatch(
     }
     Head after = before.after(table, content, newestMillis);
     ledger.recordBulk(after, rows, System.currentTimeMillis());
-    database.execute("COMMIT; CHECKPOINT");
+    database.execute("COMMIT");
+    database.checkpoint();
     return after;
   }
 
+  /** DuckDB cannot empty its log while a segment is being written, so they go in waves. */
   private void writeSegments(Database database, int firstNumber, long sequence)
       throws SQLException {
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
-      List<Future<?>> written = new ArrayList<>();
-      for (String part : olderParts) {
-        int number = firstNumber + written.size();
-        written.add(pool.submit(() -> writeSegment(database, number, numbered(part, sequence))));
-      }
-      try {
-        for (Future<?> segment : written) {
+      int next = firstNumber;
+      for (List<String> parts : Lists.partition(olderParts, threads)) {
+        List<Callable<Integer>> wave = new ArrayList<>();
+        for (String part : parts) {
+          int number = next++;
+          wave.add(() -> writeSegment(database, number, numbered(part, sequence)));
+        }
+        for (Future<Integer> segment : pool.invokeAll(wave)) {
           segment.get();
         }
-      } catch (ExecutionException | InterruptedException e) {
-        pool.shutdownNow();
-        throw new SQLException(Throwables.getRootCause(e).getMessage(), e);
+        database.checkpoint();
       }
+    } catch (ExecutionException | InterruptedException e) {
+      throw new SQLException(Throwables.getRootCause(e).getMessage(), e);
     }
   }
 

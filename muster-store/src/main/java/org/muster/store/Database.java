@@ -154,6 +154,24 @@ final class Database implements AutoCloseable {
     }
   }
 
+  /**
+   * Writes the log into the file, and frees the room of deleted rows. After a table has been made or
+   * dropped, DuckDB refuses that until the transactions that are older have ended.
+   *
+   * @return false if it has to be tried again later
+   */
+  boolean checkpoint() throws SQLException {
+    try {
+      execute("CHECKPOINT");
+      return true;
+    } catch (SQLException e) {
+      if (String.valueOf(e.getMessage()).contains("Cannot CHECKPOINT")) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
   /** The first value that the query gives; empty if there is none, or it is NULL. */
   static OptionalLong number(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement();

@@ -41,6 +41,7 @@ public final class SiteStore implements Closeable {
 
   private long blocklistsDeletedBefore;
   private long recordsDeletedBefore = Head.NEVER;
+  private boolean roomIsFreed = true;
 
   private SiteStore(StoreFolder folder, String site, StoreLimits limits, SiteNetworks networks) {
     this.folder = folder;
@@ -230,11 +231,13 @@ public final class SiteStore implements Closeable {
                           + " WHERE ts < "
                           + StoredTables.timestamp(mark));
             }
-            open.database().execute("COMMIT; CHECKPOINT");
+            open.database().execute("COMMIT");
             folder.syncNames();
             recordsDeletedBefore = mark;
+            roomIsFreed = false;
           }
-          return mark == head().retainedFromMillis();
+          roomIsFreed = roomIsFreed || open.database().checkpoint();
+          return roomIsFreed && mark == head().retainedFromMillis();
         });
   }
 
@@ -259,10 +262,10 @@ public final class SiteStore implements Closeable {
         throw e;
       }
       storage.exclusively(
-          _ -> {
-            Database.execute(connection, "COMMIT; CHECKPOINT");
+          open -> {
+            Database.execute(connection, "COMMIT");
             folder.syncNames();
-            return rows;
+            return open.database().checkpoint();
           });
     } catch (SQLException e) {
       throw storage.failure(e);

@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -114,6 +115,11 @@ class DirectionTest {
           .containsExactly("40 null null null 1", "168 null null null 4", "40 inbound true 8 5");
       assertThat(select(store, "rule, direction", Table.FIREWALL)).containsExactly("default null");
       assertThat(select(store, "reason", Table.BLOCKLIST)).containsExactly("scanner");
+
+      List<String> before = select(store, "*", Table.FLOWS);
+      store.append(SampleRows.flows(Instant.parse("2030-01-01T00:00:00Z").toEpochMilli(), 1));
+      SampleRows.compact(store, 1);
+      assertThat(select(store, "*", Table.FLOWS)).containsAll(before).hasSize(before.size() + 1);
     }
     try (SiteStore store = open("new")) {
       assertThat(csv(store, Table.FLOWS, OLD_BATCH).snapshotText()).isEqualTo(OLD_ID);

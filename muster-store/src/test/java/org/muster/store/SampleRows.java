@@ -38,6 +38,14 @@ public final class SampleRows {
             .toList());
   }
 
+  /** Writes all the segments that are due, with so few rows at least. */
+  public static void compact(SiteStore store, long leastRows) throws StoreException {
+    Compaction compaction = new Compaction(store, leastRows);
+    for (boolean more = true; more; ) {
+      more = compaction.step(Long.MAX_VALUE);
+    }
+  }
+
   public static long count(SiteStore store, Table table) throws StoreException, SQLException {
     try (Snapshot snapshot = store.pin()) {
       return count(snapshot, table);

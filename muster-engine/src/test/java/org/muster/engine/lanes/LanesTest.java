@@ -1,5 +1,7 @@
 package org.muster.engine.lanes;
 
+import java.sql.SQLException;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -106,6 +108,51 @@ class LanesTest {
 
       assertThat(niceness).succeedsWithin(PATIENCE).isEqualTo(niceness());
     }
+  }
+
+  @Test
+  void aJobThatDeclaresItselfLongLeavesTheFirstLaneWithoutUsingItsTime() {
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    try (Lanes lanes = new Lanes("test", 1, 100, 0)) {
+      for (int i = 0; i < 3; i++) {
+        lanes.submit(0, 0, work(() -> { Lanes.declareLong(); release.join(); }));
+      }
+      assertThat(submitShort(lanes)).succeedsWithin(Duration.ofSeconds(20));
+      release.complete(true);
+    }
+  }
+
+  @Test
+  void slicesRunOnTheAllowedCoresAtTheLowestPriorityAndStopWithTheirJob() {
+    List<Spin> slices = Stream.generate(Spin::new).limit(5).toList();
+    CompletableFuture<String> niceness = new CompletableFuture<>();
+    try (Lanes lanes = new Lanes("test", 4, 100, 0);
+        ScanThreads threads = new ScanThreads(2)) {
+      List<ScanThreads.Slice> all = new ArrayList<>(List.of(() -> niceness.complete(niceness())));
+      slices.forEach(slice -> all.add(slice::run));
+      Cancellable job = lanes.submit(0, 0, work(() -> threads.runAll(all)));
+      await().atMost(PATIENCE).until(() -> running.get() == 2);
+      job.cancel();
+      await().atMost(PATIENCE).during(Duration.ofMillis(200)).until(() -> running.get() == 0);
+      assertThat(mostRunning).hasValue(2);
+      assertThat(niceness.join()).isIn("19", "");
+    }
+  }
+
+  private static Lanes.Work work(ScanThreads.Slice body) {
+    return new Lanes.Work() {
+      @Override
+      public void run() {
+        try {
+          body.run();
+        } catch (SQLException e) {
+          throw new AssertionError(e);
+        }
+      }
+
+      @Override
+      public void shed() {}
+    };
   }
 
   /** Of the calling thread. Empty on a system other than Linux. */

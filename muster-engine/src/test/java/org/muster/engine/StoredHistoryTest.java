@@ -1,0 +1,217 @@
+package org.muster.engine;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.muster.core.masking.Pseudonyms;
+import org.muster.core.plan.Exchange;
+import org.muster.core.plan.Plan;
+import org.muster.core.plan.Table;
+import org.muster.core.schema.Direction;
+import org.muster.core.schema.Flow;
+import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.IpNetwork;
+import org.muster.engine.duckdb.sql.HomeSite;
+import org.muster.engine.duckdb.sql.Statements;
+import org.muster.engine.duckdb.sql.StoredLogs;
+import org.muster.sql.Planner;
+import org.muster.store.LogBatch;
+import org.muster.store.Restriction;
+import org.muster.store.SampleRows;
+import org.muster.store.Summary;
+
+/**
+ * The index, the summaries, slices and late masking must change no answer. The reference site has
+ * no segments and logged the pseudonyms, and reads its rows through a LIMIT, which hides the
+ * question's filters and aggregates from the scan.
+ */
+class StoredHistoryTest {
+  private static final Instant NOW = Instant.parse("2026-01-10T12:20:00Z");
+  private static final Pseudonyms MASK =
+      new Pseudonyms(
+          new byte[] {7}, List.of(IpNetwork.parse("10.1.0.0/16"), IpNetwork.parse("2001:db8::/32")));
+  private static final IpAddress HOST = shown(IpAddress.parse("10.1.0.3"));
+  private static final String TOTALS = "count(*), sum(bytes), sum(packets), min(ts), max(ts)";
+  private static final String LIST =
+      "(VALUES ('20.0.1.0/24'::cidr), ('20.0.0.7'), ('20.0.0.0/30'), (NULL), ('%s')) i (n)"
+          .formatted(HOST);
+
+  @TempDir private static Path folder;
+  private static LocalPact compacted;
+  private static LocalPact reference;
+
+  @BeforeAll
+  static void fill() throws IOException {
+    compacted =
+        new LocalPact(folder.resolve("a"), List.of(new SiteProfile("site-0000", "isp", "eu", MASK)), 1 << 24);
+    reference = new LocalPact(folder.resolve("b"), 1, 0);
+    // The second batch comes late and overlaps the first, and the third stays out of segments.
+    for (int rows : List.of(60_000, 9_000, 500)) {
+      compacted.store(0).append(flows(rows, Pseudonyms.NONE));
+      reference.store(0).append(flows(rows, MASK));
+      SampleRows.compact(compacted.store(0), 2_000);
+    }
+  }
+
+  @AfterAll
+  static void close() {
+    compacted.close();
+    reference.close();
+  }
+
+  static List<String> questions() {
+    List<String> questions = new ArrayList<>();
+    for (String window :
+        List.of(
+            "true",
+            "ts > now() - INTERVAL '5 hours'",
+            "ts BETWEEN '2026-01-10 06:00' AND '2026-01-10 09:00'",
+            "ts > '2026-01-10 06:00' AND '2026-01-10 09:00' > ts",
+            "ts = '2026-01-10 08:00'",
+            "ts >= '2026-01-10 08:10' AND ts < '2026-01-10 08:50'",
+            "ts < '2020-01-01'")) {
+      questions.add("SELECT %s FROM logs WHERE %s".formatted(TOTALS, window));
+      questions.add("SELECT src_ip, %s FROM logs WHERE %s GROUP BY 1 ORDER BY 1".formatted(TOTALS, window));
+    }
+    String many = IntStream.range(0, 40).mapToObj("'20.0.0.%d'"::formatted).collect(joining(", "));
+    for (String test :
+        List.of(
+            "src_ip = '20.0.3.9' OR dst_ip = '20.0.3.9'",
+            "src_ip = '%1$s' OR dst_ip = '%1$s'".formatted(HOST),
+            "src_ip = '20.0.0.1' OR dst_ip = '%s'".formatted(HOST),
+            "src_ip = '10.1.0.3' OR dst_ip = '10.1.0.3'",
+            "src_ip IN (%1$s, NULL) OR dst_ip IN (%1$s) OR src_ip <<= '2a00::/16'".formatted(many),
+            "src_ip <<= '0.0.0.0/1' OR dst_ip <<= '0.0.0.0/1'",
+            "dst_ip <<= '%s'".formatted(IpNetwork.holding(HOST, 112)),
+            "dst_ip <<= '%s'".formatted(IpNetwork.holding(HOST, 114)),
+            "src_ip <<= '2000::/3' AND dst_ip <<= '::/0'",
+            "(src_ip = '20.0.0.1' AND dst_port = 22) OR dst_ip = '20.0.0.2'",
+            "src_ip = '20.0.0.1' OR dst_port IS NULL",
+            "direction = 'inbound' AND bytes > 500")) {
+      questions.add("SELECT %s FROM logs WHERE %s".formatted(TOTALS, test));
+      questions.add(
+          "SELECT dst_ip, dst_port, count(*) FROM logs WHERE %s GROUP BY 1, 2 ORDER BY 1, 2".formatted(test));
+    }
+    questions.addAll(
+        List.of(
+            "SELECT date_trunc('hour', ts), count(*) FILTER (WHERE dst_port = 22), count(dst_port),"
+                + " max(ts) FILTER (WHERE proto = 6) FROM logs GROUP BY 1 ORDER BY 1",
+            "SELECT time_bucket(INTERVAL '90 minutes', ts), count(*) FROM logs GROUP BY 1 ORDER BY 1",
+            "SELECT proto, max(bytes), sum(dst_port), sum(bytes / 2) FROM logs GROUP BY 1 ORDER BY 1",
+            "SELECT subnet(dst_ip, 24), count(DISTINCT dst_ip), min(dst_ip) FROM logs GROUP BY 1 ORDER BY 1",
+            "SELECT src_ip, max(src_ip), count(DISTINCT dst_port) FROM logs GROUP BY 1 ORDER BY 1",
+            "SELECT src_ip, count(*) FROM logs WHERE src_ip > '30.0.0.0' GROUP BY 1 ORDER BY 1",
+            "SELECT n, count(*) FROM logs JOIN " + LIST + " ON src_ip <<= n OR dst_ip <<= n GROUP BY 1 ORDER BY 1",
+            "SELECT n, max(bytes) FROM " + LIST + " JOIN logs ON dst_ip <<= n GROUP BY 1 ORDER BY 1",
+            "SELECT count(*), count(n) FROM logs LEFT JOIN " + LIST + " ON dst_ip <<= n",
+            "SELECT count(*) FROM logs WHERE EXISTS (SELECT FROM " + LIST + " WHERE src_ip <<= n)",
+            "SELECT count(*) FROM logs WHERE NOT EXISTS (SELECT FROM " + LIST + " WHERE src_ip <<= n)",
+            "SELECT ts, dst_ip, bytes FROM logs WHERE src_ip = '20.0.3.9' ORDER BY 1, 2, 3"));
+    return questions;
+  }
+
+  @ParameterizedTest
+  @MethodSource("questions")
+  void theAnswerIsThatOfAPlainScan(String sql) {
+    String hidden = "WITH logs AS (SELECT * FROM flows LIMIT 1000000) ";
+    assertThat(compacted.run(plan(sql.replace("logs", "flows")), 1))
+        .isEqualTo(reference.run(plan(hidden + sql), 1));
+  }
+
+  @Test
+  void aLookUpReachesTheStoreWithTheAddressThatWasLogged() {
+    assertThat(statement("SELECT max(bytes) FROM flows WHERE dst_ip = '" + HOST + "'"))
+        .contains("dst_ip_low BETWEEN " + 0x0a010003);
+    assertThat(statement("SELECT count(*) FROM flows JOIN " + LIST + " ON src_ip <<= n"))
+        .contains("src_ip_low BETWEEN " + 0x0a010003);
+  }
+
+  @Test
+  void totalsComeFromASummaryAndOnlyTheirGroupsAreMasked() {
+    String sql = statement("SELECT src_ip, sum(bytes) FROM flows GROUP BY 1");
+    assertThat(sql).contains("BY_SOURCE");
+    assertThat(sql.substring(sql.indexOf("sum("))).doesNotContain("masked_address");
+    assertThat(statement("SELECT dst_port, count(*) FROM flows GROUP BY 1")).contains("BY_PORT");
+  }
+
+  /** With what it asks of the store written where the store's SQL would be. */
+  private static String statement(String question) {
+    StoredLogs describing =
+        new StoredLogs() {
+          @Override
+          public String rows(Table table, Optional<Summary> summary, Restriction wanted) {
+            return summary + " " + wanted;
+          }
+
+          @Override
+          public int addNetworkSet(List<IpNetwork> networks) {
+            return 0;
+          }
+
+          @Override
+          public Optional<List<IpNetwork>> networkSet(int number) {
+            return Optional.empty();
+          }
+        };
+    Exchange sent = plan(question).getExchanges(0);
+    return Statements.render(
+        List.of(),
+        List.of(),
+        List.of(new Statements.Output(sent.getSource(), sent.getTypesList())),
+        new HomeSite("isp", "eu", MASK, describing));
+  }
+
+  /** Eight hours, with many records exactly on the hour, and some whose sum overflows a BIGINT. */
+  private static LogBatch flows(int count, Pseudonyms beforehand) {
+    Random random = new Random(count);
+    List<Flow> flows = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      boolean version6 = random.nextInt(10) == 0;
+      int rank = random.nextInt(1 << random.nextInt(11));
+      IpAddress outside =
+          version6 ? IpAddress.ipv6(0x2a00L << 48, -rank) : IpAddress.ipv4(0x14000000 + rank);
+      IpAddress host =
+          version6 ? IpAddress.parse("2001:db8::1") : IpAddress.ipv4(0x0a010000 + random.nextInt(8));
+      host = beforehand.pseudonymOf(host).orElse(host);
+      int way = random.nextInt(20);
+      flows.add(
+          new Flow(
+              NOW.toEpochMilli() - 10_000L * random.nextInt(8 * 360),
+              null,
+              way < 8 ? host : outside,
+              way >= 8 || way == 0 ? host : outside,
+              null,
+              random.nextInt(9) == 0 ? null : 20 + random.nextInt(5),
+              random.nextBoolean() ? 6 : 17,
+              1 + random.nextInt(3),
+              random.nextInt(200) == 0 ? Long.MAX_VALUE : random.nextInt(1000),
+              null,
+              way == 0 ? null : way < 8 ? Direction.OUTBOUND : Direction.INBOUND,
+              null,
+              null));
+    }
+    return LogBatch.of(Table.FLOWS, flows);
+  }
+
+  private static IpAddress shown(IpAddress host) {
+    return MASK.pseudonymOf(host).orElseThrow();
+  }
+
+  private static Plan plan(String sql) {
+    return new Planner().plan(sql, NOW);
+  }
+}
