@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.BitSet;
 import java.util.HexFormat;
 
-/** Turns a set of a segment's pages into a condition by which DuckDB skips the others. */
+/** Turns a set of a segment's pages into a relation in which DuckDB skips the others. */
 final class Pages {
   /**
    * The size of DuckDB's vectors. The column {@code page} is then constant in each, so a condition
@@ -18,25 +18,31 @@ final class Pages {
   /** A list makes DuckDB probe each row of a row group, at four times the cost of a bitmap. */
   private static final int COST_OF_A_LIST = 4;
 
+  /** An empty LIMIT clause, through which DuckDB moves no condition. */
+  static final String BARRIER = " OFFSET 0";
+
   private Pages() {}
 
   /**
    * A range or a list lets DuckDB skip whole row groups by their statistics. A bitmap does not, and
    * so is used only for pages that are spread over many. The set must not be empty.
    */
-  static String condition(BitSet pages, long rowsOfSegment) {
+  static String of(Segment segment, BitSet pages) {
+    String where = "(FROM " + segment.name() + " WHERE ";
     int first = pages.nextSetBit(0);
     int last = pages.length() - 1;
     if (pages.cardinality() == last - first + 1) {
-      return "page BETWEEN " + first + " AND " + last;
+      return where + "page BETWEEN " + first + " AND " + last + ")";
     }
-    int allPages = (int) Math.ceilDiv(rowsOfSegment, ROWS);
+    int allPages = (int) Math.ceilDiv(segment.rows(), ROWS);
     long rowGroups = pages.stream().map(page -> page / PAGES_PER_ROW_GROUP).distinct().count();
     if (rowGroups * PAGES_PER_ROW_GROUP * COST_OF_A_LIST < allPages) {
-      return pages.stream().mapToObj(Integer::toString).collect(joining(", ", "page IN (", ")"));
+      return pages.stream().mapToObj(Integer::toString).collect(joining(", ", where + "page IN (", "))"));
     }
     byte[] bitmap = new byte[Math.ceilDiv(allPages, Byte.SIZE)];
     pages.stream().forEach(page -> bitmap[page / 8] |= (byte) (0x80 >> (page % 8)));
-    return "get_bit(unhex('" + HexFormat.of().formatHex(bitmap) + "')::BIT, page) = 1";
+    // DuckDB tests a condition that can fail inside the scan only if it is the scan's sole one.
+    String hex = HexFormat.of().formatHex(bitmap);
+    return where + "get_bit(unhex('" + hex + "')::BIT, page) = 1" + BARRIER + ")";
   }
 }

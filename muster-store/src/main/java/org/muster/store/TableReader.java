@@ -24,18 +24,9 @@ import org.muster.core.schema.Schema;
  * right only on this reader's connection, and only until {@link Snapshot#read} returns.
  */
 public final class TableReader {
-  /** An empty LIMIT clause, through which DuckDB moves no condition. */
-  private static final String BARRIER = " OFFSET 0";
-
-  /** About how many rows can be tested for an address in the time that one takes to aggregate. */
-  private static final int TESTS_PER_ROW_READ = 10;
-
   private final DuckDBConnection connection;
   private final Head head;
   private final Map<Table, List<Segment>> segments = new EnumMap<>(Table.class);
-
-  /** How many records have to be scanned, by the hour in which they begin. */
-  private final NavigableMap<Long, Long> rowsByHour = new TreeMap<>();
 
   TableReader(DuckDBConnection connection, Head head) {
     this.connection = connection;
@@ -66,7 +57,7 @@ public final class TableReader {
           .formatted(columns, head.blocklistSequence());
     }
     Period period = wanted.period().intersect(head.retained());
-    List<String> parts = new ArrayList<>(List.of(uncompacted(table, period, wanted, columns)));
+    List<String> parts = new ArrayList<>(List.of(uncompacted(table, period, columns)));
     parts.addAll(scans(overlapping(table, period), period, wanted.addresses(), columns, "true"));
     return union(parts, wanted.addresses());
   }
@@ -90,7 +81,7 @@ public final class TableReader {
       (usable ? summarised : others).add(segment);
     }
     String columns = StoredTables.columns(table) + ", 1::BIGINT AS row_count, ts AS last_ts";
-    List<String> parts = new ArrayList<>(List.of(uncompacted(table, period, wanted, columns)));
+    List<String> parts = new ArrayList<>(List.of(uncompacted(table, period, columns)));
     parts.addAll(scans(others, period, wanted.addresses(), columns, "true"));
     if (!summarised.isEmpty()) {
       List<Segment> atEdges = summarised.stream().filter(each -> !each.liesWithin(hours)).toList();
@@ -109,33 +100,7 @@ public final class TableReader {
     return union(parts, wanted.addresses());
   }
 
-  /** About how many log records the subqueries that were given out so far have to scan. */
-  public long rowsToScan() {
-    return rowsByHour.values().stream().mapToLong(Long::longValue).sum();
-  }
-
-  /** Cuts all of time into periods that each have about so many of those records, or an hour's. */
-  public List<Period> slices(long rowsPerSlice) {
-    List<Period> slices = new ArrayList<>();
-    long from = Long.MIN_VALUE;
-    long rows = 0;
-    for (Map.Entry<Long, Long> hour : rowsByHour.entrySet()) {
-      if (rows >= rowsPerSlice) {
-        slices.add(new Period(from, hour.getKey() * Period.HOUR_MICROS));
-        from = hour.getKey() * Period.HOUR_MICROS;
-        rows = 0;
-      }
-      rows += hour.getValue();
-    }
-    slices.add(new Period(from, Long.MAX_VALUE));
-    return slices;
-  }
-
-  private void willScan(long fromMicros, long rows) {
-    rowsByHour.merge(Math.floorDiv(fromMicros, Period.HOUR_MICROS), rows, Long::sum);
-  }
-
-  private List<Segment> segments(Table table) throws SQLException {
+  List<Segment> segments(Table table) throws SQLException {
     List<Segment> known = segments.get(table);
     if (known == null) {
       known = new Segments(connection).of(table);
@@ -149,11 +114,7 @@ public final class TableReader {
   }
 
   /** The rows that are in no segment. */
-  private String uncompacted(Table table, Period period, Restriction wanted, String columns) throws SQLException {
-    long compactedUntil =
-        segments(table).stream().mapToLong(Segment::lastMicros).max().orElse(Long.MIN_VALUE);
-    Ledger.rowsByHour(connection, period.intersect(new Period(compactedUntil, Long.MAX_VALUE)))
-        .forEach((hour, rows) -> willScan(hour, wanted.addresses() == null ? rows : rows / TESTS_PER_ROW_READ));
+  private String uncompacted(Table table, Period period, String columns) {
     return "SELECT %s FROM %s WHERE batch <= %d AND %s"
         .formatted(columns, Schema.name(table), head.sequence(), period.condition());
   }
@@ -173,17 +134,13 @@ public final class TableReader {
     }
     List<String> queries = new ArrayList<>();
     for (Segment segment : candidates) {
-      StringBuilder query =
-          new StringBuilder("SELECT " + columns + " FROM " + segment.name() + " WHERE " + condition);
       BitSet found = pages.get(segment.number());
-      if (found != null) {
-        query.append(" AND ").append(Pages.condition(found, segment.rows()));
-        willScan(segment.firstMicros(), (long) found.cardinality() * Pages.ROWS);
-      } else if (addresses == null) {
-        willScan(segment.firstMicros(), segment.rows());
-      } else {
+      if (addresses != null && found == null) {
         continue;
       }
+      String source = found == null ? segment.name() : Pages.of(segment, found);
+      StringBuilder query =
+          new StringBuilder("SELECT " + columns + " FROM " + source + " WHERE " + condition);
       if (!segment.liesWithin(period)) {
         query.append(" AND ").append(period.condition());
       }
@@ -226,7 +183,7 @@ public final class TableReader {
     String all = "(" + balancedUnion(parts) + ")";
     return addresses == null
         ? all
-        : "(SELECT * FROM " + all + " WHERE " + addresses.condition() + BARRIER + ")";
+        : "(SELECT * FROM " + all + " WHERE " + addresses.condition() + Pages.BARRIER + ")";
   }
 
   /** DuckDB limits the depth of a statement, and a chain of unions is as deep as it is long. */

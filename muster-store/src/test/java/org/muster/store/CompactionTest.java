@@ -114,7 +114,7 @@ class CompactionTest {
             reader -> {
               String count = "SELECT count(*) FROM " + reader.rows(Table.FLOWS, wanted);
               assertThat(Database.number(reader.connection(), count)).hasValue(1);
-              assertThat(reader.rowsToScan()).isEqualTo(Pages.ROWS);
+              assertThat(count).contains("flows_3 WHERE page BETWEEN 0 AND 0").doesNotContain("flows_4");
             });
       }
     }

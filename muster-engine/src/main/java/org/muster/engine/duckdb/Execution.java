@@ -78,8 +78,8 @@ public final class Execution {
   }
 
   /** Runs code that writes the statement, and whose own queries may call the added functions. */
-  public String prepare(Supplier<String> writing) {
-    return ScopedValue.where(CURRENT, this).call(writing::get);
+  public String prepare(ScopedValue.CallableOp<String, SQLException> writing) throws SQLException {
+    return ScopedValue.where(CURRENT, this).call(writing);
   }
 
   /** Throws {@link QueryException} if the query is at fault, and SQLException if this peer is. */

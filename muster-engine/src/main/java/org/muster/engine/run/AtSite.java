@@ -62,11 +62,11 @@ record AtSite(SiteData site, Workspace workspace) implements Place {
     site.snapshot()
         .read(
             reader -> {
-              StoreStatement.Written statement = write(reader, inputs, shared, targets);
-              if (reader.rowsToScan() <= site.scanThreads().rowsPerSlice()) {
-                statement.run();
-              } else {
-                slices.addAll(reader.slices(site.scanThreads().rowsPerSlice()));
+              slices.addAll(
+                  StoreStatement.estimate(reader, site, inputs, shared, targets)
+                      .slices(site.scanThreads().rowsPerSlice()));
+              if (slices.isEmpty()) {
+                run(reader, inputs, shared, targets);
               }
             });
     if (!slices.isEmpty()) {
@@ -85,14 +85,14 @@ record AtSite(SiteData site, Workspace workspace) implements Place {
     for (Target target : targets) {
       left.add(new Target(scan.rewrite(target.relation()), target.types(), target.sink()));
     }
-    site.snapshot().read(reader -> write(reader, scan.inputs(), sharedLeft, left).run());
+    site.snapshot().read(reader -> run(reader, scan.inputs(), sharedLeft, left));
   }
 
-  private StoreStatement.Written write(
+  private void run(
       TableReader reader, Inputs inputs, List<Relation> shared, List<Target> targets)
       throws SQLException {
-    return new StoreStatement(reader, inputs, Period.ALWAYS, 0)
-        .write(site, site.pseudonyms(), shared, targets);
+    new StoreStatement(reader, inputs, Period.ALWAYS, 0)
+        .run(site, site.pseudonyms(), shared, targets);
   }
 
   private static boolean readsStore(List<Relation> shared, List<Target> targets) {

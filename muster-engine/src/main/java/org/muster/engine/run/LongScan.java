@@ -100,8 +100,7 @@ record LongScan(SiteData site, Workspace workspace, Inputs inputs, List<Period> 
       own.read(
           reader ->
               new StoreStatement(reader, new Inputs(), slice, 0)
-                  .write(site, site.pseudonyms(), List.of(), List.of(target))
-                  .run());
+                  .run(site, site.pseudonyms(), List.of(), List.of(target)));
     } catch (StoreException e) {
       throw new SQLException(e.getMessage(), e);
     }

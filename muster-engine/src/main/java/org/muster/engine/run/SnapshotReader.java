@@ -90,8 +90,7 @@ record SnapshotReader(SiteData site, Table table) implements TableCopy.Reader {
         .read(
             reader ->
                 new StoreStatement(reader, new Inputs(), period, afterBatch)
-                    .write(site, Pseudonyms.NONE, List.of(), targets)
-                    .run());
+                    .run(site, Pseudonyms.NONE, List.of(), targets));
   }
 
   private RowSink masked(RowSink sink) {

@@ -1,5 +1,6 @@
 package org.muster.engine.run;
 
+import org.muster.store.ScanEstimate;
 import org.muster.engine.rows.operators.NetworkSet;
 import java.sql.SQLException;
 import java.util.List;
@@ -20,7 +21,7 @@ import org.muster.store.TableReader;
  * One statement over a site's store. It is written inside the transaction that runs it, because
  * its text depends on where the rows lie and on what the index says.
  */
-final class StoreStatement implements StoredLogs {
+final class StoreStatement {
   /** A whole blocklist, for example, matches too much of the logs for the index to help. */
   private static final int MOST_SOUGHT_NETWORKS = 20_000;
 
@@ -44,18 +45,47 @@ final class StoreStatement implements StoredLogs {
     this.afterBatch = afterBatch;
   }
 
-  /** A statement that is ready to run. */
-  interface Written {
-    void run() throws SQLException;
+  /** Writes the statement without running it, to learn what it would scan. */
+  static ScanEstimate estimate(
+      TableReader reader, SiteData site, Inputs inputs, List<Relation> shared, List<Target> targets)
+      throws SQLException {
+    ScanEstimate estimate = new ScanEstimate(reader);
+    Tables counted =
+        (table, summary, wanted) -> {
+          estimate.add(table, summary.isPresent(), wanted);
+          return "unread";
+        };
+    new Logs(inputs, counted).write(site, site.pseudonyms(), shared, targets);
+    return estimate;
   }
 
-  Written write(SiteData site, Pseudonyms pseudonyms, List<Relation> shared, List<Target> targets)
+  void run(SiteData site, Pseudonyms pseudonyms, List<Relation> shared, List<Target> targets)
       throws SQLException {
     Execution execution = inputs.execution(site.name(), targets).masking(pseudonyms);
-    HomeSite home = new HomeSite(site.kind(), site.region(), pseudonyms, this);
+    Logs logs = new Logs(inputs, this::rows);
+    String sql = execution.prepare(() -> logs.write(site, pseudonyms, shared, targets));
+    execution.run(reader.connection(), sql);
+  }
+
+  private String rows(Table table, Optional<Summary> summary, Restriction wanted)
+      throws SQLException {
+    Restriction narrowed = new Restriction(wanted.period().intersect(period), wanted.addresses());
+    String rows =
+        summary.isPresent()
+            ? reader.totals(table, summary.get(), narrowed)
+            : reader.rows(table, narrowed);
+    return afterBatch == 0 ? rows : "(FROM %s WHERE batch > %d)".formatted(rows, afterBatch);
+  }
+
+  private interface Tables {
+    String rows(Table table, Optional<Summary> summary, Restriction wanted) throws SQLException;
+  }
+
+  private record Logs(Inputs inputs, Tables tables) implements StoredLogs {
+  String write(SiteData site, Pseudonyms pseudonyms, List<Relation> shared, List<Target> targets)
+      throws SQLException {
     try {
-      String sql = execution.prepare(() -> inputs.statement(shared, targets, home));
-      return () -> execution.run(reader.connection(), sql);
+      return inputs.statement(shared, targets, new HomeSite(site.kind(), site.region(), pseudonyms, this));
     } catch (ReadFailure failure) {
       throw (SQLException) failure.getCause();
     }
@@ -63,13 +93,8 @@ final class StoreStatement implements StoredLogs {
 
   @Override
   public String rows(Table table, Optional<Summary> summary, Restriction wanted) {
-    Restriction narrowed = new Restriction(wanted.period().intersect(period), wanted.addresses());
     try {
-      String rows =
-          summary.isPresent()
-              ? reader.totals(table, summary.get(), narrowed)
-              : reader.rows(table, narrowed);
-      return afterBatch == 0 ? rows : "(SELECT * FROM %s WHERE batch > %d)".formatted(rows, afterBatch);
+      return tables.rows(table, summary, wanted);
     } catch (SQLException e) {
       throw new ReadFailure(e);
     }
@@ -84,4 +109,5 @@ final class StoreStatement implements StoredLogs {
   public Optional<List<IpNetwork>> networkSet(int number) {
     return inputs.networkSet(number).networks(MOST_SOUGHT_NETWORKS);
   }
+}
 }

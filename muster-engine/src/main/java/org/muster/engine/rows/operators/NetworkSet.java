@@ -121,6 +121,13 @@ public final class NetworkSet implements RowSink {
     int candidate = -1;
     for (int row = 0; row < held.size(); row++) {
       long family = addressFamilies[row];
+      if (row > 0
+          && addressLows[row] == addressLows[row - 1]
+          && addressHighs[row] == addressHighs[row - 1]
+          && family == addressFamilies[row - 1]) {
+        held.values()[row] = held.values()[row - 1];
+        continue;
+      }
       long high = addressHighs[row] ^ Long.MIN_VALUE;
       long low = addressLows[row] ^ Long.MIN_VALUE;
       candidate = lastAtOrBefore(family, high, low, candidate);
