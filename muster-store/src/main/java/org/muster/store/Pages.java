@@ -25,13 +25,14 @@ final class Pages {
 
   /**
    * A range or a list lets DuckDB skip whole row groups by their statistics. A bitmap does not, and
-   * so is used only for pages that are spread over many. The set must not be empty.
+   * so is used only for pages that are spread over many. The relation may have other pages too. The set must
+   * not be empty.
    */
   static String of(Segment segment, BitSet pages) {
     String where = "(FROM " + segment.name() + " WHERE ";
     int first = pages.nextSetBit(0);
     int last = pages.length() - 1;
-    if (pages.cardinality() == last - first + 1) {
+    if (pages.cardinality() * 2 > last - first + 1) {
       return where + "page BETWEEN " + first + " AND " + last + ")";
     }
     int allPages = (int) Math.ceilDiv(segment.rows(), ROWS);

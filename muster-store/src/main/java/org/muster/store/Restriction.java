@@ -14,16 +14,5 @@ public record Restriction(Period period, @Nullable Addresses addresses) {
    * A row is wanted if either test holds for it. Each is SQL over the three stored columns of that
    * address and no others, or null if no row is wanted for that address.
    */
-  public record Addresses(@Nullable String sourceTest, @Nullable String destinationTest) {
-    boolean testsBoth() {
-      return sourceTest != null && destinationTest != null;
-    }
-
-    String condition() {
-      if (sourceTest == null) {
-        return destinationTest == null ? "false" : destinationTest;
-      }
-      return destinationTest == null ? sourceTest : "(" + sourceTest + " OR " + destinationTest + ")";
-    }
-  }
+  public record Addresses(@Nullable String sourceTest, @Nullable String destinationTest) {}
 }

@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import static java.util.Objects.requireNonNullElse;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import static com.google.common.base.Preconditions.checkArgument;
@@ -24,6 +25,18 @@ import org.muster.core.schema.Schema;
  * right only on this reader's connection, and only until {@link Snapshot#read} returns.
  */
 public final class TableReader {
+  /**
+   * A look-up by one of a row's two addresses.
+   *
+   * @param unless the test of a side that was looked up before, and has given its rows already
+   */
+  private record Side(Summary index, String test, @Nullable String unless) {}
+
+  /** Queries that together have at least the rows that a side finds; all rows for null. */
+  private interface Parts {
+    List<String> of(@Nullable Side side) throws SQLException;
+  }
+
   private final DuckDBConnection connection;
   private final Head head;
   private final Map<Table, List<Segment>> segments = new EnumMap<>(Table.class);
@@ -57,22 +70,31 @@ public final class TableReader {
           .formatted(columns, head.blocklistSequence());
     }
     Period period = wanted.period().intersect(head.retained());
-    List<String> parts = new ArrayList<>(List.of(uncompacted(table, period, columns)));
-    parts.addAll(scans(overlapping(table, period), period, wanted.addresses(), columns, "true"));
-    return union(parts, wanted.addresses());
+    return bySide(
+        wanted.addresses(),
+        side -> {
+          List<String> parts = scans(overlapping(table, period), period, side, columns, "true");
+          parts.add(uncompacted(table, period, columns));
+          return parts;
+        });
   }
 
   /**
    * As {@link #rows}, but whole hours come from a summary where they can, so that one row may stand
    * for many. The columns {@code row_count} and {@code last_ts} follow. The caller must use only
    * what {@link Summary} holds, also in the tests of the addresses. As an exception, one single
-   * address may be sought on both sides. The caller then names {@link Summary#BY_SOURCE}, and uses
+   * address may be sought on both sides. The caller must then use
    * neither address.
    *
    * <p>An hour that retention has cut short is not whole, so its summary is never read.
    */
   public String totals(Table table, Summary summary, Restriction wanted) throws SQLException {
     Period period = wanted.period().intersect(head.retained());
+    return bySide(wanted.addresses(), side -> totals(table, summary, period, side));
+  }
+
+  private List<String> totals(Table table, Summary summary, Period period, @Nullable Side side)
+      throws SQLException {
     Period hours = period.wholeHours();
     List<Segment> summarised = new ArrayList<>();
     List<Segment> others = new ArrayList<>();
@@ -82,22 +104,20 @@ public final class TableReader {
     }
     String columns = StoredTables.columns(table) + ", 1::BIGINT AS row_count, ts AS last_ts";
     List<String> parts = new ArrayList<>(List.of(uncompacted(table, period, columns)));
-    parts.addAll(scans(others, period, wanted.addresses(), columns, "true"));
+    parts.addAll(scans(others, period, side, columns, "true"));
     if (!summarised.isEmpty()) {
       List<Segment> atEdges = summarised.stream().filter(each -> !each.liesWithin(hours)).toList();
       String outsideHours = "NOT (" + hours.condition() + ")";
-      parts.addAll(scans(atEdges, period, wanted.addresses(), columns, outsideHours));
+      parts.addAll(scans(atEdges, period, side, columns, outsideHours));
       String inHours =
           summarised.stream()
               .map(segment -> Integer.toString(segment.number()))
               .collect(joining(", ", "segment IN (", ") AND " + hours.condition()));
-      parts.add(summary.select(table, inHours));
-      if (wanted.addresses() != null && wanted.addresses().testsBoth()) {
-        checkArgument(summary == Summary.BY_SOURCE, "one address is sought on both sides");
-        parts.add(Summary.BY_DESTINATION.select(table, inHours + " AND NOT to_self"));
-      }
+      Summary source = side == null ? summary : side.index();
+      boolean second = side != null && side.unless() != null;
+      parts.add(source.select(table, second ? inHours + " AND NOT to_self" : inHours));
     }
-    return union(parts, wanted.addresses());
+    return parts;
   }
 
   List<Segment> segments(Table table) throws SQLException {
@@ -123,19 +143,15 @@ public final class TableReader {
   private List<String> scans(
       List<Segment> candidates,
       Period period,
-      Restriction.@Nullable Addresses addresses,
+      @Nullable Side side,
       String columns,
       String condition)
       throws SQLException {
-    Map<Integer, BitSet> pages = new HashMap<>();
-    if (addresses != null && !candidates.isEmpty()) {
-      findPages(Summary.BY_SOURCE, addresses.sourceTest(), candidates, pages);
-      findPages(Summary.BY_DESTINATION, addresses.destinationTest(), candidates, pages);
-    }
+    Map<Integer, BitSet> pages = side == null || candidates.isEmpty() ? Map.of() : findPages(side, candidates);
     List<String> queries = new ArrayList<>();
     for (Segment segment : candidates) {
       BitSet found = pages.get(segment.number());
-      if (addresses != null && found == null) {
+      if (side != null && found == null) {
         continue;
       }
       String source = found == null ? segment.name() : Pages.of(segment, found);
@@ -152,23 +168,16 @@ public final class TableReader {
     return queries;
   }
 
-  /** Adds to each segment's set the pages in which the index has an address that passes. */
-  private void findPages(
-      Summary index,
-      @Nullable String test,
-      List<Segment> candidates,
-      Map<Integer, BitSet> pages)
-      throws SQLException {
-    if (test == null) {
-      return;
-    }
+  /** By the segment's number, the pages in which the index has an address that passes. */
+  private Map<Integer, BitSet> findPages(Side side, List<Segment> candidates) throws SQLException {
+    Map<Integer, BitSet> pages = new HashMap<>();
     String sql =
         "SELECT segment, first_page, last_page FROM %s WHERE segment BETWEEN %d AND %d AND %s"
             .formatted(
-                index.tableName(candidates.getFirst().table()),
+                side.index().tableName(candidates.getFirst().table()),
                 candidates.stream().mapToInt(Segment::number).min().orElseThrow(),
                 candidates.stream().mapToInt(Segment::number).max().orElseThrow(),
-                test);
+                side.test());
     try (PreparedStatement statement = connection.prepareStatement(sql);
         ResultSet range = statement.executeQuery()) {
       while (range.next()) {
@@ -177,13 +186,31 @@ public final class TableReader {
             .set(range.getInt(2), range.getInt(3) + 1);
       }
     }
+    return pages;
   }
 
-  private static String union(List<String> parts, Restriction.@Nullable Addresses addresses) {
-    String all = "(" + balancedUnion(parts) + ")";
-    return addresses == null
-        ? all
-        : "(SELECT * FROM " + all + " WHERE " + addresses.condition() + Pages.BARRIER + ")";
+  /** DuckDB tests one address while it scans, and two only afterwards. So each gets a scan. */
+  private static String bySide(Restriction.@Nullable Addresses addresses, Parts parts)
+      throws SQLException {
+    if (addresses == null) {
+      return "(" + balancedUnion(parts.of(null)) + ")";
+    }
+    List<Side> sides = new ArrayList<>();
+    if (addresses.sourceTest() != null) {
+      sides.add(new Side(Summary.BY_SOURCE, addresses.sourceTest(), null));
+    }
+    if (addresses.destinationTest() != null || sides.isEmpty()) {
+      String test = requireNonNullElse(addresses.destinationTest(), "false");
+      sides.add(new Side(Summary.BY_DESTINATION, test, addresses.sourceTest()));
+    }
+    List<String> found = new ArrayList<>();
+    for (Side side : sides) {
+      String rows =
+          "FROM (" + balancedUnion(parts.of(side)) + ") WHERE " + side.test() + Pages.BARRIER;
+      found.add(
+          side.unless() == null ? rows : "FROM (%s) WHERE (%s) IS NOT TRUE".formatted(rows, side.unless()));
+    }
+    return "(" + balancedUnion(found) + ")";
   }
 
   /** DuckDB limits the depth of a statement, and a chain of unions is as deep as it is long. */

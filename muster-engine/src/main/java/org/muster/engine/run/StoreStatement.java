@@ -55,15 +55,15 @@ final class StoreStatement {
           estimate.add(table, summary.isPresent(), wanted);
           return "unread";
         };
-    new Logs(inputs, counted).write(site, site.pseudonyms(), shared, targets);
+    new Logs(site, inputs, counted).write(site.pseudonyms(), shared, targets);
     return estimate;
   }
 
   void run(SiteData site, Pseudonyms pseudonyms, List<Relation> shared, List<Target> targets)
       throws SQLException {
     Execution execution = inputs.execution(site.name(), targets).masking(pseudonyms);
-    Logs logs = new Logs(inputs, this::rows);
-    String sql = execution.prepare(() -> logs.write(site, pseudonyms, shared, targets));
+    Logs logs = new Logs(site, inputs, this::rows);
+    String sql = execution.prepare(() -> logs.write(pseudonyms, shared, targets));
     execution.run(reader.connection(), sql);
   }
 
@@ -81,8 +81,8 @@ final class StoreStatement {
     String rows(Table table, Optional<Summary> summary, Restriction wanted) throws SQLException;
   }
 
-  private record Logs(Inputs inputs, Tables tables) implements StoredLogs {
-  String write(SiteData site, Pseudonyms pseudonyms, List<Relation> shared, List<Target> targets)
+  private record Logs(SiteData site, Inputs inputs, Tables tables) implements StoredLogs {
+  String write(Pseudonyms pseudonyms, List<Relation> shared, List<Target> targets)
       throws SQLException {
     try {
       return inputs.statement(shared, targets, new HomeSite(site.kind(), site.region(), pseudonyms, this));
@@ -98,6 +98,11 @@ final class StoreStatement {
     } catch (SQLException e) {
       throw new ReadFailure(e);
     }
+  }
+
+  @Override
+  public Optional<String> siteName() {
+    return Optional.of(site.name());
   }
 
   @Override

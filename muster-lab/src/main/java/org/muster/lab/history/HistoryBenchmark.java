@@ -119,10 +119,13 @@ public final class HistoryBenchmark {
 
   private boolean askPlainTable() throws IOException, SQLException {
     Path plain = folder.resolve("plain");
-    PlainTable table = new PlainTable(plain.resolve("plain.duckdb"));
+    new PlainTable(plain.resolve("logs.duckdb"), Table.FIREWALL).write(logs);
+    double ofFirewall = Machine.gigabytesIn(plain);
+    delete("plain");
+    PlainTable table = new PlainTable(plain.resolve("logs.duckdb"), Table.FLOWS);
     table.write(logs);
     Machine.confine(ProcessHandle.current(), machine.siteCores());
-    out.printf("The plain table takes %.1f GB.%n", Machine.gigabytesIn(plain));
+    out.printf("The two plain tables take %.1f GB.%n", ofFirewall + Machine.gigabytesIn(plain));
     out.printf("%-46s %7s %7s  %s%n", "The plain table, in seconds", "cold", "warm", "Muster's rows");
     boolean allEqual = true;
     for (var asked : answers.entrySet()) {

@@ -24,10 +24,10 @@ import org.muster.testkit.synthetic.GeneratedRows;
 import org.muster.testkit.synthetic.LogDesign;
 
 /**
- * The same long history in the order of its arrival, in one DuckDB table for each log. It is
+ * The same long history in the order of its arrival, as one DuckDB table for one log. It is
  * generated afresh, so it shares nothing with the store whose answers it checks.
  */
-record PlainTable(Path file) {
+record PlainTable(Path file, Table table) {
   private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
   private static final int HOURS = 7 * 24 + 1;
 
@@ -35,7 +35,6 @@ record PlainTable(Path file) {
     Files.createDirectories(file.getParent());
     try (DuckDBConnection connection = open(1, "8GiB")) {
       GeneratedRows.register(connection, design.site(0));
-      for (Table table : List.of(Table.FLOWS, Table.FIREWALL)) {
         String name = Schema.name(table);
         execute(connection, "CREATE TABLE " + name + " AS " + GeneratedRows.ofLongHistory(table, 0, 0));
         LongStream.rangeClosed(1, HOURS)
@@ -43,7 +42,6 @@ record PlainTable(Path file) {
             .map(hours -> design.originMillis() - hours * HOUR_MILLIS)
             .mapToObj(from -> GeneratedRows.ofLongHistory(table, from, from + HOUR_MILLIS))
             .forEach(rows -> execute(connection, "INSERT INTO " + name + " " + rows));
-      }
       execute(connection, "CHECKPOINT");
     }
   }

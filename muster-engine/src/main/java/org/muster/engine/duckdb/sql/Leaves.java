@@ -31,10 +31,13 @@ final class Leaves {
     this.home = home;
   }
 
-  /** A function and not a literal, so that the sites of a process have the same statement. */
+  /** Mostly a function, so that the sites of a process have the same kept statement. */
   Value siteName() {
-    checkPlan(home != null, "only the first stage runs at a site");
-    return new Value(Value.typeOf(Type.Kind.TEXT), "site_name()");
+    return home()
+        .logs()
+        .siteName()
+        .map(Leaves::text)
+        .orElse(new Value(Value.typeOf(Type.Kind.TEXT), "site_name()"));
   }
 
   Names names() {

@@ -31,6 +31,11 @@ public interface StoredLogs {
   /** As {@link org.muster.store.TableReader#rows}, or as its {@code totals} with a summary. */
   String rows(Table table, Optional<Summary> summary, Restriction wanted);
 
+  /** The site's name, if the statement is for this site alone. A constant costs nothing per row. */
+  default Optional<String> siteName() {
+    return Optional.empty();
+  }
+
   /** Returns the number by which the function {@code listed} knows the set. */
   int addNetworkSet(List<IpNetwork> networks);
 
