@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import java.util.OptionalLong;
 import static java.util.Objects.requireNonNullElse;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -118,6 +119,15 @@ public final class TableReader {
       parts.add(source.select(table, second ? inHours + " AND NOT to_self" : inHours));
     }
     return parts;
+  }
+
+  /** The time of a log's earliest stored record, which retention may be hiding. */
+  public OptionalLong oldestMillis(Table table) throws SQLException {
+    List<Segment> all = segments(table);
+    // DuckDB answers this from the table's statistics, as long as there is no condition.
+    return all.isEmpty()
+        ? Database.number(connection, "SELECT epoch_ms(min(ts)) FROM " + Schema.name(table))
+        : OptionalLong.of(all.getFirst().firstMicros() / 1000);
   }
 
   List<Segment> segments(Table table) throws SQLException {

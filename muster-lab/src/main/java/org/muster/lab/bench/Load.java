@@ -41,7 +41,7 @@ public sealed interface Load {
     if (name.equals("attack")) {
       List<QuestionKind> kinds =
           only.isEmpty()
-              ? List.copyOf(QuestionKind.ofAttack())
+              ? List.copyOf(QuestionKind.ofAttack(logs))
               : Stream.of(QuestionKind.values())
                   .filter(kind -> only.contains(kind.label()))
                   .toList();

@@ -41,6 +41,11 @@ final class FleetOptions {
   private int historyMinutes;
 
   @Option(
+      names = "--history-gigabytes",
+      description = "A week of logs at site-0000, and long-window questions in the attack's mix.")
+  private double historyGigabytes;
+
+  @Option(
       names = "--seed",
       defaultValue = "1",
       description = "Gives the keys, logs, questions and faults (1).")
@@ -110,7 +115,7 @@ final class FleetOptions {
     long origin = foundedSeconds == null ? System.currentTimeMillis() : foundedSeconds * 1000;
     try {
       double size = requireNonNullElse(scale, usualScale);
-      return new LogDesign(seed, size, origin, historyMinutes, profile.twoWay(size));
+      return new LogDesign(seed, size, origin, historyMinutes, profile.twoWay(size), historyGigabytes);
     } catch (IllegalArgumentException outOfRange) {
       throw new IOException(outOfRange.getMessage(), outOfRange);
     }

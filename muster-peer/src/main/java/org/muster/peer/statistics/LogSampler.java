@@ -1,5 +1,8 @@
 package org.muster.peer.statistics;
 
+import org.muster.store.Period;
+import org.muster.store.Restriction;
+import org.muster.store.TableReader;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -27,38 +30,41 @@ final class LogSampler {
   private static final Duration LONGEST_PAUSE = Duration.ofMinutes(5);
 
   private final Snapshot snapshot;
+  private final TableReader reader;
   private final Statement statement;
 
-  private LogSampler(Snapshot snapshot, Statement statement) {
+  private LogSampler(Snapshot snapshot, TableReader reader, Statement statement) {
+    this.reader = reader;
     this.snapshot = snapshot;
     this.statement = statement;
   }
 
   static SiteStatistics sample(Snapshot snapshot, Instant now) throws SQLException {
     Map<Table, TableSample> samples = new EnumMap<>(Table.class);
-    try (Statement statement = snapshot.connection().createStatement()) {
-      LogSampler sampler = new LogSampler(snapshot, statement);
-      for (Table table : List.of(Table.FLOWS, Table.FIREWALL)) {
-        sampler.log(table, now).ifPresent(sample -> samples.put(table, sample));
-      }
-      sampler.blocklist().ifPresent(sample -> samples.put(Table.BLOCKLIST, sample));
-    }
+    snapshot.read(
+        reader -> {
+          try (Statement statement = reader.connection().createStatement()) {
+            LogSampler sampler = new LogSampler(snapshot, reader, statement);
+            for (Table table : List.of(Table.FLOWS, Table.FIREWALL)) {
+              sampler.log(table, now).ifPresent(sample -> samples.put(table, sample));
+            }
+            sampler.blocklist().ifPresent(sample -> samples.put(Table.BLOCKLIST, sample));
+          }
+        });
     return new SiteStatistics(samples);
   }
 
   private Optional<TableSample> log(Table table, Instant now) throws SQLException {
     long newest = Math.min(snapshot.head().newestRecord().orElse(0L), now.toEpochMilli());
     long from = newest - TableSample.SPAN.toMillis();
-    String recent =
-        "%s WHERE ts > epoch_ms(%d::BIGINT) AND ts <= epoch_ms(%d::BIGINT)"
-            .formatted(snapshot.relation(table), from, newest);
+    Period span = new Period(from * 1000 + 1, newest * 1000 + 1);
+    String recent = reader.rows(table, new Restriction(span, null));
     long count = number("SELECT count(*) FROM " + recent);
     List<long[]> rows = draw(table, recent, count);
     if (rows.isEmpty()) {
       return Optional.empty();
     }
-    // DuckDB answers this from the table's statistics, as long as there is no condition.
-    long oldest = number("SELECT epoch_ms(min(ts)) FROM " + Schema.name(table));
+    long oldest = reader.oldestMillis(table).orElse(newest);
     long oldestRecent = Math.min(Math.max(from, oldest), newest - 1);
     boolean goOn = newest >= now.minus(LONGEST_PAUSE).toEpochMilli();
     // A short burst, such as a file that was imported, is no rate at which the logs go on.
@@ -73,7 +79,7 @@ final class LogSampler {
   }
 
   private Optional<TableSample> blocklist() throws SQLException {
-    String relation = snapshot.relation(Table.BLOCKLIST);
+    String relation = reader.rows(Table.BLOCKLIST);
     long count = number("SELECT count(*) FROM " + relation);
     List<long[]> rows = draw(Table.BLOCKLIST, relation, count);
     return rows.isEmpty()

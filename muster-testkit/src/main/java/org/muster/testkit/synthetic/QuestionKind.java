@@ -14,7 +14,10 @@ public enum QuestionKind {
   LOOKUP(20),
   HOT_JOIN(10),
   /** Not in the attack's mix: it rehashes nearly every flow. */
-  SKEWED_JOIN(0);
+  SKEWED_JOIN(0),
+  /** These two join the attack's mix where a site has a {@link LongHistory}. */
+  WEEK_LOOKUP(0),
+  DAY_HISTOGRAM(0);
 
   private final int percent;
 
@@ -23,7 +26,16 @@ public enum QuestionKind {
   }
 
   public static Set<QuestionKind> ofAttack() {
-    return EnumSet.complementOf(EnumSet.of(SKEWED_JOIN));
+    return EnumSet.range(FLAGSHIP, HOT_JOIN);
+  }
+
+  /** The attack's mix, with the long-window questions if these logs have a long history. */
+  public static Set<QuestionKind> ofAttack(LogDesign logs) {
+    Set<QuestionKind> kinds = ofAttack();
+    if (logs.longHistoryGigabytes() > 0) {
+      kinds.addAll(EnumSet.of(WEEK_LOOKUP, DAY_HISTOGRAM));
+    }
+    return kinds;
   }
 
   int percent() {
@@ -34,8 +46,8 @@ public enum QuestionKind {
     return switch (this) {
       case FLAGSHIP, FLAGSHIP_ANY_BLOCKLIST -> QuestionClass.FLAGSHIP;
       case TOP_TALKERS -> QuestionClass.RANKING;
-      case HISTOGRAM -> QuestionClass.BREAKDOWN;
-      case LOOKUP, HOT_JOIN -> QuestionClass.LOOKUP;
+      case HISTOGRAM, DAY_HISTOGRAM -> QuestionClass.BREAKDOWN;
+      case LOOKUP, HOT_JOIN, WEEK_LOOKUP -> QuestionClass.LOOKUP;
       case SKEWED_JOIN -> QuestionClass.HEAVY;
     };
   }

@@ -16,6 +16,8 @@ import java.util.function.Supplier;
  * no text comes twice, so that remembering answers gains nothing.
  */
 public final class QuestionMix implements Supplier<SyntheticQuestion> {
+  static final int DAY_SECONDS = 86_400;
+
   private static final int[] BUCKET_SECONDS = {10, 15, 20, 30, 60};
   private static final int[] PROTOCOLS = {Event.TCP, Event.TCP, Event.UDP, Event.ICMP};
 
@@ -70,6 +72,12 @@ public final class QuestionMix implements Supplier<SyntheticQuestion> {
       case LOOKUP ->
           new SyntheticQuestion.Lookup(
               window, random.nextInt(4) == 0 ? attacker() : population.scanner(random.nextLong()));
+      case WEEK_LOOKUP ->
+          new SyntheticQuestion.Lookup(
+              7 * DAY_SECONDS + window,
+              random.nextInt(4) == 0 ? attacker() : population.scanner(random.nextLong()));
+      case DAY_HISTOGRAM ->
+          new SyntheticQuestion.Histogram(DAY_SECONDS + window, 3600, pick(PROTOCOLS));
       case HOT_JOIN -> new SyntheticQuestion.HotJoin(window, attacker(), pick(OneWayEvent.PORTS));
       case SKEWED_JOIN -> new SyntheticQuestion.SkewedJoin(window, pick(OneWayEvent.PORTS));
     };

@@ -92,7 +92,7 @@ public sealed interface SyntheticQuestion extends BenchQuestion {
       implements SyntheticQuestion {
     @Override
     public QuestionKind shape() {
-      return QuestionKind.HISTOGRAM;
+      return windowSeconds < QuestionMix.DAY_SECONDS ? QuestionKind.HISTOGRAM : QuestionKind.DAY_HISTOGRAM;
     }
 
     @Override
@@ -110,7 +110,7 @@ public sealed interface SyntheticQuestion extends BenchQuestion {
   record Lookup(int windowSeconds, long address) implements SyntheticQuestion {
     @Override
     public QuestionKind shape() {
-      return QuestionKind.LOOKUP;
+      return windowSeconds < QuestionMix.DAY_SECONDS ? QuestionKind.LOOKUP : QuestionKind.WEEK_LOOKUP;
     }
 
     @Override
