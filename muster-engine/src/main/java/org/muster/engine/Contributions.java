@@ -1,6 +1,5 @@
 package org.muster.engine;
 
-import org.muster.engine.lanes.ScanThreads;
 import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.sql.Connection;
@@ -17,6 +16,7 @@ import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;
 import org.muster.core.query.Snapshots;
 import org.muster.engine.duckdb.AddedFunctions;
+import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.run.Computation;
@@ -86,7 +86,8 @@ final class Contributions {
                 pseudonyms,
                 store,
                 snapshot,
-                kept, scanThreads));
+                kept,
+                scanThreads));
     return Contribution.Rows.newBuilder()
         .setSnapshot(snapshot.covered().toBuilder().setMasked(pseudonyms.masks()))
         .setBundle(bundle)

@@ -1,7 +1,5 @@
 package org.muster.engine;
 
-import org.muster.engine.lanes.Lanes;
-import org.muster.engine.lanes.ScanThreads;
 import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -16,6 +14,8 @@ import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.lanes.Lanes;
+import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;
 
 /**
@@ -48,11 +48,18 @@ public final class Workers implements AutoCloseable {
 
   /** Empties the directory: what a killed process spilled there is other sites' data. */
   public Workers(int threads, int threadsForScans, Path spillDirectory) throws IOException {
-    this(threads, new ScanThreads(threadsForScans), spillDirectory, Runtime.getRuntime().maxMemory() * 2 / 3, Ticker.systemTicker());
+    this(
+        threads,
+        new ScanThreads(threadsForScans),
+        spillDirectory,
+        Runtime.getRuntime().maxMemory() * 2 / 3,
+        Ticker.systemTicker());
   }
 
   /** With no memory to hold rows in, every query reads the store and DuckDB does all the work. */
-  Workers(int threads, ScanThreads scanThreads, Path spillDirectory, long memoryBytes, Ticker ticker) throws IOException {
+  Workers(
+      int threads, ScanThreads scanThreads, Path spillDirectory, long memoryBytes, Ticker ticker)
+      throws IOException {
     memory = new Memory(memoryBytes * 3 / 5, ticker);
     heapKilobytes = new Semaphore(Ints.saturatedCast(memoryBytes * 2 / 5 / 1024));
     this.spillDirectory = spillDirectory;

@@ -1,6 +1,5 @@
 package org.muster.engine;
 
-import org.muster.engine.lanes.ScanThreads;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
@@ -23,6 +22,7 @@ import org.muster.core.query.Bundle;
 import org.muster.core.query.Cargo;
 import org.muster.engine.duckdb.AddedFunctions;
 import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;
 import org.muster.engine.rows.differences.Differences;
 import org.muster.engine.rows.differences.Restoration;
@@ -93,7 +93,15 @@ public final class ConvoyBenchmark {
           Bundle bundle =
               new Computation(plan, workspace)
                   .contribute(
-                      new SiteData(name, "isp", "eu", Pseudonyms.NONE, store, snapshot, memory, new ScanThreads(1)));
+                      new SiteData(
+                          name,
+                          "isp",
+                          "eu",
+                          Pseudonyms.NONE,
+                          store,
+                          snapshot,
+                          memory,
+                          new ScanThreads(1)));
           if (bundle.getSerializedSize() > Calls.CONTROL_BYTES) {
             contributions.add(
                 bundle.getBatchesList().stream().map(batch -> cargo(plan, batch)).toList());

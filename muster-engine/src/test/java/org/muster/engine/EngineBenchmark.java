@@ -1,6 +1,5 @@
 package org.muster.engine;
 
-import org.muster.engine.lanes.ScanThreads;
 import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -28,6 +27,7 @@ import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.engine.duckdb.AddedFunctions;
 import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;
 import org.muster.engine.run.Computation;
 import org.muster.engine.run.SiteData;
@@ -192,7 +192,8 @@ public final class EngineBenchmark {
                     pseudonyms.get(site),
                     stores.get(site),
                     snapshot,
-                    memory, new ScanThreads(1)));
+                    memory,
+                    new ScanThreads(1)));
       }
       double millis = (cpuNanos() - start) / 1e6;
       add(Figure.SITE_MS, millis / stores.size());

@@ -1,6 +1,5 @@
 package org.muster.engine;
 
-import org.muster.engine.lanes.ScanThreads;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
@@ -27,6 +26,7 @@ import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.engine.duckdb.AddedFunctions;
 import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;
 import org.muster.engine.run.Computation;
 import org.muster.engine.run.SiteData;
@@ -196,7 +196,8 @@ public final class ExchangeBenchmark {
                   Pseudonyms.NONE,
                   store,
                   snapshot,
-                  memory, new ScanThreads(1));
+                  memory,
+                  new ScanThreads(1));
           for (SyntheticQuestion question : QUESTIONS) {
             new Computation(plan(question, hour), own).contribute(site).writeDelimitedTo(out);
             own.tidy();

@@ -1,6 +1,5 @@
 package org.muster.engine;
 
-import org.muster.engine.lanes.ScanThreads;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
@@ -20,6 +19,7 @@ import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Query;
+import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.rows.QueryException;
 import org.muster.protocol.dataflow.engine.Computed;
 import org.muster.protocol.dataflow.engine.Engine;

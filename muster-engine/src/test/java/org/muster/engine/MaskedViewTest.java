@@ -1,6 +1,5 @@
 package org.muster.engine;
 
-import org.muster.engine.duckdb.sql.StoredLogs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.muster.core.masking.Pseudonyms;
-import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Table;
 import org.muster.core.query.Contribution;
@@ -29,8 +27,6 @@ import org.muster.core.schema.BlockedNetwork;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
-import org.muster.engine.duckdb.sql.HomeSite;
-import org.muster.engine.duckdb.sql.Statements;
 import org.muster.engine.rows.QueryException;
 import org.muster.sql.Planner;
 import org.muster.store.LogBatch;

@@ -43,7 +43,8 @@ class StoredHistoryTest {
   private static final Instant NOW = Instant.parse("2026-01-10T12:20:00Z");
   private static final Pseudonyms MASK =
       new Pseudonyms(
-          new byte[] {7}, List.of(IpNetwork.parse("10.1.0.0/16"), IpNetwork.parse("2001:db8::/32")));
+          new byte[] {7},
+          List.of(IpNetwork.parse("10.1.0.0/16"), IpNetwork.parse("2001:db8::/32")));
   private static final IpAddress HOST = shown(IpAddress.parse("10.1.0.3"));
   private static final String TOTALS = "count(*), sum(bytes), sum(packets), min(ts), max(ts)";
   private static final String LIST =
@@ -57,7 +58,8 @@ class StoredHistoryTest {
   @BeforeAll
   static void fill() throws IOException {
     compacted =
-        new LocalPact(folder.resolve("a"), List.of(new SiteProfile("site-0000", "isp", "eu", MASK)), 1 << 24);
+        new LocalPact(
+            folder.resolve("a"), List.of(new SiteProfile("site-0000", "isp", "eu", MASK)), 1 << 24);
     reference = new LocalPact(folder.resolve("b"), 1, 0);
     // The second batch comes late and overlaps the first, and the third stays out of segments.
     for (int rows : List.of(60_000, 9_000, 500)) {
@@ -85,7 +87,8 @@ class StoredHistoryTest {
             "ts >= '2026-01-10 08:10' AND ts < '2026-01-10 08:50'",
             "ts < '2020-01-01'")) {
       questions.add("SELECT %s FROM logs WHERE %s".formatted(TOTALS, window));
-      questions.add("SELECT src_ip, %s FROM logs WHERE %s GROUP BY 1 ORDER BY 1".formatted(TOTALS, window));
+      questions.add(
+          "SELECT src_ip, %s FROM logs WHERE %s GROUP BY 1 ORDER BY 1".formatted(TOTALS, window));
     }
     String many = IntStream.range(0, 40).mapToObj("'20.0.0.%d'"::formatted).collect(joining(", "));
     for (String test :
@@ -104,7 +107,8 @@ class StoredHistoryTest {
             "direction = 'inbound' AND bytes > 500")) {
       questions.add("SELECT %s FROM logs WHERE %s".formatted(TOTALS, test));
       questions.add(
-          "SELECT dst_ip, dst_port, count(*) FROM logs WHERE %s GROUP BY 1, 2 ORDER BY 1, 2".formatted(test));
+          "SELECT dst_ip, dst_port, count(*) FROM logs WHERE %s GROUP BY 1, 2 ORDER BY 1, 2"
+              .formatted(test));
     }
     questions.addAll(
         List.of(
@@ -115,11 +119,17 @@ class StoredHistoryTest {
             "SELECT subnet(dst_ip, 24), count(DISTINCT dst_ip), min(dst_ip) FROM logs GROUP BY 1 ORDER BY 1",
             "SELECT src_ip, max(src_ip), count(DISTINCT dst_port) FROM logs GROUP BY 1 ORDER BY 1",
             "SELECT src_ip, count(*) FROM logs WHERE src_ip > '30.0.0.0' GROUP BY 1 ORDER BY 1",
-            "SELECT n, count(*) FROM logs JOIN " + LIST + " ON src_ip <<= n OR dst_ip <<= n GROUP BY 1 ORDER BY 1",
-            "SELECT n, max(bytes) FROM " + LIST + " JOIN logs ON dst_ip <<= n GROUP BY 1 ORDER BY 1",
+            "SELECT n, count(*) FROM logs JOIN "
+                + LIST
+                + " ON src_ip <<= n OR dst_ip <<= n GROUP BY 1 ORDER BY 1",
+            "SELECT n, max(bytes) FROM "
+                + LIST
+                + " JOIN logs ON dst_ip <<= n GROUP BY 1 ORDER BY 1",
             "SELECT count(*), count(n) FROM logs LEFT JOIN " + LIST + " ON dst_ip <<= n",
             "SELECT count(*) FROM logs WHERE EXISTS (SELECT FROM " + LIST + " WHERE src_ip <<= n)",
-            "SELECT count(*) FROM logs WHERE NOT EXISTS (SELECT FROM " + LIST + " WHERE src_ip <<= n)",
+            "SELECT count(*) FROM logs WHERE NOT EXISTS (SELECT FROM "
+                + LIST
+                + " WHERE src_ip <<= n)",
             "SELECT ts, dst_ip, bytes FROM logs WHERE src_ip = '20.0.3.9' ORDER BY 1, 2, 3"));
     return questions;
   }
@@ -185,7 +195,9 @@ class StoredHistoryTest {
       IpAddress outside =
           version6 ? IpAddress.ipv6(0x2a00L << 48, -rank) : IpAddress.ipv4(0x14000000 + rank);
       IpAddress host =
-          version6 ? IpAddress.parse("2001:db8::1") : IpAddress.ipv4(0x0a010000 + random.nextInt(8));
+          version6
+              ? IpAddress.parse("2001:db8::1")
+              : IpAddress.ipv4(0x0a010000 + random.nextInt(8));
       host = beforehand.pseudonymOf(host).orElse(host);
       int way = random.nextInt(20);
       flows.add(

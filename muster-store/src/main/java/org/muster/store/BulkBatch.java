@@ -1,12 +1,12 @@
 package org.muster.store;
 
-import com.google.common.collect.Lists;
-import java.util.concurrent.Callable;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -38,7 +38,8 @@ public record BulkBatch(
     writeSegments(database, segments.nextNumber(), sequence);
     database.execute("BEGIN");
     String name = Schema.name(table);
-    long rows = database.execute("INSERT INTO " + name + " BY NAME " + numbered(recentPart, sequence));
+    long rows =
+        database.execute("INSERT INTO " + name + " BY NAME " + numbered(recentPart, sequence));
     String newestRecent = "SELECT epoch_ms(max(ts)) FROM " + name + " WHERE batch = " + sequence;
     long newestMillis = Database.number(database.writer(), newestRecent).orElse(Head.NEVER);
     for (Segment segment : segments.of(table)) {

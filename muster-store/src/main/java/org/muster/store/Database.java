@@ -155,8 +155,8 @@ final class Database implements AutoCloseable {
   }
 
   /**
-   * Writes the log into the file, and frees the room of deleted rows. After a table has been made or
-   * dropped, DuckDB refuses that until the transactions that are older have ended.
+   * Writes the log into the file, and frees the room of deleted rows. After a table has been made
+   * or dropped, DuckDB refuses that until the transactions that are older have ended.
    *
    * @return false if it has to be tried again later
    */

@@ -25,8 +25,8 @@ final class Pages {
 
   /**
    * A range or a list lets DuckDB skip whole row groups by their statistics. A bitmap does not, and
-   * so is used only for pages that are spread over many. The relation may have other pages too. The set must
-   * not be empty.
+   * so is used only for pages that are spread over many. The relation may have other pages too. The
+   * set must not be empty.
    */
   static String of(Segment segment, BitSet pages) {
     String where = "(FROM " + segment.name() + " WHERE ";
@@ -38,7 +38,9 @@ final class Pages {
     int allPages = (int) Math.ceilDiv(segment.rows(), ROWS);
     long rowGroups = pages.stream().map(page -> page / PAGES_PER_ROW_GROUP).distinct().count();
     if (rowGroups * PAGES_PER_ROW_GROUP * COST_OF_A_LIST < allPages) {
-      return pages.stream().mapToObj(Integer::toString).collect(joining(", ", where + "page IN (", "))"));
+      return pages.stream()
+          .mapToObj(Integer::toString)
+          .collect(joining(", ", where + "page IN (", "))"));
     }
     byte[] bitmap = new byte[Math.ceilDiv(allPages, Byte.SIZE)];
     pages.stream().forEach(page -> bitmap[page / 8] |= (byte) (0x80 >> (page % 8)));

@@ -1,7 +1,5 @@
 package org.muster.store;
 
-import static java.util.stream.Collectors.joining;
-
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;

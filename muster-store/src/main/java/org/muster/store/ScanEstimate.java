@@ -43,7 +43,8 @@ public final class ScanEstimate {
     }
     int divisor = wanted.addresses() == null ? 1 : TESTS_PER_RECORD_READ;
     Period recent = period.intersect(new Period(compactedUntil, Long.MAX_VALUE));
-    Ledger.rowsByHour(reader.connection(), recent).forEach((hour, rows) -> add(hour, rows / divisor));
+    Ledger.rowsByHour(reader.connection(), recent)
+        .forEach((hour, rows) -> add(hour, rows / divisor));
   }
 
   /**

@@ -1,14 +1,11 @@
 package org.muster.store;
 
-import static java.util.stream.Collectors.joining;
-
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
 

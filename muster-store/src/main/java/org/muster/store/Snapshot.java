@@ -1,15 +1,11 @@
 package org.muster.store;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
 import java.util.Optional;
 import org.duckdb.DuckDBConnection;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
-import org.muster.core.schema.Schema;
 
 /**
  * One fixed, durable state of a site's tables, and a connection to read it with. Any number of
@@ -35,7 +31,12 @@ public final class Snapshot implements AutoCloseable {
   private boolean closed;
 
   Snapshot(
-      String site, Head head, DuckDBConnection connection, LatestBatches latest, Twin twin, Runnable release) {
+      String site,
+      Head head,
+      DuckDBConnection connection,
+      LatestBatches latest,
+      Twin twin,
+      Runnable release) {
     this.twin = twin;
     this.latest = latest;
     this.site = site;

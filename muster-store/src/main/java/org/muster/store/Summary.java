@@ -15,8 +15,8 @@ import org.muster.core.schema.Schema;
  * <p>One row of a summary stands for rows of one segment and one hour that agree in the summary's
  * keys. It has their number as {@code row_count}, their earliest and latest times as {@code ts} and
  * {@code last_ts}, and the sums of their {@code packets} and {@code bytes}. It also has the first
- * and last of their pages, which makes the two summaries by address the segments' index. Rows
- * whose source is also their destination are kept apart, as {@code to_self}.
+ * and last of their pages, which makes the two summaries by address the segments' index. Rows whose
+ * source is also their destination are kept apart, as {@code to_self}.
  */
 public enum Summary {
   BY_PORT("proto", "dst_port"),
@@ -91,6 +91,10 @@ public enum Summary {
             table, column -> hasKey(column) || SUMMED.contains(column) || column.equals("ts"));
     return Stream.concat(StoredTables.fieldNames(table, _ -> true).stream(), Stream.of("batch"))
         .map(name -> held.contains(name) ? name : "NULL AS " + name)
-        .collect(joining(", ", "SELECT ", ", row_count, last_ts FROM " + tableName(table) + " WHERE " + condition));
+        .collect(
+            joining(
+                ", ",
+                "SELECT ",
+                ", row_count, last_ts FROM " + tableName(table) + " WHERE " + condition));
   }
 }

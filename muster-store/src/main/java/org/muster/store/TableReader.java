@@ -1,10 +1,7 @@
 package org.muster.store;
 
-import java.util.OptionalLong;
-import static java.util.Objects.requireNonNullElse;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import java.sql.PreparedStatement;
@@ -16,6 +13,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
@@ -84,8 +82,7 @@ public final class TableReader {
    * As {@link #rows}, but whole hours come from a summary where they can, so that one row may stand
    * for many. The columns {@code row_count} and {@code last_ts} follow. The caller must use only
    * what {@link Summary} holds, also in the tests of the addresses. As an exception, one single
-   * address may be sought on both sides. The caller must then use
-   * neither address.
+   * address may be sought on both sides. The caller must then use neither address.
    *
    * <p>An hour that retention has cut short is not whole, so its summary is never read.
    */
@@ -157,7 +154,8 @@ public final class TableReader {
       String columns,
       String condition)
       throws SQLException {
-    Map<Integer, BitSet> pages = side == null || candidates.isEmpty() ? Map.of() : findPages(side, candidates);
+    Map<Integer, BitSet> pages =
+        side == null || candidates.isEmpty() ? Map.of() : findPages(side, candidates);
     List<String> queries = new ArrayList<>();
     for (Segment segment : candidates) {
       BitSet found = pages.get(segment.number());
@@ -218,7 +216,9 @@ public final class TableReader {
       String rows =
           "FROM (" + balancedUnion(parts.of(side)) + ") WHERE " + side.test() + Pages.BARRIER;
       found.add(
-          side.unless() == null ? rows : "FROM (%s) WHERE (%s) IS NOT TRUE".formatted(rows, side.unless()));
+          side.unless() == null
+              ? rows
+              : "FROM (%s) WHERE (%s) IS NOT TRUE".formatted(rows, side.unless()));
     }
     return "(" + balancedUnion(found) + ")";
   }

@@ -26,7 +26,8 @@ import org.muster.core.query.CoveredSite;
 class CompactionTest {
   private static final long HOUR = 3_600_000;
   private static final int ROWS = 5_000;
-  private static final String USED_BYTES = "SELECT used_blocks * block_size FROM pragma_database_size()";
+  private static final String USED_BYTES =
+      "SELECT used_blocks * block_size FROM pragma_database_size()";
 
   @TempDir Path folder;
 
@@ -108,13 +109,16 @@ class CompactionTest {
       long address = number(store, "SELECT min(src_ip_low) FROM flows_3");
       Restriction wanted =
           new Restriction(
-              new Period(0, 8 * HOUR * 1000), new Restriction.Addresses("src_ip_low = " + address, null));
+              new Period(0, 8 * HOUR * 1000),
+              new Restriction.Addresses("src_ip_low = " + address, null));
       try (Snapshot snapshot = store.pin()) {
         snapshot.read(
             reader -> {
               String count = "SELECT count(*) FROM " + reader.rows(Table.FLOWS, wanted);
               assertThat(Database.number(reader.connection(), count)).hasValue(1);
-              assertThat(count).contains("flows_3 WHERE page BETWEEN 0 AND 0").doesNotContain("flows_4");
+              assertThat(count)
+                  .contains("flows_3 WHERE page BETWEEN 0 AND 0")
+                  .doesNotContain("flows_4");
             });
       }
     }
@@ -210,7 +214,9 @@ class CompactionTest {
         lines.add(replies.readLine());
         Thread.sleep(random.nextInt(300));
         if (failDisk) {
-          new ProcessBuilder("prlimit", "--pid=" + process.pid(), "--fsize=1000000:").start().waitFor();
+          new ProcessBuilder("prlimit", "--pid=" + process.pid(), "--fsize=1000000:")
+              .start()
+              .waitFor();
           while (!"refused".equals(lines.getLast())) {
             lines.add(replies.readLine());
           }
@@ -275,7 +281,9 @@ class CompactionTest {
           String ofRows = "SELECT count(*) + sum(bytes) FROM " + reader.rows(Table.FLOWS);
           for (Summary summary : Summary.values()) {
             String totals = reader.totals(Table.FLOWS, summary, Restriction.NONE);
-            assertThat(Database.number(reader.connection(), "SELECT sum(row_count + bytes) FROM " + totals))
+            assertThat(
+                    Database.number(
+                        reader.connection(), "SELECT sum(row_count + bytes) FROM " + totals))
                 .isEqualTo(Database.number(reader.connection(), ofRows));
           }
         });

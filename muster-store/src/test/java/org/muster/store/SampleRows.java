@@ -63,8 +63,9 @@ public final class SampleRows {
     snapshot.read(
         reader -> {
           try (PreparedStatement statement =
-                  reader.connection().prepareStatement(
-                      "SELECT " + columns + " FROM " + reader.rows(table));
+                  reader
+                      .connection()
+                      .prepareStatement("SELECT " + columns + " FROM " + reader.rows(table));
               ResultSet result = statement.executeQuery()) {
             while (result.next()) {
               List<String> values = new ArrayList<>();

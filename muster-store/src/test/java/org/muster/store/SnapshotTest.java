@@ -38,7 +38,7 @@ class SnapshotTest {
       try (Snapshot snapshot = store.pin()) {
         snapshot.read(
             reader -> {
- String sql = "SELECT sum(bytes) FROM " + reader.rows(Table.FLOWS);
+              String sql = "SELECT sum(bytes) FROM " + reader.rows(Table.FLOWS);
               try (PreparedStatement statement = reader.connection().prepareStatement(sql)) {
                 append(store);
                 ResultSet result = statement.executeQuery();

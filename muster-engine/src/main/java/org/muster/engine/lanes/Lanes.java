@@ -1,6 +1,5 @@
 package org.muster.engine.lanes;
 
-import java.util.function.LongConsumer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -15,6 +14,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Interruption;
@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * its lane allows moves to the next lane, which frees its place. If the next lane has room, the job
  * simply goes on running. Otherwise it is stopped, and starts again when its turn comes there,
  * because a DuckDB statement cannot be paused. A job that finds out early that it is long says so,
- * and moves on at once. So a job never waits for longer than its lane's
- * limit for each job ahead of it, and the number of jobs that hold memory is bounded.
+ * and moves on at once. So a job never waits for longer than its lane's limit for each job ahead of
+ * it, and the number of jobs that hold memory is bounded.
  *
  * <p>All lanes have the same priority in the kernel. With a lower one, a large merge would get
  * almost no processor time on a machine that is busy with other work.

@@ -1,27 +1,26 @@
 package org.muster.engine.run;
 
-import java.util.ArrayList;
-import org.muster.store.Period;
-import org.muster.store.TableReader;
-import org.muster.engine.lanes.Lanes;
-import org.muster.engine.duckdb.sql.StoredLogs;
 import com.google.common.collect.Iterables;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Table;
-import org.muster.engine.duckdb.Execution;
 import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.duckdb.sql.HomeSite;
+import org.muster.engine.duckdb.sql.StoredLogs;
+import org.muster.engine.lanes.Lanes;
 import org.muster.engine.memory.RecentRows;
 import org.muster.engine.memory.Selection;
 import org.muster.engine.memory.SlidingTotals;
 import org.muster.engine.memory.TableCopy;
 import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.operators.Combiner;
+import org.muster.store.Period;
 import org.muster.store.SiteStore;
+import org.muster.store.TableReader;
 
 /**
  * Stage 0. A statement whose scans can all be served from memory runs in the worker's own database,
@@ -51,7 +50,8 @@ record AtSite(SiteData site, Workspace workspace) implements Place {
   public void execute(Inputs inputs, List<Relation> shared, List<Target> targets)
       throws SQLException {
     if (!readsStore(shared, targets)) {
-      HomeSite home = new HomeSite(site.kind(), site.region(), site.pseudonyms(), StoredLogs.UNREAD);
+      HomeSite home =
+          new HomeSite(site.kind(), site.region(), site.pseudonyms(), StoredLogs.UNREAD);
       inputs
           .execution(site.name(), targets)
           .masking(site.pseudonyms())
@@ -88,8 +88,7 @@ record AtSite(SiteData site, Workspace workspace) implements Place {
     site.snapshot().read(reader -> run(reader, scan.inputs(), sharedLeft, left));
   }
 
-  private void run(
-      TableReader reader, Inputs inputs, List<Relation> shared, List<Target> targets)
+  private void run(TableReader reader, Inputs inputs, List<Relation> shared, List<Target> targets)
       throws SQLException {
     new StoreStatement(reader, inputs, Period.ALWAYS, 0)
         .run(site, site.pseudonyms(), shared, targets);

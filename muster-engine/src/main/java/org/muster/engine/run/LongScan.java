@@ -3,8 +3,6 @@ package org.muster.engine.run;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.muster.core.plan.Aggregate;
 import org.muster.core.plan.Measure;
 import org.muster.core.plan.Relation;
@@ -23,8 +21,8 @@ import org.muster.store.StoreException;
 
 /**
  * Computes the aggregates of a statement that scans many stored rows, slice by slice, on the {@link
- * ScanThreads}. A slice is a period of time, so each row is in exactly one, even if compaction moves
- * it between two slices' transactions.
+ * ScanThreads}. A slice is a period of time, so each row is in exactly one, even if compaction
+ * moves it between two slices' transactions.
  *
  * @param inputs those of the statement, to which the slices' results are added
  */
@@ -51,8 +49,8 @@ record LongScan(SiteData site, Workspace workspace, Inputs inputs, List<Period> 
   }
 
   /**
-   * An equal relation, which combines the slices' results where it can. The inputs of a join stay as
-   * they are, since the join may tell their scans which addresses it needs.
+   * An equal relation, which combines the slices' results where it can. The inputs of a join stay
+   * as they are, since the join may tell their scans which addresses it needs.
    */
   Relation rewrite(Relation relation) throws SQLException {
     if (relation.hasJoin()) {
@@ -74,7 +72,8 @@ record LongScan(SiteData site, Workspace workspace, Inputs inputs, List<Period> 
     Target target = new Target(relation, types, partials);
     try {
       site.scanThreads()
-          .runAll(slices.stream().<ScanThreads.Slice>map(each -> () -> scan(target, each)).toList());
+          .runAll(
+              slices.stream().<ScanThreads.Slice>map(each -> () -> scan(target, each)).toList());
     } catch (TooManyGroups e) {
       return relation;
     }

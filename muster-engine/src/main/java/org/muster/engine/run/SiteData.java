@@ -1,7 +1,7 @@
 package org.muster.engine.run;
 
-import org.muster.engine.lanes.ScanThreads;
 import org.muster.core.masking.Pseudonyms;
+import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
@@ -17,4 +17,5 @@ public record SiteData(
     Pseudonyms pseudonyms,
     SiteStore store,
     Snapshot snapshot,
-    Memory memory, ScanThreads scanThreads) {}
+    Memory memory,
+    ScanThreads scanThreads) {}

@@ -1,6 +1,5 @@
 package org.muster.engine.run;
 
-import org.muster.store.Period;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -12,9 +11,6 @@ import org.muster.core.plan.Scan;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
 import org.muster.core.schema.Schema;
-import org.muster.engine.duckdb.Execution;
-import org.muster.engine.duckdb.sql.HomeSite;
-import org.muster.engine.memory.Selection;
 import org.muster.engine.memory.TableCopy;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.RowSink;
@@ -22,7 +18,7 @@ import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.Masking;
 import org.muster.store.HeldBatch;
-import org.muster.store.Snapshot;
+import org.muster.store.Period;
 
 /**
  * Reads one table of a site's snapshot, for the copy in memory. The rows are masked here, once, so

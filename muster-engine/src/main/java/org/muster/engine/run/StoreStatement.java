@@ -1,7 +1,5 @@
 package org.muster.engine.run;
 
-import org.muster.store.ScanEstimate;
-import org.muster.engine.rows.operators.NetworkSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -12,14 +10,16 @@ import org.muster.core.schema.IpNetwork;
 import org.muster.engine.duckdb.Execution;
 import org.muster.engine.duckdb.sql.HomeSite;
 import org.muster.engine.duckdb.sql.StoredLogs;
+import org.muster.engine.rows.operators.NetworkSet;
 import org.muster.store.Period;
 import org.muster.store.Restriction;
+import org.muster.store.ScanEstimate;
 import org.muster.store.Summary;
 import org.muster.store.TableReader;
 
 /**
- * One statement over a site's store. It is written inside the transaction that runs it, because
- * its text depends on where the rows lie and on what the index says.
+ * One statement over a site's store. It is written inside the transaction that runs it, because its
+ * text depends on where the rows lie and on what the index says.
  */
 final class StoreStatement {
   /** A whole blocklist, for example, matches too much of the logs for the index to help. */
@@ -82,37 +82,38 @@ final class StoreStatement {
   }
 
   private record Logs(SiteData site, Inputs inputs, Tables tables) implements StoredLogs {
-  String write(Pseudonyms pseudonyms, List<Relation> shared, List<Target> targets)
-      throws SQLException {
-    try {
-      return inputs.statement(shared, targets, new HomeSite(site.kind(), site.region(), pseudonyms, this));
-    } catch (ReadFailure failure) {
-      throw (SQLException) failure.getCause();
+    String write(Pseudonyms pseudonyms, List<Relation> shared, List<Target> targets)
+        throws SQLException {
+      try {
+        return inputs.statement(
+            shared, targets, new HomeSite(site.kind(), site.region(), pseudonyms, this));
+      } catch (ReadFailure failure) {
+        throw (SQLException) failure.getCause();
+      }
+    }
+
+    @Override
+    public String rows(Table table, Optional<Summary> summary, Restriction wanted) {
+      try {
+        return tables.rows(table, summary, wanted);
+      } catch (SQLException e) {
+        throw new ReadFailure(e);
+      }
+    }
+
+    @Override
+    public Optional<String> siteName() {
+      return Optional.of(site.name());
+    }
+
+    @Override
+    public int addNetworkSet(List<IpNetwork> networks) {
+      return inputs.addNetworkSet(NetworkSet.of(networks));
+    }
+
+    @Override
+    public Optional<List<IpNetwork>> networkSet(int number) {
+      return inputs.networkSet(number).networks(MOST_SOUGHT_NETWORKS);
     }
   }
-
-  @Override
-  public String rows(Table table, Optional<Summary> summary, Restriction wanted) {
-    try {
-      return tables.rows(table, summary, wanted);
-    } catch (SQLException e) {
-      throw new ReadFailure(e);
-    }
-  }
-
-  @Override
-  public Optional<String> siteName() {
-    return Optional.of(site.name());
-  }
-
-  @Override
-  public int addNetworkSet(List<IpNetwork> networks) {
-    return inputs.addNetworkSet(NetworkSet.of(networks));
-  }
-
-  @Override
-  public Optional<List<IpNetwork>> networkSet(int number) {
-    return inputs.networkSet(number).networks(MOST_SOUGHT_NETWORKS);
-  }
-}
 }

@@ -1,7 +1,5 @@
 package org.muster.engine.lanes;
 
-import java.sql.SQLException;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -11,7 +9,9 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -115,7 +115,14 @@ class LanesTest {
     CompletableFuture<Boolean> release = new CompletableFuture<>();
     try (Lanes lanes = new Lanes("test", 1, 100, 0)) {
       for (int i = 0; i < 3; i++) {
-        lanes.submit(0, 0, work(() -> { Lanes.declareLong(); release.join(); }));
+        lanes.submit(
+            0,
+            0,
+            work(
+                () -> {
+                  Lanes.declareLong();
+                  release.join();
+                }));
       }
       assertThat(submitShort(lanes)).succeedsWithin(Duration.ofSeconds(20));
       release.complete(true);

@@ -112,10 +112,14 @@ final class FleetOptions {
       throw new IOException(
           "With --hosts, give every machine the same --founded, in seconds since 1970.");
     }
+    if (historyGigabytes > 0 && profile.isHunt()) {
+      throw new IOException("The hunt's answers cannot be checked with --history-gigabytes.");
+    }
     long origin = foundedSeconds == null ? System.currentTimeMillis() : foundedSeconds * 1000;
     try {
       double size = requireNonNullElse(scale, usualScale);
-      return new LogDesign(seed, size, origin, historyMinutes, profile.twoWay(size), historyGigabytes);
+      return new LogDesign(
+          seed, size, origin, historyMinutes, profile.twoWay(size), historyGigabytes);
     } catch (IllegalArgumentException outOfRange) {
       throw new IOException(outOfRange.getMessage(), outOfRange);
     }

@@ -65,7 +65,8 @@ public final class HistoryBenchmark {
       Indicators indicators = Indicators.of(logs);
       IpAddress pseudonym = trial.pseudonymOf(indicators.ownHost());
       List<LongQuestion> questions =
-          LongQuestion.all(indicators, host -> host.equals(indicators.ownHost()) ? pseudonym : host);
+          LongQuestion.all(
+              indicators, host -> host.equals(indicators.ownHost()) ? pseudonym : host);
       String recent = " FROM flows WHERE ts > now() - INTERVAL '15 minutes'";
       List<String> shortOnes =
           List.of(
@@ -95,7 +96,10 @@ public final class HistoryBenchmark {
         times.add("%.2f".formatted(secondsSince(start)));
         answers
             .getOrDefault(question, List.of())
-            .add(question.name().equals(LongQuestion.COUNT) ? countBefore(answer, indicators) : trial.rowsOf(answer));
+            .add(
+                question.name().equals(LongQuestion.COUNT)
+                    ? countBefore(answer, indicators)
+                    : trial.rowsOf(answer));
       } catch (IOException refused) {
         times.add("refused (" + refused.getMessage() + ")");
         break;
@@ -113,7 +117,8 @@ public final class HistoryBenchmark {
   private List<List<String>> countBefore(Answer answer, Indicators indicators) {
     AtomicLong count = new AtomicLong(answer.rows().getFirst().getFirst().asLong());
     long sequence = answer.manifest().covered().getFirst().sequence();
-    logs.site(0).scan(Table.FLOWS, sequence, indicators.end().toEpochMilli(), _ -> count.decrementAndGet());
+    logs.site(0)
+        .scan(Table.FLOWS, sequence, indicators.end().toEpochMilli(), _ -> count.decrementAndGet());
     return List.of(List.of(count.toString()));
   }
 
@@ -126,7 +131,8 @@ public final class HistoryBenchmark {
     table.write(logs);
     Machine.confine(ProcessHandle.current(), machine.siteCores());
     out.printf("The two plain tables take %.1f GB.%n", ofFirewall + Machine.gigabytesIn(plain));
-    out.printf("%-46s %7s %7s  %s%n", "The plain table, in seconds", "cold", "warm", "Muster's rows");
+    out.printf(
+        "%-46s %7s %7s  %s%n", "The plain table, in seconds", "cold", "warm", "Muster's rows");
     boolean allEqual = true;
     for (var asked : answers.entrySet()) {
       Machine.evict(plain);

@@ -56,7 +56,8 @@ final class IngestTrial {
   /** Two minutes of flows. */
   private static byte[] batch(LogDesign design, long fromMillis) {
     LogDesign moved = new LogDesign(design.seed(), 1, fromMillis, 0, design.twoWay());
-    return BatchText.csv(moved.site(0), new Batch(Table.FLOWS, 0, 12)).getBytes(StandardCharsets.UTF_8);
+    return BatchText.csv(moved.site(0), new Batch(Table.FLOWS, 0, 12))
+        .getBytes(StandardCharsets.UTF_8);
   }
 
   private static void compact(SiteStore store) {

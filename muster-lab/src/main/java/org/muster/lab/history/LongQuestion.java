@@ -69,8 +69,10 @@ record LongQuestion(String name, @Nullable Duration target, String sql, String p
         new LongQuestion(
             sources.name, sources.target, sources.sql, plainSources.formatted(day.plainSql)));
     questions.add(day.ask("histogram by port, 1 day", 10, BY_PORT));
-    questions.add(day.ask("by TCP flags (no summary), 1 day", 0, BY_PORT.replace("dst_port", "tcp_flags")));
-    questions.add(new Condition("true", "true").ask(COUNT, 2, "SELECT count(*) FROM flows WHERE %s"));
+    questions.add(
+        day.ask("by TCP flags (no summary), 1 day", 0, BY_PORT.replace("dst_port", "tcp_flags")));
+    questions.add(
+        new Condition("true", "true").ask(COUNT, 2, "SELECT count(*) FROM flows WHERE %s"));
     return questions;
   }
 

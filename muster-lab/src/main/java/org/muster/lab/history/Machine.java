@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 record Machine(List<String> cores) {
   static Machine ofThisProcess() throws IOException {
     List<String> cores = new ArrayList<>();
-    for (String range : Splitter.on(',').split(status(ProcessHandle.current(), "Cpus_allowed_list"))) {
+    for (String range :
+        Splitter.on(',').split(status(ProcessHandle.current(), "Cpus_allowed_list"))) {
       List<Integer> ends = Splitter.on('-').splitToStream(range).map(Integer::valueOf).toList();
       IntStream.rangeClosed(ends.getFirst(), ends.getLast()).forEach(core -> cores.add("" + core));
     }

@@ -1,6 +1,5 @@
 package org.muster.lab.history;
 
-import java.sql.Timestamp;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,6 +7,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Timestamp;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -35,13 +35,14 @@ record PlainTable(Path file, Table table) {
     Files.createDirectories(file.getParent());
     try (DuckDBConnection connection = open(1, "8GiB")) {
       GeneratedRows.register(connection, design.site(0));
-        String name = Schema.name(table);
-        execute(connection, "CREATE TABLE " + name + " AS " + GeneratedRows.ofLongHistory(table, 0, 0));
-        LongStream.rangeClosed(1, HOURS)
-            .parallel()
-            .map(hours -> design.originMillis() - hours * HOUR_MILLIS)
-            .mapToObj(from -> GeneratedRows.ofLongHistory(table, from, from + HOUR_MILLIS))
-            .forEach(rows -> execute(connection, "INSERT INTO " + name + " " + rows));
+      String name = Schema.name(table);
+      execute(
+          connection, "CREATE TABLE " + name + " AS " + GeneratedRows.ofLongHistory(table, 0, 0));
+      LongStream.rangeClosed(1, HOURS)
+          .parallel()
+          .map(hours -> design.originMillis() - hours * HOUR_MILLIS)
+          .mapToObj(from -> GeneratedRows.ofLongHistory(table, from, from + HOUR_MILLIS))
+          .forEach(rows -> execute(connection, "INSERT INTO " + name + " " + rows));
       execute(connection, "CHECKPOINT");
     }
   }
@@ -62,7 +63,9 @@ record PlainTable(Path file, Table table) {
           if (result.getMetaData().getColumnName(i).endsWith("_family")) {
             int family = result.getInt(i);
             long high = Long.parseUnsignedLong(result.getString(++i));
-            row.add(new IpAddress(family, high, Long.parseUnsignedLong(result.getString(++i))).toString());
+            row.add(
+                new IpAddress(family, high, Long.parseUnsignedLong(result.getString(++i)))
+                    .toString());
           } else if (result.getObject(i) instanceof Timestamp) {
             row.add(result.getObject(i, LocalDateTime.class).toInstant(ZoneOffset.UTC).toString());
           } else {

@@ -81,14 +81,19 @@ final class SiteTrial {
         if (type.equals("inet") && Pseudonyms.RANGE.contains(IpAddress.parse(text))) {
           text = resolve(text, "address");
         }
-        row.add(type.startsWith("timestamp") && !value.isNull() ? Instant.parse(text).toString() : text);
+        row.add(
+            type.startsWith("timestamp") && !value.isNull()
+                ? Instant.parse(text).toString()
+                : text);
       }
       rows.add(row);
     }
     return rows;
   }
 
-  /** Times short questions, by turns alone, beside one long question after another, and in a burst. */
+  /**
+   * Times short questions, by turns alone, beside one long question after another, and in a burst.
+   */
   void disturb(List<String> shortOnes, List<String> longOnes, String heavy, PrintWriter out)
       throws IOException {
     List<String> alone = new ArrayList<>();
@@ -122,7 +127,8 @@ final class SiteTrial {
         inBurst.add(millisFor(shortOnes.getFirst()));
       }
     }
-    out.printf("15-minute questions, p50/p99 in ms: %s alone, and %s beside long ones.%n", alone, beside);
+    out.printf(
+        "15-minute questions, p50/p99 in ms: %s alone, and %s beside long ones.%n", alone, beside);
     out.printf("A look-up just behind %d heavy questions, in ms: %s.%n", BURST, inBurst);
   }
 

@@ -1,7 +1,5 @@
 package org.muster.lab.testpact;
 
-import org.muster.testkit.synthetic.LogDesign;
-import org.muster.testkit.synthetic.LongHistory;
 import com.google.common.base.Suppliers;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
@@ -29,6 +27,8 @@ import org.muster.peer.configuration.SiteConfiguration.Sql;
 import org.muster.protocol.membership.StoredRoster;
 import org.muster.runtime.files.FileDisk;
 import org.muster.testkit.SeededPact;
+import org.muster.testkit.synthetic.LogDesign;
+import org.muster.testkit.synthetic.LongHistory;
 
 /**
  * Writes the files of any of a test pact's sites, with no other site's files at hand. Sites are

@@ -1,6 +1,5 @@
 package org.muster.peer.process;
 
-import org.muster.engine.lanes.ThreadPriority;
 import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -24,8 +23,9 @@ import java.util.concurrent.TimeUnit;
 import org.muster.core.plan.Plan;
 import org.muster.core.roster.Charter;
 import org.muster.core.roster.Roster;
-import org.muster.engine.lanes.Lanes;
 import org.muster.engine.Workers;
+import org.muster.engine.lanes.Lanes;
+import org.muster.engine.lanes.ThreadPriority;
 import org.muster.engine.run.PhysicalPlanner;
 import org.muster.runtime.loop.EventLoops;
 import org.muster.runtime.transport.Tls;

@@ -1,6 +1,5 @@
 package org.muster.peer.process;
 
-import org.muster.store.Compaction;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.io.Closer;
@@ -29,6 +28,7 @@ import org.muster.peer.configuration.LogRetention;
 import org.muster.peer.configuration.LogSource;
 import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.runtime.files.FileDisk;
+import org.muster.store.Compaction;
 import org.muster.store.Retention;
 import org.muster.store.SiteStore;
 import org.muster.store.StoreException;

@@ -65,7 +65,11 @@ public final class PeerProcess implements Closeable {
       writePid(pidFile);
     }
     Commons commons =
-        closer.register(new Commons(sites.size(), SiteRules.scanCores(sites), sites.getFirst().stateDir().resolve("spill")));
+        closer.register(
+            new Commons(
+                sites.size(),
+                SiteRules.scanCores(sites),
+                sites.getFirst().stateDir().resolve("spill")));
     Path scratchFolder = sites.getFirst().stateDir().resolve("rehearsal");
     // Nothing waits for this. Joining is mostly waiting for others, so the two go on together.
     rehearsal =

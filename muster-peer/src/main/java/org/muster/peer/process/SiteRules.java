@@ -1,10 +1,10 @@
 package org.muster.peer.process;
 
-import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.masking.Pseudonyms;

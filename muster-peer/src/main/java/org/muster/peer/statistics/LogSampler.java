@@ -1,8 +1,5 @@
 package org.muster.peer.statistics;
 
-import org.muster.store.Period;
-import org.muster.store.Restriction;
-import org.muster.store.TableReader;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -22,7 +19,10 @@ import org.muster.core.schema.Schema;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.sql.cost.TableSample;
 import org.muster.sql.cost.ValueCodes;
+import org.muster.store.Period;
+import org.muster.store.Restriction;
 import org.muster.store.Snapshot;
+import org.muster.store.TableReader;
 
 /** Draws a sample of each table from one snapshot. Of the logs, it reads only the newest rows. */
 final class LogSampler {

@@ -1,5 +1,8 @@
 package org.muster.peer.statistics;
 
+import java.util.Map;
+import org.muster.core.plan.Table;
+import org.muster.sql.cost.TableSample;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -111,6 +114,14 @@ class EstimatesTest {
       })
   void aQuestionGetsTheBenefitOfTheDoubt(String condition) {
     assertThat(check(PAIRS + condition, STATISTICS.getFirst(), 3000)).isEmpty();
+  }
+
+  @Test
+  void aLookUpOverAWeekOfALargeSitesLogsIsLetThrough() {
+    TableSample week =
+        TableSample.ofLog(Table.FLOWS, List.<long[]>of(new long[14]), 2_000_000, 0, Long.MAX_VALUE);
+    String sql = "SELECT site, count(*) FROM flows WHERE src_ip = '203.0.113.9' GROUP BY 1";
+    assertThat(check(sql, new SiteStatistics(Map.of(Table.FLOWS, week)), 3000)).isEmpty();
   }
 
   @Test

@@ -18,6 +18,7 @@ import org.muster.core.plan.Filter;
 import org.muster.core.plan.Join;
 import org.muster.core.plan.Measure;
 import org.muster.core.plan.Relation;
+import org.muster.core.plan.RelationTrees;
 import org.muster.core.plan.Scan;
 import org.muster.core.plan.Sort;
 import org.muster.core.plan.Table;
@@ -41,6 +42,12 @@ final class SampleRelations {
   /** Reading and testing a stored row takes this share of the time of grouping it. */
   private static final double SCAN_WORK = 0.1;
 
+  /** Logs that are older than this have an index and hourly summaries. */
+  private static final long UNCOMPACTED_MICROS = Duration.ofHours(1).toNanos() / 1000;
+
+  /** At best, those cut what a scan reads to this share. */
+  private static final double SHARE_READ_OF_SEGMENTS = 0.01;
+
   /** Grouping is several times as fast while the groups fit in the processor's cache. */
   private static final int GROUPS_IN_CACHE = 100_000;
 
@@ -53,6 +60,9 @@ final class SampleRelations {
   private final List<SampledRows> shared = new ArrayList<>();
 
   private double lastGroupedRows;
+
+  /** The share of its window's rows that the latest scan has to read. */
+  private double lastScanShare = 1;
 
   /** The rows that operators have taken in, weighted by their cost. */
   double work;
@@ -142,7 +152,12 @@ final class SampleRelations {
     }
     double population = sample.population * (isLog ? (double) span / SPAN_MICROS : 1);
     double meanToOwn = setting.statistics.meanToOwn(table, outlook);
-    work += SCAN_WORK * population * meanToOwn;
+    double compacted =
+        isLog && outlook.isHopeful() && span > 0
+            ? Math.max(0, 1 - (double) UNCOMPACTED_MICROS / span)
+            : 0;
+    lastScanShare = 1 - compacted * (1 - SHARE_READ_OF_SEGMENTS);
+    work += SCAN_WORK * population * meanToOwn * lastScanShare;
     return SampledRows.evenly(
         columns, sample.size(), population * meanToOwn, new Origin(population, meanToOwn, 1));
   }
@@ -248,9 +263,16 @@ final class SampleRelations {
           });
     }
     SampledRows grouped = input.groupedBy(keys, outlook).withColumns(columns);
-    work += input.count() * (grouped.count() > GROUPS_IN_CACHE ? 1 : 2 * SCAN_WORK);
+    double read = isOverScan(aggregate.getInput()) ? lastScanShare : 1;
+    work += input.count() * read * (grouped.count() > GROUPS_IN_CACHE ? 1 : 2 * SCAN_WORK);
     lastGroupedRows = input.count();
     return keys.isEmpty() ? grouped.withCount(1) : grouped;
+  }
+
+  private static boolean isOverScan(Relation relation) {
+    return relation.hasFilter() || relation.hasProject()
+        ? isOverScan(RelationTrees.inputs(relation).getFirst())
+        : relation.hasScan();
   }
 
   private SampledRows join(Join join) {

@@ -68,7 +68,9 @@ public record Indicators(
       list.add(new IpNetwork(Addresses.real(version4.get(random.nextInt(version4.size()))), 32));
       list.add(new IpNetwork(Addresses.real(Addresses.version4(random.nextLong(), i)), 32));
     }
-    for (long host : List.of(sources.get(random.nextInt(sources.size())), Population.stranger(random.nextLong()))) {
+    for (long host :
+        List.of(
+            sources.get(random.nextInt(sources.size())), Population.stranger(random.nextLong()))) {
       list.add(IpNetwork.holding(Addresses.real(host), Addresses.isVersion6(host) ? 64 : 24));
     }
   }

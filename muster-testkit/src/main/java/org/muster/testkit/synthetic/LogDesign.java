@@ -14,7 +14,12 @@ import org.jspecify.annotations.Nullable;
  * @param longHistoryGigabytes the size of site 0's {@link LongHistory}; 0 for none
  */
 public record LogDesign(
-    long seed, double scale, long originMillis, int historyMinutes, @Nullable TwoWay twoWay, double longHistoryGigabytes) {
+    long seed,
+    double scale,
+    long originMillis,
+    int historyMinutes,
+    @Nullable TwoWay twoWay,
+    double longHistoryGigabytes) {
   /**
    * Traffic in both directions, with planted attacks.
    *
@@ -33,7 +38,8 @@ public record LogDesign(
 
   public LogDesign {
     checkArgument(scale > 0 && scale <= 10, "The scale must be above 0 and at most 10.");
-    checkArgument(historyMinutes >= 0 && longHistoryGigabytes >= 0, "The history cannot be negative.");
+    checkArgument(
+        historyMinutes >= 0 && longHistoryGigabytes >= 0, "The history cannot be negative.");
   }
 
   /** Without a long history. */

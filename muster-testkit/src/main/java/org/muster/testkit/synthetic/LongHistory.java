@@ -1,10 +1,10 @@
 package org.muster.testkit.synthetic;
 
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -55,7 +55,8 @@ public final class LongHistory {
 
   /** Writes it into the store in this folder, which must be new, on all the machine's cores. */
   public static void write(LogDesign design, Path folder, String site) throws IOException {
-    if (Files.createDirectories(folder).toFile().getUsableSpace() < design.longHistoryGigabytes() * 1e9) {
+    if (Files.createDirectories(folder).toFile().getUsableSpace()
+        < design.longHistoryGigabytes() * 1e9) {
       throw new IOException("The disk has no room for that history: lower --history-gigabytes.");
     }
     SiteLogs logs = design.site(0);

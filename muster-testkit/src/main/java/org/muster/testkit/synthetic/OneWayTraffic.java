@@ -33,7 +33,9 @@ final class OneWayTraffic implements TrafficModel {
       attackers[attacker] = population.attacker(attacker);
     }
     slots = new Slots(key, scenario.scaled(MEDIAN_SLOTS * SiteLogs.size(number)));
-    flows = Pace.perWindow(MEDIAN_FLOWS_PER_WINDOW * scenario.scale() * SiteLogs.size(number) * density);
+    flows =
+        Pace.perWindow(
+            MEDIAN_FLOWS_PER_WINDOW * scenario.scale() * SiteLogs.size(number) * density);
     firewallRows = new Pace(flows.perSlice() * FIREWALL_ROWS_PER_FLOW);
   }
 

@@ -57,7 +57,7 @@ public final class SiteLogs {
   }
 
   /** How many batches the site's {@link LongHistory} has, before the ordinary ones. */
-  int longBatches() {
+  public int longBatches() {
     return longBatches;
   }
 
@@ -108,7 +108,8 @@ public final class SiteLogs {
     for (long slice = batch.firstSlice(); slice < batch.endSlice(); slice++) {
       long start = startOf(slice);
       if (start + Batch.SLICE_MILLIS > fromMillis) {
-        (slice < firstOrdinarySlice() ? longHistory : traffic).scan(batch.table(), slice, start, start >= fromMillis ? visitor : lateEnough);
+        (slice < firstOrdinarySlice() ? longHistory : traffic)
+            .scan(batch.table(), slice, start, start >= fromMillis ? visitor : lateEnough);
       }
     }
   }

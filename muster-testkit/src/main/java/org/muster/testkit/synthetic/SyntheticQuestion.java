@@ -33,9 +33,12 @@ public sealed interface SyntheticQuestion extends BenchQuestion {
     return shape().questionClass();
   }
 
+  /** A long history is too large for the checker of recipes. {@code bench-history} checks it. */
   @Override
   default Optional<Recipe> recipe() {
-    return Optional.of(AttackRecipes.of(this));
+    return windowSeconds() < QuestionMix.DAY_SECONDS
+        ? Optional.of(AttackRecipes.of(this))
+        : Optional.empty();
   }
 
   default String windowStart() {
@@ -92,7 +95,9 @@ public sealed interface SyntheticQuestion extends BenchQuestion {
       implements SyntheticQuestion {
     @Override
     public QuestionKind shape() {
-      return windowSeconds < QuestionMix.DAY_SECONDS ? QuestionKind.HISTOGRAM : QuestionKind.DAY_HISTOGRAM;
+      return windowSeconds < QuestionMix.DAY_SECONDS
+          ? QuestionKind.HISTOGRAM
+          : QuestionKind.DAY_HISTOGRAM;
     }
 
     @Override
@@ -110,7 +115,9 @@ public sealed interface SyntheticQuestion extends BenchQuestion {
   record Lookup(int windowSeconds, long address) implements SyntheticQuestion {
     @Override
     public QuestionKind shape() {
-      return windowSeconds < QuestionMix.DAY_SECONDS ? QuestionKind.LOOKUP : QuestionKind.WEEK_LOOKUP;
+      return windowSeconds < QuestionMix.DAY_SECONDS
+          ? QuestionKind.LOOKUP
+          : QuestionKind.WEEK_LOOKUP;
     }
 
     @Override

@@ -61,7 +61,13 @@ final class TwoWayTraffic implements TrafficModel {
   private final Pace conversations;
   private final Pace flood;
 
-  TwoWayTraffic(LogDesign scenario, int floodSources, int number, long key, Population population, double density) {
+  TwoWayTraffic(
+      LogDesign scenario,
+      int floodSources,
+      int number,
+      long key,
+      Population population,
+      double density) {
     originMillis = scenario.originMillis();
     this.number = number;
     this.key = key;
@@ -76,7 +82,8 @@ final class TwoWayTraffic implements TrafficModel {
     int workstations = Math.clamp(scenario.scaled(800 * size), 64, HOSTS - SERVERS);
     workstationRanks = new LongTail(workstations / 8, workstations / 8 + workstations);
     conversations =
-        Pace.perWindow(MEDIAN_FLOWS_PER_WINDOW * scenario.scale() * size * density / ROWS_PER_CONVERSATION);
+        Pace.perWindow(
+            MEDIAN_FLOWS_PER_WINDOW * scenario.scale() * size * density / ROWS_PER_CONVERSATION);
     flood = Pace.perWindow(floodSources);
   }
 

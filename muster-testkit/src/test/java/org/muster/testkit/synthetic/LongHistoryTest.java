@@ -25,18 +25,22 @@ class LongHistoryTest {
   @ValueSource(booleans = {false, true})
   void itStoresTheRowsThatOrdinaryBatchesWould(boolean twoWay) throws Exception {
     LogDesign design =
-        new LogDesign(3, 0.01, 1_800_000_123_456L, 5, twoWay ? new LogDesign.TwoWay(0, 0) : null, 0.002);
+        new LogDesign(
+            3, 0.01, 1_800_000_123_456L, 5, twoWay ? new LogDesign.TwoWay(0, 0) : null, 0.002);
     SiteLogs logs = design.site(0);
     LongHistory.write(design, folder.resolve("bulk"), "site-0000");
     try (SiteStore bulk = SiteStore.open(folder.resolve("bulk"), "site-0000");
         SiteStore plain =
-            SiteStore.open(folder.resolve("plain"), "site-0000", StoreLimits.DEFAULT, logs.networks())) {
+            SiteStore.open(
+                folder.resolve("plain"), "site-0000", StoreLimits.DEFAULT, logs.networks())) {
       for (long sequence = 1; sequence <= bulk.head().sequence(); sequence++) {
         Batch batch = logs.batch(sequence);
         List<Row> rows = new ArrayList<>();
         logs.scan(
             batch,
-            row -> rows.add(batch.table() == Table.FLOWS ? Feeder.flow(row) : Feeder.firewallEvent(row)));
+            row ->
+                rows.add(
+                    batch.table() == Table.FLOWS ? Feeder.flow(row) : Feeder.firewallEvent(row)));
         assertThat(rows).hasSizeGreaterThan(5_000);
         plain.append(LogBatch.of(batch.table(), rows));
       }

@@ -1,9 +1,9 @@
 package org.muster.engine.duckdb.sql;
 
-import org.muster.core.schema.IpAddress;
-import org.muster.core.schema.IpNetwork;
 import java.util.List;
 import org.muster.core.plan.Type;
+import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.IpNetwork;
 
 /** Addresses and networks in SQL. An IPv4 address has a high half of zero. */
 final class AddressSql {

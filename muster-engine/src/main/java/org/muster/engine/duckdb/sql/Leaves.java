@@ -1,22 +1,18 @@
 package org.muster.engine.duckdb.sql;
 
-import java.util.Optional;
-import org.muster.core.schema.IpNetwork;
-import static org.muster.engine.rows.QueryException.checkPlan;
 import static org.muster.engine.rows.QueryException.invalidPlan;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Column;
-import org.muster.core.plan.Expression;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Scan;
-import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
-import org.muster.core.schema.Schema;
+import org.muster.core.schema.IpNetwork;
 import org.muster.engine.rows.Field;
 
 /** Where a statement's rows come from: its inputs, and in stage 0 the site's tables. */

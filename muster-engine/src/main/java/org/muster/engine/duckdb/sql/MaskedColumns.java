@@ -1,19 +1,10 @@
 package org.muster.engine.duckdb.sql;
 
-import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.muster.core.masking.Pseudonyms;
-import org.muster.core.plan.Call;
 import org.muster.core.plan.Column;
-import org.muster.core.plan.Expression;
-import org.muster.core.plan.Literal;
-import org.muster.core.plan.Network;
 import org.muster.core.plan.Type;
-import org.muster.core.schema.IpAddress;
-import org.muster.core.schema.IpNetwork;
 
 /** Passes stored values through the functions that mask a site's own hosts. */
 final class MaskedColumns {

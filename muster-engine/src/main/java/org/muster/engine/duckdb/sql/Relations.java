@@ -1,14 +1,13 @@
 package org.muster.engine.duckdb.sql;
 
-import java.util.Optional;
 import static org.muster.engine.rows.QueryException.checkPlan;
 import static org.muster.engine.rows.QueryException.invalidPlan;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.muster.core.plan.Aggregate;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Join;

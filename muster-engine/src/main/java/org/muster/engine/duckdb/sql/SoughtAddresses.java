@@ -1,21 +1,17 @@
 package org.muster.engine.duckdb.sql;
 
-import org.muster.core.plan.Join;
-import org.muster.core.plan.Values;
 import com.google.common.collect.ImmutableListMultimap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
-import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
+import org.muster.core.plan.Join;
 import org.muster.core.plan.Literal;
-import org.muster.core.plan.Network;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Type;
-import org.muster.core.schema.IpAddress;
+import org.muster.core.plan.Values;
 import org.muster.core.schema.IpNetwork;
 
 /**
@@ -48,7 +44,10 @@ record SoughtAddresses(ImmutableListMultimap<Integer, IpNetwork> networks, boole
   static Optional<SoughtAddresses> of(Expression condition) {
     return of(
         condition,
-        operand -> Optional.of(operand).filter(Expression::hasLiteral).map(_ -> List.of(operand.getLiteral())));
+        operand ->
+            Optional.of(operand)
+                .filter(Expression::hasLiteral)
+                .map(_ -> List.of(operand.getLiteral())));
   }
 
   /** From the conditions of a join, in which the columns of the values begin at this position. */
@@ -62,7 +61,8 @@ record SoughtAddresses(ImmutableListMultimap<Integer, IpNetwork> networks, boole
                   && column < values.getTypesCount()
                   && values.getRowsList().stream().allMatch(row -> column < row.getValuesCount());
           return listed
-              ? Optional.of(values.getRowsList().stream().map(row -> row.getValues(column)).toList())
+              ? Optional.of(
+                  values.getRowsList().stream().map(row -> row.getValues(column)).toList())
               : Optional.empty();
         };
     return join.getConditionsList().stream()

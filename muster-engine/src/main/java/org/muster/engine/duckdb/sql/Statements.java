@@ -23,7 +23,8 @@ public final class Statements {
   /** The types of a relation's columns. */
   public static List<Type> typesOf(Relation relation, List<Relation> shared, List<Input> inputs) {
     Names names = new Names();
-    Leaves leaves = new Leaves(names, inputs, new HomeSite("", "", Pseudonyms.NONE, StoredLogs.UNREAD));
+    Leaves leaves =
+        new Leaves(names, inputs, new HomeSite("", "", Pseudonyms.NONE, StoredLogs.UNREAD));
     return Names.typesOf(new Relations(names, leaves, shared).render(relation).columns());
   }
 

@@ -1,6 +1,5 @@
 package org.muster.engine.duckdb.sql;
 
-import java.util.function.Predicate;
 import static org.muster.engine.rows.QueryException.checkPlan;
 
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.muster.core.plan.Aggregate;
@@ -55,10 +55,14 @@ record StoredAggregate(Aggregate aggregate, List<Expression> inputs, StoredScan 
     Select input =
         leaves
             .names()
-            .plain(rows.with(Joins.concat(Operators.render(inputs, rows.columns(), leaves), ofSummary)));
+            .plain(
+                rows.with(
+                    Joins.concat(Operators.render(inputs, rows.columns(), leaves), ofSummary)));
     List<Value> measures =
         aggregate.getMeasuresList().stream()
-            .map(each -> summary.isPresent() ? ofTotals(each, input) : Measures.render(each, input, ""))
+            .map(
+                each ->
+                    summary.isPresent() ? ofTotals(each, input) : Measures.render(each, input, ""))
             .toList();
     Select groups = leaves.names().group(input, input.columns(aggregate.getKeysList()), measures);
     List<Value> shown = new ArrayList<>(groups.columns());
@@ -150,7 +154,9 @@ record StoredAggregate(Aggregate aggregate, List<Expression> inputs, StoredScan 
     Stream.of(
             scan.conditions().stream(),
             inputs.stream().filter(Expression::hasCall),
-            aggregate.getMeasuresList().stream().flatMap(StoredAggregate::columnsOf).map(this::input))
+            aggregate.getMeasuresList().stream()
+                .flatMap(StoredAggregate::columnsOf)
+                .map(this::input))
         .flatMap(expressions -> expressions)
         .flatMap(StoredAggregate::columnsOf)
         .forEach(addresses::remove);

@@ -1,7 +1,7 @@
 package org.muster.engine.duckdb.sql;
 
-import static java.util.stream.Collectors.toSet;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 import static org.muster.engine.rows.QueryException.checkPlan;
 
 import com.google.common.collect.ImmutableListMultimap;
@@ -11,7 +11,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Column;
@@ -200,7 +199,9 @@ final class StoredScan {
           .flatMap(this::asLogged)
           .ifPresent(own -> candidates.add(new Candidate(own, own.exact() ? condition : null)));
     }
-    wantedAbove.flatMap(this::asLogged).ifPresent(above -> candidates.add(new Candidate(above, null)));
+    wantedAbove
+        .flatMap(this::asLogged)
+        .ifPresent(above -> candidates.add(new Candidate(above, null)));
     candidates.stream()
         .min(Comparator.comparing(Candidate::logged, SoughtAddresses.BY_BREADTH))
         .ifPresent(

@@ -1,10 +1,10 @@
 package org.muster.engine.rows.operators;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
-import java.util.List;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.RowSink;

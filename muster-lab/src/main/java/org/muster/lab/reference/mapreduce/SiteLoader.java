@@ -48,7 +48,9 @@ record SiteLoader(SiteView view, DuckDBConnection connection) {
       if (first == 0) {
         begin(sites, 0).append(view.kind()).append(view.region()).endRow();
       }
-      for (long sequence = Math.max(1, first); sequence <= last; sequence++) {
+      // No question that has a recipe reaches back into a long history.
+      long firstOrdinary = view.logs().longBatches() + 1;
+      for (long sequence = Math.max(firstOrdinary, first); sequence <= last; sequence++) {
         Batch batch = view.logs().batch(sequence);
         switch (batch.table()) {
           case FLOWS -> appendEvents(flows, sequence, batch);

@@ -16,6 +16,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,7 +97,7 @@ class RecipesTest {
 
   @Test
   void eachQuestionOfTheAttackHasTheRowsOfItsRecipe() throws IOException, SQLException {
-    for (QuestionKind kind : QuestionKind.values()) {
+    for (QuestionKind kind : EnumSet.range(QuestionKind.FLAGSHIP, QuestionKind.SKEWED_JOIN)) {
       QuestionMix mix = new QuestionMix(LOGS, SITES, List.of(kind), 1);
       for (int draws = 1; check(List.of(mix.get())).isEmpty() || draws < DRAWS; draws++) {
         assertThat(draws).as(kind.label()).isLessThan(DRAWS + MOST_DRAWS_WITHOUT_ROWS);
