@@ -23,8 +23,8 @@ import org.muster.core.runtime.Interruption;
  * take turns. Thread-safe.
  */
 public final class ScanThreads implements AutoCloseable {
-  /** The lowest priority that Linux has. */
-  private static final int NICENESS = 19;
+  /** Linux gives such a thread a third of what a worker gets. At 19, a busy site starves it. */
+  private static final int NICENESS = 15;
 
   /** From 20 ms of work for a simple filter, to about a second for many groups. */
   private static final long ROWS_PER_SLICE = 4_000_000;

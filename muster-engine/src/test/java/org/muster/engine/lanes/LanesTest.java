@@ -130,7 +130,7 @@ class LanesTest {
   }
 
   @Test
-  void slicesRunOnTheAllowedCoresAtTheLowestPriorityAndStopWithTheirJob() {
+  void slicesRunOnTheAllowedCoresAtALowPriorityAndStopWithTheirJob() {
     List<Spin> slices = Stream.generate(Spin::new).limit(5).toList();
     CompletableFuture<String> niceness = new CompletableFuture<>();
     try (Lanes lanes = new Lanes("test", 4, 100, 0);
@@ -142,7 +142,10 @@ class LanesTest {
       job.cancel();
       await().atMost(PATIENCE).during(Duration.ofMillis(200)).until(() -> running.get() == 0);
       assertThat(mostRunning).hasValue(2);
-      assertThat(niceness.join()).isIn("19", "");
+      assertThat(niceness.join())
+          .satisfiesAnyOf(
+              text -> assertThat(text).isEmpty(),
+              text -> assertThat(Integer.parseInt(text)).isGreaterThanOrEqualTo(15));
     }
   }
 

@@ -1,8 +1,5 @@
 package org.muster.peer.statistics;
 
-import java.util.Map;
-import org.muster.core.plan.Table;
-import org.muster.sql.cost.TableSample;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -20,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Plan;
+import org.muster.core.plan.Table;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
@@ -28,6 +27,7 @@ import org.muster.sql.Planner;
 import org.muster.sql.cost.Cost;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
+import org.muster.sql.cost.TableSample;
 import org.muster.sql.explain.TooExpensive;
 import org.muster.store.Snapshot;
 import org.muster.testkit.synthetic.Feeder;
