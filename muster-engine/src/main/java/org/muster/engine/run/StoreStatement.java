@@ -25,13 +25,6 @@ final class StoreStatement {
   /** A whole blocklist, for example, matches too much of the logs for the index to help. */
   private static final int MOST_SOUGHT_NETWORKS = 20_000;
 
-  /** Carries an exception through the code that writes SQL, which throws no checked ones. */
-  private static final class ReadFailure extends RuntimeException {
-    ReadFailure(SQLException cause) {
-      super(cause);
-    }
-  }
-
   private final TableReader reader;
   private final Inputs inputs;
   private final Period period;
@@ -87,8 +80,8 @@ final class StoreStatement {
       try {
         return inputs.statement(
             shared, targets, new HomeSite(site.kind(), site.region(), pseudonyms, this));
-      } catch (ReadFailure failure) {
-        throw (SQLException) failure.getCause();
+      } catch (UncheckedSqlException e) {
+        throw e.failure();
       }
     }
 
@@ -97,7 +90,7 @@ final class StoreStatement {
       try {
         return tables.rows(table, summary, wanted);
       } catch (SQLException e) {
-        throw new ReadFailure(e);
+        throw new UncheckedSqlException(e);
       }
     }
 

@@ -1,5 +1,6 @@
 package org.muster.lab.history;
 
+import org.muster.lab.testpact.Children;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
@@ -77,7 +78,7 @@ record Machine(List<String> cores) {
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     // A thread may end while taskset goes through them.
-    if (process.onExit().join().exitValue() != 0 && !output.contains("No such process")) {
+    if (Children.awaitExit(process) != 0 && !output.contains("No such process")) {
       throw new IOException(command[0] + " failed: " + output);
     }
   }

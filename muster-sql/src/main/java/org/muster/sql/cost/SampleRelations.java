@@ -270,7 +270,7 @@ final class SampleRelations {
   }
 
   private static boolean isOverScan(Relation relation) {
-    return relation.hasFilter() || relation.hasProject()
+    return (relation.hasFilter() || relation.hasProject())
         ? isOverScan(RelationTrees.inputs(relation).getFirst())
         : relation.hasScan();
   }

@@ -62,7 +62,7 @@ public final class LongHistory {
     SiteLogs logs = design.site(0);
     long rowsPerHour = (long) Math.ceil(rows(design) / LENGTH.toHours());
     int threads = Math.min(MOST_THREADS, Runtime.getRuntime().availableProcessors());
-    int megabytes = threads * (int) (256 + (rowsPerHour * SORT_BYTES_PER_ROW >> 20));
+    int megabytes = threads * (int) (256 + ((rowsPerHour * SORT_BYTES_PER_ROW) >> 20));
     StoreLimits limits = new StoreLimits(megabytes, 1, StoreLimits.DEFAULT.reservedDiskBytes());
     try (SiteStore store = SiteStore.open(folder, site, limits, logs.networks())) {
       try (Snapshot snapshot = store.pin()) {

@@ -49,7 +49,7 @@ record SiteLoader(SiteView view, DuckDBConnection connection) {
         begin(sites, 0).append(view.kind()).append(view.region()).endRow();
       }
       // No question that has a recipe reaches back into a long history.
-      long firstOrdinary = view.logs().longBatches() + 1;
+      long firstOrdinary = view.logs().longBatches() + 1L;
       for (long sequence = Math.max(firstOrdinary, first); sequence <= last; sequence++) {
         Batch batch = view.logs().batch(sequence);
         switch (batch.table()) {
