@@ -20,6 +20,7 @@ import org.muster.cli.asking.VerifyCommand;
 import org.muster.cli.enrolling.PactCommand;
 import org.muster.cli.enrolling.SiteCommand;
 import org.muster.cli.enrolling.StewardCommand;
+import org.muster.cli.launching.PrepareCommand;
 import org.muster.cli.operating.AuditCommand;
 import org.muster.cli.operating.ImportCommand;
 import org.muster.cli.operating.MembersCommand;
@@ -53,7 +54,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     version = "Muster 0.1.0",
     scope = ScopeType.INHERIT)
 public final class Main {
-  /** In the order in which the help lists them. */
+  /** The released commands, in the order in which the help lists them. */
   private static final List<Class<?>> COMMANDS =
       List.of(
           ShellCommand.class,
@@ -67,6 +68,7 @@ public final class Main {
           TokenCommand.class,
           ProfileCommand.class,
           PeerCommand.class,
+          PrepareCommand.class,
           StatusCommand.class,
           MembersCommand.class,
           SiteCommand.class,
@@ -97,7 +99,10 @@ public final class Main {
             .execute(arguments));
   }
 
-  /** Reading every command's options takes a quarter of a second, and most runs need one's. */
+  /**
+   * Returns the commands to load. Reading every command's options takes a quarter of a second, and
+   * most runs need only one command.
+   */
   private static List<Class<?>> commandsFor(List<Class<?>> all, String[] arguments) {
     List<Class<?>> named =
         all.stream()

@@ -17,6 +17,7 @@ import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.lanes.Lanes;
 import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;
+import org.muster.engine.rows.packing.Spool;
 
 /**
  * The threads and the memory that compute for all the peers of a process. Within each of the {@link
@@ -37,6 +38,7 @@ public final class Workers implements AutoCloseable {
   private final Memory memory;
   private final Semaphore heapKilobytes;
   private final Path spillDirectory;
+  private final Spool spool;
   private final Lanes lanes;
   private final ScanThreads scanThreads;
 
@@ -65,6 +67,7 @@ public final class Workers implements AutoCloseable {
     this.spillDirectory = spillDirectory;
     Files.createDirectories(spillDirectory);
     MoreFiles.deleteDirectoryContents(spillDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+    spool = new Spool(spillDirectory);
     lanes = new Lanes("engine", threads, MAX_WAITING, NICENESS);
     this.scanThreads = scanThreads;
   }
@@ -96,6 +99,10 @@ public final class Workers implements AutoCloseable {
     return scanThreads;
   }
 
+  Spool spool() {
+    return spool;
+  }
+
   Memory memory() {
     return memory;
   }
@@ -107,6 +114,7 @@ public final class Workers implements AutoCloseable {
   /** Frees the memory that has not been used for a while. Call it about twice a minute. */
   public void tidy() {
     memory.tidy();
+    spool.tidy();
     synchronized (this) {
       idleWorkspaces.forEach(Workspace::tidy);
     }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
@@ -156,6 +159,46 @@ class StoredHistoryTest {
     assertThat(sql).contains("BY_SOURCE");
     assertThat(sql.substring(sql.indexOf("sum("))).doesNotContain("masked_address");
     assertThat(statement("SELECT dst_port, count(*) FROM flows GROUP BY 1")).contains("BY_PORT");
+  }
+
+  /**
+   * A hundred hosts talk only inside the site, so that their own addresses decide where rows lie.
+   */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT site, src_ip FROM flows",
+        "SELECT site, src_ip, count(*) FROM flows GROUP BY 1, 2",
+        "SELECT site, src_ip, max(bytes) FROM flows GROUP BY 1, 2",
+        "SELECT site, src_ip, count(*), max(src_ip) FROM flows GROUP BY 1, 2"
+      })
+  void theOrderOfRowsDoesNotRankTheHostsByTheirRealAddresses(String rows, @TempDir Path own)
+      throws IOException {
+    List<IpAddress> hosts =
+        IntStream.range(0, 100).mapToObj(i -> IpAddress.ipv4(0x0a010000 + i)).toList();
+    List<Flow> flows = new ArrayList<>();
+    for (IpAddress host : hosts) {
+      long millis = NOW.minus(Duration.ofDays(1)).toEpochMilli();
+      flows.add(
+          new Flow(
+              millis, null, host, host, null, null, 6, 1, 1, null, Direction.INTERNAL, null, null));
+    }
+    Collections.shuffle(flows, new Random(1));
+    try (LocalPact pact =
+        new LocalPact(own, List.of(new SiteProfile("site-0000", "isp", "eu", MASK)), 0)) {
+      pact.store(0).append(LogBatch.of(Table.FLOWS, flows));
+      pact.store(0).append(SampleRows.flows(NOW.toEpochMilli(), 1));
+      SampleRows.compact(pact.store(0), 1);
+      String ranking =
+          "SELECT src_ip FROM (SELECT src_ip, row_number() OVER (PARTITION BY site) AS place FROM (%s) r) n ORDER BY place";
+      String answer = pact.run(plan(ranking.formatted(rows)), 1);
+      List<Integer> places =
+          hosts.stream().map(host -> answer.indexOf("\"" + shown(host) + "\"")).toList();
+      long ascents =
+          IntStream.range(1, hosts.size()).filter(i -> places.get(i) > places.get(i - 1)).count();
+      assertThat(places).doesNotContain(-1);
+      assertThat(ascents).as("about half, in a random order").isBetween(25L, 75L);
+    }
   }
 
   /** With what it asks of the store written where the store's SQL would be. */

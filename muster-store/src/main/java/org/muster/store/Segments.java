@@ -1,11 +1,16 @@
 package org.muster.store;
 
+import static java.util.stream.Collectors.joining;
+
+import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
 
@@ -13,9 +18,13 @@ import org.muster.core.schema.Schema;
  * Lists, writes and drops segments, on one connection. The caller must have begun a transaction, so
  * that a segment, its line in the list and its rows in the summaries come and go together.
  *
- * <p>A segment's rows are sorted by the address of the outside party, and then by time. The rows of
- * an attacker therefore lie together, in both directions. Each row has the number of its {@code
- * page}, by which a scan skips what the index has ruled out. The order affects speed alone.
+ * <p>A segment's rows are grouped by the address of the outside party, and then sorted by time. The
+ * rows of an attacker therefore lie together, in both directions. Each row has the number of its
+ * {@code page}, by which a scan skips what the index has ruled out.
+ *
+ * <p>A plan can observe the order of the rows that it scans, and must not learn from it how a
+ * site's masked hosts rank by their real addresses. So the addresses are in the order of a keyed
+ * hash, in a segment and in its summaries. The key is drawn for each segment, and is not kept.
  */
 record Segments(Connection connection) {
   static final String DEFINITION =
@@ -24,11 +33,12 @@ record Segments(Connection connection) {
         number INTEGER, table_name TEXT, first_ts TIMESTAMP, last_ts TIMESTAMP, row_count BIGINT,
         last_batch BIGINT)""";
 
-  /** One number sorts much faster than three. IPv6 hosts of one /64 have the same. */
-  private static final String OUTSIDE_ADDRESS =
-      """
-      CASE WHEN direction = 'outbound' THEN if(dst_ip_family = 4, dst_ip_low, dst_ip_high)
-        ELSE if(src_ip_family = 4, src_ip_low, src_ip_high) END""";
+  private static final String WITH_OUTSIDE_ADDRESS =
+      Stream.of("family", "high", "low")
+          .map("if(direction = 'outbound', dst_ip_%1$s, src_ip_%1$s) AS outside_%1$s"::formatted)
+          .collect(joining(", ", "SELECT *, ", " FROM "));
+
+  private static final SecureRandom KEYS = new SecureRandom();
 
   /** In the order of their earliest records. */
   List<Segment> of(Table table) throws SQLException {
@@ -75,13 +85,36 @@ record Segments(Connection connection) {
     execute(
         "CREATE TABLE %s AS SELECT %s, 0 AS page FROM %s LIMIT 0"
             .formatted(name, StoredTables.columns(table), Schema.name(table)));
+    byte[] secret = new byte[16];
+    KEYS.nextBytes(secret);
+    String key = HexFormat.of().formatHex(secret);
+    // Each address is hashed once. One number sorts fastest, and keeping the families apart lets
+    // the columns of the other address compress.
     execute(
         """
-        INSERT INTO %s SELECT *, (row_number() OVER () - 1) // %d
-        FROM (SELECT %s FROM (%s) ORDER BY %s, ts)"""
-            .formatted(name, Pages.ROWS, StoredTables.columns(table), query, OUTSIDE_ADDRESS));
+        INSERT INTO %1$s
+        WITH records AS NOT MATERIALIZED (%2$s (%3$s)),
+        places AS (
+          SELECT *, row_number() OVER (ORDER BY outside_family, %4$s)::INTEGER AS place
+          FROM (SELECT DISTINCT outside_family, outside_high, outside_low FROM records))
+        SELECT *, (row_number() OVER () - 1) // %5$d
+        FROM (
+          SELECT %6$s FROM records JOIN places USING (outside_family, outside_high, outside_low)
+          ORDER BY place, ts)"""
+            .formatted(
+                name,
+                WITH_OUTSIDE_ADDRESS,
+                query,
+                keyedHash(key, "outside_high, outside_low"),
+                Pages.ROWS,
+                StoredTables.columns(table)));
     for (Summary summary : Summary.values()) {
-      execute("INSERT INTO " + summary.tableName(table) + " " + summary.query(table, number, name));
+      execute(
+          "INSERT INTO %s %s ORDER BY %s, ts, first_page"
+              .formatted(
+                  summary.tableName(table),
+                  summary.query(table, number, name),
+                  summary.order(table, key)));
     }
     execute(
         """
@@ -118,6 +151,10 @@ record Segments(Connection connection) {
         }
       }
     }
+  }
+
+  static String keyedHash(String key, String columns) {
+    return "md5_number(concat_ws(' ', '" + key + "', " + columns + "))";
   }
 
   private void drop(Segment segment) throws SQLException {

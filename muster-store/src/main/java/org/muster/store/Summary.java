@@ -77,8 +77,15 @@ public enum Summary {
     SELECT %1$d AS segment, %2$s, sum(row_count)::BIGINT AS row_count, min(first_ts) AS ts,
       max(last_ts) AS last_ts, min(first_page) AS first_page, max(last_page) AS last_page%3$s
     FROM (SELECT *, count(*) OVER (PARTITION BY %2$s, hour) AS stripes FROM (%4$s))
-    GROUP BY %2$s, hour, alone, CASE WHEN stripes <= %5$d THEN stripe END ORDER BY %2$s"""
+    GROUP BY %2$s, hour, alone, CASE WHEN stripes <= %5$d THEN stripe END"""
         .formatted(segment, keys, sums, byStripe, MOST_STRIPES);
+  }
+
+  /** The sort keys of the summary's rows, which say nothing about the order of addresses. */
+  String order(Table table, String secret) {
+    String own = String.join(", ", StoredTables.fieldNames(table, ownKeys::contains));
+    String common = String.join(", ", StoredTables.fieldNames(table, COMMON_KEYS::contains));
+    return (this == BY_PORT ? own : Segments.keyedHash(secret, own)) + ", " + common;
   }
 
   /**

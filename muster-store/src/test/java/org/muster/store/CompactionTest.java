@@ -117,7 +117,7 @@ class CompactionTest {
               String count = "SELECT count(*) FROM " + reader.rows(Table.FLOWS, wanted);
               assertThat(Database.number(reader.connection(), count)).hasValue(1);
               assertThat(count)
-                  .contains("flows_3 WHERE page BETWEEN 0 AND 0")
+                  .containsPattern("flows_3 WHERE page BETWEEN (\\d) AND \\1")
                   .doesNotContain("flows_4");
             });
       }

@@ -46,6 +46,12 @@ final class FleetOptions {
   private double historyGigabytes;
 
   @Option(
+      names = "--flooded-sites",
+      defaultValue = "3",
+      description = "In the hunt: how many sites are under a flood (3).")
+  private int floodedSites;
+
+  @Option(
       names = "--seed",
       defaultValue = "1",
       description = "Gives the keys, logs, questions and faults (1).")
@@ -119,7 +125,7 @@ final class FleetOptions {
     try {
       double size = requireNonNullElse(scale, usualScale);
       return new LogDesign(
-          seed, size, origin, historyMinutes, profile.twoWay(size), historyGigabytes);
+          seed, size, origin, historyMinutes, profile.twoWay(floodedSites, size), historyGigabytes);
     } catch (IllegalArgumentException outOfRange) {
       throw new IOException(outOfRange.getMessage(), outOfRange);
     }

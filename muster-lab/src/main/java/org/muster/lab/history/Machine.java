@@ -1,6 +1,5 @@
 package org.muster.lab.history;
 
-import org.muster.lab.testpact.Children;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.muster.lab.testpact.Children;
 
 /**
  * What the benchmark asks of Linux.

@@ -54,6 +54,9 @@ final class Commons implements Closeable {
   final PauseDetector pauseDetector;
   final Workers workers;
 
+  /** How many sites share this process. */
+  final int sites;
+
   /** Plans the questions that are asked at this process. */
   final Lanes planningThreads;
 
@@ -81,6 +84,7 @@ final class Commons implements Closeable {
                   .unstarted(ThreadPriority.lowered(LOG_KEEPING_NICENESS, work)));
 
   Commons(int peers, int scanCores, Path spillFolder) throws IOException {
+    this.sites = peers;
     int cores = Runtime.getRuntime().availableProcessors();
     tls = Tls.create();
     workers = new Workers(cores, Math.min(cores, scanCores), spillFolder);

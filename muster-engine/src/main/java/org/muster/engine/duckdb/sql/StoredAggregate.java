@@ -72,7 +72,13 @@ record StoredAggregate(Aggregate aggregate, List<Expression> inputs, StoredScan 
         shown.set(key, leaves.shown(scan.column(source.getColumn()), shown.get(key)));
       }
     }
-    return groups.with(shown);
+    if (shown.equals(groups.columns())) {
+      return groups;
+    }
+    // The order in which DuckDB gives the groups depends on the real addresses.
+    Select masked = leaves.names().close(groups.with(shown));
+    List<String> keys = Value.partsOf(masked.columns().subList(0, aggregate.getKeysCount()));
+    return leaves.names().close(masked, " ORDER BY " + String.join(", ", keys));
   }
 
   /** The input's last two columns are the number of records and the time of the latest. */

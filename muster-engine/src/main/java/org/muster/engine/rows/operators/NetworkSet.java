@@ -1,6 +1,7 @@
 package org.muster.engine.rows.operators;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.muster.core.schema.IpAddress;
@@ -22,6 +23,7 @@ public final class NetworkSet implements RowSink {
   private static final int MAX_NETWORKS = 2_000_000;
 
   private static final int NEARBY = 8;
+  private static final int PREFIX_SHIFT = 16;
   private static final int LEAST_PENDING = 100_000;
 
   // Each half of an address has its top bit flipped, so that it compares as a signed number.
@@ -31,6 +33,9 @@ public final class NetworkSet implements RowSink {
 
   /** As if every network were IPv6. */
   private long[] lengths = {};
+
+  /** The /16s that hold any part of a network. This rules out most addresses without a search. */
+  private final BitSet version4Prefixes = new BitSet();
 
   private Rows pending =
       Rows.empty(List.of(Field.UTINYINT, Field.UBIGINT, Field.UBIGINT, Field.UTINYINT));
@@ -109,6 +114,13 @@ public final class NetworkSet implements RowSink {
     highs = outermost.vector(1).values();
     lows = outermost.vector(2).values();
     lengths = outermost.vector(3).values();
+    for (int i = 0; i < kept; i++) {
+      if (families[i] == 4) {
+        long start = lows[i] & 0xFFFFFFFFL;
+        long last = start | ((1L << (128 - lengths[i])) - 1);
+        version4Prefixes.set((int) (start >>> PREFIX_SHIFT), (int) (last >>> PREFIX_SHIFT) + 1);
+      }
+    }
   }
 
   /** For each of some addresses, whether a network holds it. None holds NULL. */
@@ -121,11 +133,7 @@ public final class NetworkSet implements RowSink {
     int candidate = -1;
     for (int row = 0; row < held.size(); row++) {
       long family = addressFamilies[row];
-      if (row > 0
-          && addressLows[row] == addressLows[row - 1]
-          && addressHighs[row] == addressHighs[row - 1]
-          && family == addressFamilies[row - 1]) {
-        held.values()[row] = held.values()[row - 1];
+      if (family == 4 && !version4Prefixes.get((int) addressLows[row] >>> PREFIX_SHIFT)) {
         continue;
       }
       long high = addressHighs[row] ^ Long.MIN_VALUE;
@@ -138,7 +146,7 @@ public final class NetworkSet implements RowSink {
   }
 
   public long bytes() {
-    return 4L * Long.BYTES * families.length;
+    return 4L * Long.BYTES * families.length + version4Prefixes.size() / Byte.SIZE;
   }
 
   private static long[] joined(long[] known, Vector more, Vector into) {
