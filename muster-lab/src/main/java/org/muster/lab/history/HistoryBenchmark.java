@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,10 +64,12 @@ public final class HistoryBenchmark {
           Machine.gigabytesIn(trial.store()), secondsSince(start));
       trial.start();
       Indicators indicators = Indicators.of(logs);
-      IpAddress pseudonym = trial.pseudonymOf(indicators.ownHost());
+      Map<IpAddress, IpAddress> shown = new HashMap<>();
+      for (IpAddress host : List.of(indicators.busyHost(), indicators.quietHost())) {
+        shown.put(host, trial.pseudonymOf(host));
+      }
       List<LongQuestion> questions =
-          LongQuestion.all(
-              indicators, host -> host.equals(indicators.ownHost()) ? pseudonym : host);
+          LongQuestion.all(indicators, address -> shown.getOrDefault(address, address));
       String recent = " FROM flows WHERE ts > now() - INTERVAL '15 minutes'";
       List<String> shortOnes =
           List.of(
@@ -101,8 +104,8 @@ public final class HistoryBenchmark {
                     ? countBefore(answer, indicators)
                     : trial.rowsOf(answer));
       } catch (IOException refused) {
-        times.add("refused (" + refused.getMessage() + ")");
-        break;
+        times.add("refused");
+        out.println(refused.getMessage());
       }
     }
     out.printf(

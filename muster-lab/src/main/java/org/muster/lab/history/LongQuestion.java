@@ -49,7 +49,7 @@ record LongQuestion(String name, @Nullable Duration target, String sql, String p
     Condition week = window(indicators.end(), Duration.ofDays(7));
     Condition day = window(indicators.end(), Duration.ofDays(1));
     Condition attacker = week.and(eitherSide(indicators.busiestAttacker(), shown));
-    Condition ownHost = week.and(eitherSide(indicators.ownHost(), shown));
+    Condition ownHost = week.and(eitherSide(indicators.busyHost(), shown));
     String ranking = "SELECT %s, sum(bytes) AS total FROM flows WHERE %%s GROUP BY %s LIMIT 20";
     String parts = "src_ip_family, src_ip_high, src_ip_low";
     List<LongQuestion> questions = new ArrayList<>();
@@ -59,8 +59,11 @@ record LongQuestion(String name, @Nullable Duration target, String sql, String p
     questions.add(attacker.ask("the busiest attacker's totals, 7 days", 5, IN_ALL));
     questions.add(attacker.ask("the busiest attacker by port, 7 days", 5, BY_PORT));
     questions.add(week.and(anyOf(indicators.list())).ask("500 indicators, 7 days", 5, IN_ALL));
-    questions.add(ownHost.ask("an own host's totals, by pseudonym, 7 days", 5, IN_ALL));
-    questions.add(ownHost.ask("an own host by port, by pseudonym, 7 days", 0, BY_PORT));
+    questions.add(ownHost.ask("the busiest own host's totals, 7 days", 5, IN_ALL));
+    questions.add(ownHost.ask("the busiest own host by port, 7 days", 0, BY_PORT));
+    questions.add(
+        week.and(eitherSide(indicators.quietHost(), shown))
+            .ask("the quietest own host by port, 7 days", 0, BY_PORT));
     LongQuestion sources =
         day.ask(
             "top sources, 1 day", 10, ranking.formatted("src_ip", "src_ip ORDER BY total DESC"));

@@ -1,7 +1,6 @@
 package org.muster.testkit.synthetic;
 
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -20,14 +19,16 @@ import org.muster.core.schema.IpNetwork;
  * @param end of the long history
  * @param rareAddress the least active source of one sample
  * @param busiestAttacker the most active source of all the samples
- * @param ownHost one of the site's hosts, taken from a record at random
+ * @param busyHost the most common destination of inbound records
+ * @param quietHost the least common of those destinations
  * @param list 400 IPv4 addresses and 100 networks, /24 or /64. The site has seen half of each
  */
 public record Indicators(
     Instant end,
     IpAddress rareAddress,
     IpAddress busiestAttacker,
-    IpAddress ownHost,
+    IpAddress busyHost,
+    IpAddress quietHost,
     List<IpNetwork> list) {
   private static final int SAMPLES = 50;
 
@@ -37,7 +38,7 @@ public record Indicators(
     Random random = new Random(design.seed());
     Map<Long, Integer> inAll = new HashMap<>();
     Map<Long, Integer> inSample = new HashMap<>();
-    List<Long> destinations = new ArrayList<>();
+    Map<Long, Integer> destinations = new HashMap<>();
     Set<IpNetwork> list = new LinkedHashSet<>();
     for (int sample = 0; sample < SAMPLES; sample++) {
       inSample.clear();
@@ -47,7 +48,7 @@ public record Indicators(
           row -> {
             if (row.direction() == null || row.direction() == Direction.INBOUND) {
               inSample.merge(row.source(), 1, Integer::sum);
-              destinations.add(row.destination());
+              destinations.merge(row.destination(), 1, Integer::sum);
             }
           });
       inSample.forEach((source, rows) -> inAll.merge(source, rows, Integer::sum));
@@ -55,10 +56,19 @@ public record Indicators(
     }
     return new Indicators(
         Instant.ofEpochMilli(logs.dueMillis(week)),
-        Addresses.real(Collections.min(inSample.entrySet(), Map.Entry.comparingByValue()).getKey()),
-        Addresses.real(Collections.max(inAll.entrySet(), Map.Entry.comparingByValue()).getKey()),
-        Addresses.real(destinations.get(random.nextInt(destinations.size()))),
+        rarest(inSample),
+        commonest(inAll),
+        commonest(destinations),
+        rarest(destinations),
         List.copyOf(list));
+  }
+
+  private static IpAddress rarest(Map<Long, Integer> rows) {
+    return Addresses.real(Collections.min(rows.entrySet(), Map.Entry.comparingByValue()).getKey());
+  }
+
+  private static IpAddress commonest(Map<Long, Integer> rows) {
+    return Addresses.real(Collections.max(rows.entrySet(), Map.Entry.comparingByValue()).getKey());
   }
 
   /** Four addresses and a network from these sources, and as many that are made up. */
