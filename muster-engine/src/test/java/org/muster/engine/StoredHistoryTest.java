@@ -190,8 +190,10 @@ class StoredHistoryTest {
       pact.store(0).append(SampleRows.flows(NOW.toEpochMilli(), 1));
       SampleRows.compact(pact.store(0), 1);
       String ranking =
-          "SELECT src_ip FROM (SELECT src_ip, row_number() OVER (PARTITION BY site) AS place FROM (%s) r) n ORDER BY place";
-      String answer = pact.run(plan(ranking.formatted(rows)), 1);
+          "SELECT src_ip FROM (SELECT src_ip, row_number() OVER (PARTITION BY site) AS place FROM ("
+              + rows
+              + ") r) n ORDER BY place";
+      String answer = pact.run(plan(ranking), 1);
       List<Integer> places =
           hosts.stream().map(host -> answer.indexOf("\"" + shown(host) + "\"")).toList();
       long ascents =

@@ -49,7 +49,7 @@ public record BulkBatch(
     }
     Head after = before.after(table, content, newestMillis);
     ledger.recordBulk(after, rows, System.currentTimeMillis());
-    database.execute("COMMIT");
+    database.commit(database.writer());
     database.checkpoint();
     return after;
   }
@@ -79,7 +79,7 @@ public record BulkBatch(
     DuckDBConnection connection = database.borrow();
     Database.execute(connection, "BEGIN");
     new Segments(connection).write(table, number, query);
-    Database.execute(connection, "COMMIT");
+    database.commit(connection);
     database.giveBack(connection);
     return number;
   }

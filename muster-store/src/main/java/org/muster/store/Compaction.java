@@ -67,8 +67,11 @@ public final class Compaction {
     String rows = "FROM " + Schema.name(step.table()) + " WHERE " + step.period().condition();
     Segments segments = new Segments(connection);
     segments.createSummaries(step.table());
-    segments.write(step.table(), segments.nextNumber(), "SELECT * " + rows);
-    Database.execute(connection, "DELETE " + rows);
+    long written = segments.write(step.table(), segments.nextNumber(), "SELECT * " + rows);
+    long deleted = Database.execute(connection, "DELETE " + rows);
+    if (deleted != written) {
+      throw new SQLException("a segment has %d rows of %d".formatted(written, deleted));
+    }
   }
 
   private void plan(long nowMillis) throws StoreException {

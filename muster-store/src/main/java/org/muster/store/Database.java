@@ -14,6 +14,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Properties;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
 import org.muster.core.plan.Table;
@@ -35,6 +38,14 @@ final class Database implements AutoCloseable {
   private final List<DuckDBConnection> readers = new ArrayList<>();
   private final Deque<DuckDBConnection> idleReaders = new ArrayDeque<>();
 
+  /**
+   * Keeps a reading from beginning while a commit or a checkpoint runs. A checkpoint that finds no
+   * other transaction removes deleted rows. In DuckDB 1.5.6, a scan that begins at that moment can
+   * miss as many live rows.
+   */
+  private final ReadWriteLock gate = new ReentrantReadWriteLock();
+
+  private final AtomicInteger readings = new AtomicInteger();
   private long createdAtMillis;
 
   private Database(Path file, StoreLimits limits) throws SQLException {
@@ -43,6 +54,8 @@ final class Database implements AutoCloseable {
     // A quarter of the usual: a small store takes less than half the room, and a large one no more.
     settings.setProperty("default_block_size", "65536");
 
+    // Otherwise a transaction would begin with its first statement, after it has left the gate.
+    settings.setProperty("immediate_transaction_mode", "true");
     settings.setProperty(DuckDBDriver.JDBC_INSTANCE_CACHE, "false");
     origin = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:" + file, settings);
     writer = origin.duplicate();
@@ -154,21 +167,60 @@ final class Database implements AutoCloseable {
     }
   }
 
+  /** Begins a transaction that reads. {@link #endReading} must follow once it is over. */
+  void beginReading(Connection connection) throws SQLException {
+    gate.readLock().lock();
+    try {
+      execute(connection, "BEGIN");
+      readings.incrementAndGet();
+    } finally {
+      gate.readLock().unlock();
+    }
+  }
+
+  void endReading() {
+    readings.decrementAndGet();
+  }
+
+  /** Every commit must go through here, since any may set off a checkpoint. */
+  void commit(Connection connection) throws SQLException {
+    gate.writeLock().lock();
+    try {
+      execute(connection, "COMMIT");
+    } finally {
+      gate.writeLock().unlock();
+    }
+  }
+
+  /** Runs one statement in a transaction of its own, and returns how many rows it changed. */
+  int change(String sql) throws SQLException {
+    execute("BEGIN");
+    int changed = execute(sql);
+    commit(writer);
+    return changed;
+  }
+
   /**
-   * Writes the log into the file, and frees the room of deleted rows. After a table has been made
-   * or dropped, DuckDB refuses that until the transactions that are older have ended.
+   * Writes the log into the file, and frees the room of deleted rows.
    *
-   * @return false if it has to be tried again later
+   * @return false if other transactions are open, so that it has to be tried again later
    */
   boolean checkpoint() throws SQLException {
+    gate.writeLock().lock();
     try {
+      if (readings.get() > 0) {
+        return false;
+      }
       execute("CHECKPOINT");
       return true;
     } catch (SQLException e) {
+      // A statement outside any reading can be older than a table that was made or dropped.
       if (String.valueOf(e.getMessage()).contains("Cannot CHECKPOINT")) {
         return false;
       }
       throw e;
+    } finally {
+      gate.writeLock().unlock();
     }
   }
 

@@ -111,7 +111,7 @@ final class Ledger {
       throw e;
     }
     addLine(commit.head(), nowMillis, commit.rows(), batch);
-    database.execute("COMMIT");
+    database.commit(connection);
     return commit;
   }
 
@@ -141,12 +141,14 @@ final class Ledger {
   }
 
   void recordRetention(Head head, long nowMillis) throws SQLException {
+    database.execute("BEGIN");
     addLine(head, nowMillis, null, null);
+    database.commit(connection);
   }
 
   /** Forgets older batches and their keys, but never the head or a source's last bookmark. */
   int trim(Head head, long beforeMillis) throws SQLException {
-    return database.execute(
+    return database.change(
         """
         DELETE FROM ledger WHERE committed_at < %d AND sequence < %d AND sequence NOT IN
           (SELECT max(sequence) FROM ledger WHERE source IS NOT NULL GROUP BY source)"""

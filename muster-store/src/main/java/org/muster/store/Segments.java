@@ -79,8 +79,11 @@ record Segments(Connection connection) {
     }
   }
 
-  /** Makes a segment of the rows of a query, which has the table's stored columns by name. */
-  void write(Table table, int number, String query) throws SQLException {
+  /**
+   * Makes a segment of the rows of a query, which has the table's stored columns by name. Returns
+   * their number.
+   */
+  long write(Table table, int number, String query) throws SQLException {
     String name = Segment.name(table, number);
     execute(
         "CREATE TABLE %s AS SELECT %s, 0 AS page FROM %s LIMIT 0"
@@ -121,9 +124,11 @@ record Segments(Connection connection) {
         INSERT INTO segments SELECT %d, '%s', min(ts), max(ts), count(*), max(batch)
         FROM %s HAVING count(*) > 0"""
             .formatted(number, Schema.name(table), name));
-    if (Database.number(connection, "SELECT 1 FROM " + name + " LIMIT 1").isEmpty()) {
+    long rows = Database.number(connection, "SELECT count(*) FROM " + name).orElse(0);
+    if (rows == 0) {
       execute("DROP TABLE " + name);
     }
+    return rows;
   }
 
   /**

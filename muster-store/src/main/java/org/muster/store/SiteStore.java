@@ -169,6 +169,7 @@ public final class SiteStore implements Closeable {
     return new Snapshot(
         site,
         head,
+        database,
         connection,
         current.latest(),
         () -> snapshot(() -> pins.pin(head)),
@@ -231,7 +232,7 @@ public final class SiteStore implements Closeable {
                           + " WHERE ts < "
                           + StoredTables.timestamp(mark));
             }
-            open.database().execute("COMMIT");
+            open.database().commit(open.database().writer());
             folder.syncNames();
             recordsDeletedBefore = mark;
             roomIsFreed = false;
@@ -252,20 +253,26 @@ public final class SiteStore implements Closeable {
    */
   synchronized void reorganise(long rows, Reorganisation reorganisation) throws StoreException {
     checkRoom(rows * ROOM_TO_MOVE_A_ROW);
-    try (Snapshot snapshot = pin()) {
-      DuckDBConnection connection = snapshot.connection();
-      Database.execute(connection, "BEGIN");
+    Database database = storage.current().database();
+    try {
+      DuckDBConnection connection = database.borrow();
+      database.beginReading(connection);
       try {
         reorganisation.run(connection);
       } catch (SQLException | RuntimeException e) {
         Database.execute(connection, "ROLLBACK");
+        database.giveBack(connection);
         throw e;
+      } finally {
+        database.endReading();
       }
       storage.exclusively(
-          open -> {
-            Database.execute(connection, "COMMIT");
+          _ -> {
+            database.commit(connection);
+            database.giveBack(connection);
             folder.syncNames();
-            return open.database().checkpoint();
+            roomIsFreed = database.checkpoint();
+            return roomIsFreed;
           });
     } catch (SQLException e) {
       throw storage.failure(e);
@@ -304,7 +311,7 @@ public final class SiteStore implements Closeable {
     long oldestInUse = pins.least(Head::blocklistSequence);
     if (oldestInUse > blocklistsDeletedBefore) {
       long oldestKept = Math.min(oldestInUse, current.ledger().oldestBlocklist(KEPT_BLOCKLISTS));
-      current.database().execute("DELETE FROM blocklist WHERE batch < " + oldestKept);
+      current.database().change("DELETE FROM blocklist WHERE batch < " + oldestKept);
       blocklistsDeletedBefore = oldestInUse;
     }
   }

@@ -26,6 +26,7 @@ public final class Snapshot implements AutoCloseable {
   private final Head head;
   private final DuckDBConnection connection;
   private final LatestBatches latest;
+  private final Database database;
   private final Twin twin;
   private final Runnable release;
   private boolean closed;
@@ -33,10 +34,12 @@ public final class Snapshot implements AutoCloseable {
   Snapshot(
       String site,
       Head head,
+      Database database,
       DuckDBConnection connection,
       LatestBatches latest,
       Twin twin,
       Runnable release) {
+    this.database = database;
     this.twin = twin;
     this.latest = latest;
     this.site = site;
@@ -63,10 +66,11 @@ public final class Snapshot implements AutoCloseable {
    * the rows lie.
    */
   public void read(Reading reading) throws SQLException {
-    Database.execute(connection, "BEGIN");
+    database.beginReading(connection);
     try {
       reading.run(new TableReader(connection, head));
     } finally {
+      database.endReading();
       Database.execute(connection, "ROLLBACK");
     }
   }

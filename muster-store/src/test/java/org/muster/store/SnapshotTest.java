@@ -2,6 +2,7 @@ package org.muster.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.ByteArrayInputStream;
 import java.io.UncheckedIOException;
@@ -65,6 +66,19 @@ class SnapshotTest {
           assertThat(SampleRows.count(replay, Table.FLOWS)).isEqualTo(FLOWS / 2);
         }
       }
+    }
+  }
+
+  /** Removing them while a scan begins can make DuckDB skip live rows, but only very seldom. */
+  @Test
+  void deletedRowsAreNotRemovedDuringAReading() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(SampleRows.flows(0, FLOWS));
+      store.retainFrom(FLOWS / 2);
+      try (Snapshot snapshot = store.pin()) {
+        snapshot.read(_ -> assertThat(assertDoesNotThrow(store::deleteHiddenRecords)).isFalse());
+      }
+      assertThat(store.deleteHiddenRecords()).isTrue();
     }
   }
 
