@@ -23,6 +23,7 @@ import org.muster.core.plan.Type;
 import org.muster.core.plan.Values;
 import org.muster.core.runtime.Interruption;
 import org.muster.engine.duckdb.sql.Statements;
+import org.muster.engine.memory.GroupLeaders;
 import org.muster.engine.memory.Grouping;
 import org.muster.engine.memory.HashJoin;
 import org.muster.engine.memory.InMemoryEngine;
@@ -141,6 +142,15 @@ final class Evaluation {
     }
     checkPlan(!relation.hasReceive(), "a stage reads an exchange that it does not receive");
     Optional<DynamicFilter> keysBelow = keys.flatMap(wanted -> wanted.below(relation));
+    if (relation.hasScan()) {
+      Node all = apply(relation, List.of());
+      return new Node(
+          keys.flatMap(wanted -> all.pipeline.flatMap(wanted::narrow)).or(() -> all.pipeline),
+          all::forDuckDb);
+    }
+    if (relation.getFilter().getInput().hasWindow()) {
+      return evaluateRanking(relation);
+    }
     if (relation.hasJoin()) {
       return evaluateJoin(relation, keysBelow);
     }
@@ -173,7 +183,7 @@ final class Evaluation {
   }
 
   private Node ofInput(Relation input) {
-    return new Node(inputs.held(input).map(Pipeline::of), () -> input);
+    return new Node(inputs.source(input).map(Pipeline::of), () -> input);
   }
 
   /** Computes a relation from what has been made of its inputs. */
@@ -214,6 +224,19 @@ final class Evaluation {
             && leading.rows().count() <= sort.getLimit()
         ? ofInput(rows)
         : new Node(Optional.empty(), () -> RelationTrees.withInputs(relation, List.of(rows)));
+  }
+
+  /** A filter above a window, which may ask only for the first rows of each partition. */
+  private Node evaluateRanking(Relation filter) {
+    Relation window = filter.getFilter().getInput();
+    Node all = evaluate(window.getWindow().getInput());
+    Optional<Pipeline> leaders =
+        all.pipeline.flatMap(
+            rows ->
+                GroupLeaders.of(filter, rows.types())
+                    .flatMap(wanted -> attempt(() -> engine.leading(rows, wanted))));
+    Node input = leaders.isPresent() ? new Node(leaders, all::forDuckDb) : all;
+    return apply(filter, List.of(apply(window, List.of(input))));
   }
 
   private Node evaluateJoin(Relation relation, Optional<DynamicFilter> keys) {

@@ -1,8 +1,10 @@
 package org.muster.sql.cost;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.muster.core.plan.SortKey;
 import org.muster.sql.cost.SampledColumn.Meaning;
 
 /**
@@ -98,6 +100,23 @@ record SampledRows(List<SampledColumn> columns, double[] weights, Origin origin)
         columns.stream().map(column -> column.pick(passed)).toList(),
         kept,
         new Origin(origin.population * passed.length / size(), origin.meanToOwn, origin.sites));
+  }
+
+  /** The one row that has this place in an order, if there are that many. */
+  SampledRows nth(SortKey key, long place) {
+    SampledColumn column = columns.get(key.getColumn());
+    Comparator<Integer> order = Comparator.comparingLong(column::at);
+    int row =
+        IntStream.range(0, size())
+            .boxed()
+            .sorted(key.getDescending() ? order.reversed() : order)
+            .toList()
+            .get((int) Math.min(size() - 1, size() * (place / count())));
+    return evenly(
+        columns.stream().map(each -> each.pick(new int[] {row})).toList(),
+        1,
+        count() < (double) place ? 0 : 1,
+        origin);
   }
 
   /** A hash of these columns for each sampled row. */

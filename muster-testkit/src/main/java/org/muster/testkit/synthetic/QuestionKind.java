@@ -15,6 +15,8 @@ public enum QuestionKind {
   HOT_JOIN(10),
   /** Not in the attack's mix: it rehashes nearly every flow. */
   SKEWED_JOIN(0),
+  /** Not in the mix either: each site sends megabytes. */
+  CONVERSATIONS(0),
   /** These two join the attack's mix where a site has a {@link LongHistory}. */
   WEEK_LOOKUP(0),
   DAY_HISTOGRAM(0);
@@ -48,7 +50,7 @@ public enum QuestionKind {
       case TOP_TALKERS -> QuestionClass.RANKING;
       case HISTOGRAM, DAY_HISTOGRAM -> QuestionClass.BREAKDOWN;
       case LOOKUP, HOT_JOIN, WEEK_LOOKUP -> QuestionClass.LOOKUP;
-      case SKEWED_JOIN -> QuestionClass.HEAVY;
+      case SKEWED_JOIN, CONVERSATIONS -> QuestionClass.HEAVY;
     };
   }
 

@@ -80,6 +80,7 @@ public final class QuestionMix implements Supplier<SyntheticQuestion> {
           new SyntheticQuestion.Histogram(DAY_SECONDS + window, 3600, pick(PROTOCOLS));
       case HOT_JOIN -> new SyntheticQuestion.HotJoin(window, attacker(), pick(OneWayEvent.PORTS));
       case SKEWED_JOIN -> new SyntheticQuestion.SkewedJoin(window, pick(OneWayEvent.PORTS));
+      case CONVERSATIONS -> new SyntheticQuestion.Conversations(window);
     };
   }
 

@@ -97,7 +97,7 @@ class RecipesTest {
 
   @Test
   void eachQuestionOfTheAttackHasTheRowsOfItsRecipe() throws IOException, SQLException {
-    for (QuestionKind kind : EnumSet.range(QuestionKind.FLAGSHIP, QuestionKind.SKEWED_JOIN)) {
+    for (QuestionKind kind : EnumSet.range(QuestionKind.FLAGSHIP, QuestionKind.CONVERSATIONS)) {
       QuestionMix mix = new QuestionMix(LOGS, SITES, List.of(kind), 1);
       for (int draws = 1; check(List.of(mix.get())).isEmpty() || draws < DRAWS; draws++) {
         assertThat(draws).as(kind.label()).isLessThan(DRAWS + MOST_DRAWS_WITHOUT_ROWS);
