@@ -55,6 +55,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [wrong-values.md](wrong-values.md): answering as PostgreSQL does, or rejecting, where values differed
 - [site-store.md](site-store.md): batches and snapshots
 - [long-history.md](long-history.md): what 50 GB at a site costs a question
+- [searching-history.md](searching-history.md): segments, an index and hourly summaries for a week of logs
 - [long-questions.md](long-questions.md): keeping long questions from holding up short ones, and stopping cancelled work
 - [engine.md](engine.md), [sharing-between-queries.md](sharing-between-queries.md), [merging-and-packing.md](merging-and-packing.md): the cost of a query at a site and at a custodian
 - [halving-the-engine.md](halving-the-engine.md): the same again, for the surge at 3,000 sites

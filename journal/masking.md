@@ -68,4 +68,4 @@ by an address takes 2.6 times as long.** An address has three parts, and each is
 We guessed that masking each chunk three times was the cost, and kept the latest result between the calls (`f36636a`).
 The flagship then took 41.2 to 47.6 ms, which is a gain hardly larger than the spread, so we removed it. A profile put about as much
 time in copying the chunks as in masking them. The remedy that we did not build is to group by the stored address and to mask only the groups,
-which is sound because the permutation keeps hosts apart.
+which is sound because the permutation keeps hosts apart. It has [since been built](searching-history.md), in `StoredAggregate`, and `MaskedScan` has become `StoredScan` and `MaskedColumns`.
