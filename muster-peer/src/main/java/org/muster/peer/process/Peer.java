@@ -93,7 +93,12 @@ final class Peer implements Closeable {
           closer.register(new StatisticsCache(store, commons.housekeeping));
       questions =
           new PeerQuestions(
-              loop, stack, commons, statistics, books.policy().limits(Resource.DISCLOSED_ROWS));
+              loop,
+              stack,
+              commons,
+              statistics,
+              () -> books.disclosureLeft(configuration.site()),
+              books.policy().limits(Resource.DISCLOSED_ROWS));
       List<String> contacts =
           Objects.requireNonNullElse(configuration.links().contacts(), List.of());
       HealthMonitor monitor =
@@ -198,7 +203,8 @@ final class Peer implements Closeable {
         metrics.measure(new PeerIntake(store, loop, stack.recovery(), commons), logs.statuses()));
     SourceCalls.addTo(routes, logs.statuses());
 
-    new Replays(configuration.site(), questions, engine, commons).addTo(routes);
+    new Replays(configuration.site(), configuration.stateDir(), questions, engine, commons)
+        .addTo(routes);
     HttpServer.Settings settings =
         new HttpServer.Settings(
             SiteConfiguration.socket(configuration.api().listen()),

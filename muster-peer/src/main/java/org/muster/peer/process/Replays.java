@@ -8,12 +8,16 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.muster.core.attestation.Claim;
+import org.muster.core.attestation.Subject;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Type;
 import org.muster.core.query.Batch;
@@ -31,6 +35,7 @@ import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Replies;
 import org.muster.peer.api.Routes;
+import org.muster.peer.audit.AuditFiles;
 import org.muster.peer.http.Exchange;
 import org.muster.peer.http.HttpException;
 import org.muster.protocol.dataflow.engine.Computed;
@@ -38,7 +43,10 @@ import org.muster.protocol.verification.SignedAnswer;
 import org.muster.sql.InvalidQueryException;
 
 /** Shows an operator what their site put into an answer, by computing it again. Nothing leaves. */
-record Replays(String site, Questions questions, LocalEngine engine, Commons commons) {
+record Replays(
+    String site, Path stateDir, Questions questions, LocalEngine engine, Commons commons) {
+  private static final Duration CLOCK_SLACK = Duration.ofHours(1);
+
   void addTo(Routes routes) {
     routes.add("GET /v1/contributions/{id}", Right.ADMINISTER, this::serve);
   }
@@ -62,14 +70,38 @@ record Replays(String site, Questions questions, LocalEngine engine, Commons com
       SignedAnswer answer = SignedAnswer.parse(text.get());
       for (CoveredSite snapshot : answer.manifest().getCoveredList()) {
         if (snapshot.getSite().equals(site)) {
-          Instant asOf = Instant.ofEpochMilli(answer.subject().asOfMillis());
-          return replay(commons.planner.plan(answer.subject().sql(), asOf), snapshot);
+          return replay(planOf(answer.subject(), snapshot), snapshot);
         }
       }
       return refuse(409, "not_covered", "This answer does not cover " + site + ".");
     } catch (IOException | InvalidQueryException problem) {
       return refuse(422, "query_failed", String.valueOf(problem.getMessage()));
     }
+  }
+
+  /** A plan that followed a hint is in the audit log. Any other is made again from its SQL. */
+  private Plan planOf(Subject subject, CoveredSite snapshot) throws IOException {
+    // The answer does not say when it was asked, but that was after its records were logged.
+    long after =
+        snapshot.hasNewestRecordMillis()
+            ? Math.min(subject.asOfMillis(), snapshot.getNewestRecordMillis())
+            : subject.asOfMillis();
+    String key = HexFormat.of().toHexDigits(subject.key());
+    List<byte[]> hinted = new ArrayList<>();
+    AuditFiles.under(stateDir)
+        .read(
+            Instant.ofEpochMilli(after).minus(CLOCK_SLACK),
+            entry -> {
+              if (entry.release() != null
+                  && entry.release().hintedPlan() != null
+                  && entry.asked().query().equals(key)
+                  && entry.asked().site().equals(subject.askingSite())) {
+                hinted.add(entry.release().hintedPlan());
+              }
+            });
+    return hinted.isEmpty()
+        ? commons.planner.plan(subject.sql(), Instant.ofEpochMilli(subject.asOfMillis()))
+        : Plan.parseFrom(hinted.getFirst());
   }
 
   private CompletableFuture<JsonNode> replay(Plan plan, CoveredSite snapshot) {
