@@ -37,6 +37,11 @@ public enum Profile {
     };
   }
 
+  /** The size of site 0's long history. */
+  public double historyGigabytes() {
+    return this == DEEP ? 50 : 0;
+  }
+
   /** Whether the sites have the default policy, and each analyst has a site of their own. */
   public boolean isHunt() {
     return this == HUNT;

@@ -47,8 +47,9 @@ final class FleetOptions {
 
   @Option(
       names = "--history-gigabytes",
-      description = "A week of logs at site-0000, and long-window questions in the attack's mix.")
-  private double historyGigabytes;
+      description =
+          "A week of logs at site-0000, and long-window questions in the attack's mix (deep: 50; 0 for neither).")
+  private @Nullable Double historyGigabytes;
 
   @Option(
       names = "--flooded-sites",
@@ -129,14 +130,15 @@ final class FleetOptions {
       throw new IOException(
           "With --hosts, give every machine the same --founded, in seconds since 1970.");
     }
-    if (historyGigabytes > 0 && profile.isHunt()) {
+    double gigabytes = requireNonNullElse(historyGigabytes, profile.historyGigabytes());
+    if (gigabytes > 0 && profile.isHunt()) {
       throw new IOException("The hunt's answers cannot be checked with --history-gigabytes.");
     }
     long origin = foundedSeconds == null ? System.currentTimeMillis() : foundedSeconds * 1000;
     try {
       double size = requireNonNullElse(scale, usualScale);
       return new LogDesign(
-          seed, size, origin, historyMinutes, profile.twoWay(floodedSites, size), historyGigabytes);
+          seed, size, origin, historyMinutes, profile.twoWay(floodedSites, size), gigabytes);
     } catch (IllegalArgumentException outOfRange) {
       throw new IOException(outOfRange.getMessage(), outOfRange);
     }
