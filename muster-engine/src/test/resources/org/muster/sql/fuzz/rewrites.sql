@@ -21,6 +21,16 @@ SELECT «V=ts¦bytes¦duration_ms¦1000 - bytes¦dst_port», site, src_ip, packe
 SELECT «V=ts¦bytes¦duration_ms» FROM flows WHERE src_ip IN (SELECT src_ip FROM firewall «¦WHERE action <> 'deny'»)
   ORDER BY 1 «¦DESC» LIMIT «1¦2¦4» «¦OFFSET 3»;
 
+# cut-off at a site's own leaders: Join \(anti\) on \(.* [<>] .*\n(.*\n)*.*row_number
+SELECT * FROM (SELECT DISTINCT ON («K=src_ip¦dst_ip¦dst_port») «V=ts¦bytes¦duration_ms», «K», site, packets FROM flows
+  ORDER BY «K», «V» «D=DESC¦ASC¦DESC NULLS LAST¦NULLS FIRST», site, packets) t
+  ORDER BY 1 ««D»¦«D»¦«D»¦DESC», 2 LIMIT «1¦2¦4» «¦¦OFFSET 1»;
+SELECT v, src_ip, site FROM (SELECT «V=ts¦bytes¦duration_ms» AS v, src_ip, site,
+  «rank¦dense_rank»() OVER (PARTITION BY src_ip «¦, proto» ORDER BY «V» «D=DESC¦ASC¦DESC NULLS LAST») AS place FROM flows) t
+  WHERE place «= 1¦= 1¦<= 1¦<= 2¦= 2¦= 1 AND site > 'site-0001'» ORDER BY v «D», 2, 3 LIMIT «1¦3¦5»;
+SELECT src_ip, «max¦min»(«ts¦bytes¦duration_ms¦500 - bytes») «¦¦FILTER (WHERE packets > 1)» «¦¦¦, count(*)» FROM flows GROUP BY 1 «¦¦¦HAVING count(*) > 2»
+  ORDER BY 2 «DESC¦ASC¦DESC NULLS LAST¦NULLS FIRST», 1 LIMIT «1¦2¦4» «¦¦OFFSET 2»;
+
 # first rows before their ranks: Window .*\n *First
 SELECT «rank¦dense_rank»() OVER (ORDER BY «M=count(*)¦sum(bytes)¦sum(duration_ms)¦sum(100 - bytes)» «D=DESC¦DESC¦ASC¦DESC NULLS LAST») AS r, src_ip, «M» FROM flows
   GROUP BY «src_ip¦src_ip, dst_port» ORDER BY «r, 2, 3¦3 «D», 2¦r DESC, 2, 3¦3, 2¦2, 3¦3 «D», r, 2» LIMIT «1¦3¦7» «¦¦OFFSET 2»;
@@ -84,3 +94,8 @@ SELECT t.*, l.name FROM (SELECT dst_port, site, bytes, rank() OVER («PARTITION 
 # a few addresses among all networks: sends \[network.*by the prefix
 SELECT l.src_ip, count(«DISTINCT b.site¦b.network») FROM (SELECT src_ip FROM flows GROUP BY 1 ORDER BY count(*) DESC, 1 LIMIT «3¦20») l
   LEFT JOIN blocklist b ON l.src_ip <<= b.network GROUP BY 1;
+
+# a test before a join: Join \(inner\) on ip_in.*\n(.*Group by.*\n)? *Join \(semi\)
+WITH w AS (SELECT src_ip FROM flows GROUP BY 1 HAVING count(DISTINCT site) > «1¦2»)
+SELECT b.network, count(«DISTINCT f.src_ip¦*»), «count(DISTINCT b.site)¦sum(bytes)» FROM flows f JOIN w «USING (src_ip)¦ON w.src_ip = f.dst_ip»
+  JOIN blocklist b ON f.src_ip <<= b.network GROUP BY 1;

@@ -67,7 +67,7 @@ public final class QuestionBenchmark {
       QuestionBenchmark benchmark = new QuestionBenchmark(pact, sites);
       System.out.println(
           "#\trows\tkB\testimated rows and kB: at the median, largest, smallest site, and without"
-              + " logs\tms to estimate\tat 3,000 sites: wait, best case, burden\tCPU ms, digest");
+              + " logs\tms to estimate\tat 3,000 sites: wait, highest best case, burden\tCPU ms, digest");
       String number = "";
       for (String line : Files.readAllLines(Path.of(arguments[2]))) {
         if (line.startsWith("--")) {
@@ -119,13 +119,9 @@ public final class QuestionBenchmark {
       System.out.printf("\t%.0f\t%.1f", volume.rows(), volume.bytes() / 1e3);
     }
     System.out.printf("\t%.1f", (System.nanoTime() - start) / 1e6 / statistics.size());
-    CostEstimator atLargest = new CostEstimator(statistics.get(1), 3000);
-    Cost likely = atLargest.estimate(plan, NOW);
-    System.out.printf(
-        "\t%.1f\t%.1f\t%s",
-        likely.waitSeconds(),
-        atLargest.bestCase(plan, NOW).workSeconds(),
-        likely.slowest().burden());
+    Cost likely = new CostEstimator(statistics.getFirst(), 3000).estimate(plan, NOW);
+double worstBestCase = statistics.stream().mapToDouble(own -> new CostEstimator(own, 3000).bestCase(plan, NOW).workSeconds()).max().orElseThrow();
+System.out.printf("\t%.1f\t%.1f\t%s", likely.waitSeconds(), worstBestCase, likely.slowest().burden());
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     for (int run = 0; run < Integer.getInteger("runs", 0); run++) {
       long before = system.getProcessCpuTime();

@@ -22,26 +22,12 @@ import org.muster.sql.tree.WindowFunction;
 final class CutOffAtOwnMatches implements Rule {
   @Override
   public Node apply(Node node) {
-    if (!(node instanceof Node.Sort sort)
-        || sort.limit() == null
-        || sort.limit() == 0
-        || sort.order().isEmpty()) {
-      return node;
-    }
-    long count = LongMath.saturatedAdd(sort.offset(), sort.limit());
-    return sort.mapInputs(input -> cutOff(input, sort.order().getFirst(), count));
-  }
+    return CutOff.of(node).map(cutOff -> node.mapInputs(input -> cutOff.belowProjections(input, CutOffAtOwnMatches::apply))).orElse(node);
+}
 
-  private static Node cutOff(Node node, Order first, long count) {
-    if (node instanceof Node.Project project) {
-      Order below =
-          Order.map(List.of(first), term -> term.substitute(project.assignments())).getFirst();
-      return project.mapInputs(input -> cutOff(input, below, count));
-    }
-    if (!(node instanceof Node.Join join) || !canBeCutOff(join, first.term())) {
-      return node;
-    }
-    Copy left = Copy.of(join.left());
+private static Node apply(CutOff cutOff, Node node) {
+if (!(node instanceof Node.Join join) || !cutOff.canBeComputed() || !hasOwnMatches(join)) { return node; }
+Copy left = Copy.of(join.left());
     Copy right = Copy.of(join.right());
     AtEachSite own = AtEachSite.of(left.node());
     Node matches =
@@ -49,36 +35,15 @@ final class CutOffAtOwnMatches implements Rule {
             Node.Join.Kind.SEMI,
             AtEachSite.of(right.node()),
             join.conditions().stream().map(each -> right.term(left.term(each))).toList());
-    Variable value = Variable.holding(first.term());
-    Map<Variable, Term> columns = Terms.identity(List.of(own.site()));
-    columns.put(value, left.term(first.term()));
-    WindowFunction numbering =
-        WindowFunction.rowNumber(List.of(new Order(value, first.descending(), first.nullsFirst())));
-    Variable place = numbering.newColumn();
-    Node last =
-        new Node.Filter(
-            new Node.Window(
-                new Node.Project(matches, columns), List.of(own.site()), Map.of(place, numbering)),
-            Terms.test(Operator.EQUAL, place, Constant.bigint(count)));
-    // A row stays if it ties with the Nth, if either value is NULL, or if there is no Nth.
-    Term after =
-        Terms.test(first.descending() ? Operator.LESS : Operator.GREATER, first.term(), value);
-    Node leading =
-        AtEachSite.of(join.left())
-            .join(Node.Join.Kind.ANTI, new AtEachSite(last, own.site()), List.of(after));
-    return join.with(
-        new Node.Project(leading, Terms.identity(join.left().outputs())), join.right());
-  }
+    return join.with(cutOff.apply(join.left(), new AtEachSite(matches, own.site()), left.term(cutOff.value())), join.right()); }
 
-  private static boolean canBeCutOff(Node.Join join, Term value) {
+  private static boolean hasOwnMatches(Node.Join join) {
     return join.kind() == Node.Join.Kind.SEMI
         && !Home.runs(join)
         && Home.runs(join.left())
         && Home.runs(join.right())
         && Copy.isFaithful(join)
-        && (value.type().isExact() || value.type().equals(SqlType.TIMESTAMP))
-        && !value.variables().isEmpty()
-        && Terms.cannotFail(value)
+        
         && join.conditions().stream().allMatch(Terms::cannotFail)
         // A join that compares sites is there to rule out a site's own rows.
         && Terms.variables(join.conditions()).stream()

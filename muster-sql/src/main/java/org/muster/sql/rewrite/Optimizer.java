@@ -30,14 +30,16 @@ public final class Optimizer {
     for (int pass = 0; pass < 2; pass++) {
       node = PruneColumns.prune(repeat(node, FILTERING), query.columns());
     }
-    node = once(node, new JoinToTotals());
+    node = once(node, new TestBeforeJoining());
+node = once(node, new JoinToTotals());
     node = once(node, new TotalRowsRatherThanGroups());
     node = once(node, new TakeFirstRowsEarly());
     node = once(node, new CompareWithExtremes());
     node = upward(node, new SearchEndsOfBuckets());
     node = upward(node, new KeepLocalExtremes());
     node = upward(node, new CutOffAtOwnMatches());
-    node = upward(node, new JoinOnCoarseTimes());
+    node = upward(node, new CutOffAtOwnLeaders());
+node = upward(node, new JoinOnCoarseTimes());
     node = once(node, new RestrictToListedRows());
     node = repeat(node, List.of(new PushListTestThroughAggregate(), new MergeProjects()));
     node = CentreCovariances.centre(node);
