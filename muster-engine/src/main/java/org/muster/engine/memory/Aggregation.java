@@ -8,6 +8,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Expression;
+import org.muster.core.plan.Type;
 import org.muster.engine.memory.expressions.Interpreter;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
@@ -170,9 +171,11 @@ final class Aggregation {
     return same.isPresent();
   }
 
-  /** A site indexes its logs by single columns, since those are few and are asked for again. */
+  /** A site indexes its logs by each address, since hashing and sorting those costs the most. */
   private Optional<KeyIndex> indexOf(StoredPages pages) {
-    return keyColumns.size() == 1 && keyColumns.getFirst().hasColumn()
+    return keyColumns.size() == 1
+            && keyColumns.getFirst().hasColumn()
+            && input.types().getFirst().getKind() == Type.Kind.INET
         ? resources
             .index(pages.table(), keyColumns.getFirst().getColumn(), pages.window().from())
             .filter(found -> found.rows().equals(pages.recent()))
@@ -202,6 +205,7 @@ final class Aggregation {
         change(hashed(page), subtracting);
       } else {
         index.numbersOf(segments.get(place)).getSmall(rows, count, groups);
+        makeRoom(index.keyCount());
         change(page, subtracting);
       }
     }
@@ -211,13 +215,14 @@ final class Aggregation {
   private Page hashed(Page page) {
     if (!keyColumns.isEmpty()) {
       table.add(keys.evaluate(page), groups);
-      makeRoom(table.capacity());
     }
+    makeRoom(Math.max(1, table.count()));
     return page;
   }
 
   private void makeRoom(int groupCount) {
-    long needed = table.bytes() + (long) groupCount * combiner.bytesPerGroup();
+    // The totals' own bytes include the values that DISTINCT measures have seen.
+    long needed = table.bytes() + totals.bytes() + (long) groupCount * combiner.bytesPerGroup();
     if (needed > reservedBytes) {
       Fallback.unless(resources.reserveHeap(needed - reservedBytes, 1));
       reservedBytes = needed;

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Many fields hold one number throughout: an address's family, the high half of IPv4 addresses,
  * a site's count of 1. Such a vector only notes the number, until its {@link #values} are asked
- * for. So even reading may change a vector, and one that threads share must be spelled out first.
+ * for. So even reading may change a vector, and one that threads share must have been asked for
+ * them.
  */
 public final class Vector {
   private static final long[] NONE = {};
@@ -88,7 +89,7 @@ public final class Vector {
   }
 
   /** Gives each row its own value. */
-  public void spellOut() {
+  private void spellOut() {
     if (repeats) {
       repeats = false;
       values = values.length < size ? new long[size] : values;
@@ -141,6 +142,11 @@ public final class Vector {
   /** About how much of the heap the values take. */
   public long bytes() {
     return (long) Math.max(size, values.length) * Long.BYTES + textBytes;
+  }
+
+  /** The part of {@link #bytes} that the dictionary takes. */
+  public long textBytes() {
+    return textBytes;
   }
 
   /** Adds rows that hold zero, and gives the first of them. */
@@ -291,8 +297,11 @@ public final class Vector {
     return nulls;
   }
 
-  /** Most columns of text have few values, so a few translations are remembered. */
-  void translateTexts(List<String> theirDictionary, int firstRow) {
+  /**
+   * Turns places in another dictionary into places in this one, from a row on. Most columns of text
+   * have few values, so a few translations are remembered.
+   */
+  public void translateTexts(List<String> theirDictionary, int firstRow) {
     long[] theirs = new long[REMEMBERED];
     long[] ours = new long[REMEMBERED];
     Arrays.fill(theirs, -1);
