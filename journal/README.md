@@ -51,10 +51,13 @@ words and paths that have since changed, and [a table](#old-words) translates th
 **SQL and rows**
 - [sql-front-end.md](sql-front-end.md): why not Calcite
 - [plans-that-send-little.md](plans-that-send-little.md): the planner's rewrites
+- [one-pass-rewrites.md](one-pass-rewrites.md): extremes, series, ranks, moments and band joins, and why bitmaps lost
+- [estimating-costs.md](estimating-costs.md): estimates from the asking site's own logs, and when a question is too expensive
 - [agreeing-with-postgres.md](agreeing-with-postgres.md), [unseen-questions.md](unseen-questions.md): what fuzzing and fresh questions found
 - [wrong-values.md](wrong-values.md): answering as PostgreSQL does, or rejecting, where values differed
 - [site-store.md](site-store.md): batches and snapshots
 - [long-history.md](long-history.md): what 50 GB at a site costs a question
+- [searching-history.md](searching-history.md): segments, an index and hourly summaries for a week of logs
 - [long-questions.md](long-questions.md): keeping long questions from holding up short ones, and stopping cancelled work
 - [engine.md](engine.md), [sharing-between-queries.md](sharing-between-queries.md), [merging-and-packing.md](merging-and-packing.md): the cost of a query at a site and at a custodian
 - [halving-the-engine.md](halving-the-engine.md): the same again, for the surge at 3,000 sites

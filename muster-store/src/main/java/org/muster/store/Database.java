@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -13,6 +14,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Properties;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
 import org.muster.core.plan.Table;
@@ -22,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /** One open, sandboxed DuckDB instance: the connection that writes, and a pool that reads. */
 final class Database implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Database.class);
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final long CACHED_BYTES_KEPT = 16 << 20;
 
   private final StoreLimits limits;
@@ -34,6 +38,14 @@ final class Database implements AutoCloseable {
   private final List<DuckDBConnection> readers = new ArrayList<>();
   private final Deque<DuckDBConnection> idleReaders = new ArrayDeque<>();
 
+  /**
+   * Keeps a reading from beginning while a commit or a checkpoint runs. A checkpoint that finds no
+   * other transaction removes deleted rows. In DuckDB 1.5.6, a scan that begins at that moment can
+   * miss as many live rows.
+   */
+  private final ReadWriteLock gate = new ReentrantReadWriteLock();
+
+  private final AtomicInteger readings = new AtomicInteger();
   private long createdAtMillis;
 
   private Database(Path file, StoreLimits limits) throws SQLException {
@@ -42,6 +54,8 @@ final class Database implements AutoCloseable {
     // A quarter of the usual: a small store takes less than half the room, and a large one no more.
     settings.setProperty("default_block_size", "65536");
 
+    // Otherwise a transaction would begin with its first statement, after it has left the gate.
+    settings.setProperty("immediate_transaction_mode", "true");
     settings.setProperty(DuckDBDriver.JDBC_INSTANCE_CACHE, "false");
     origin = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:" + file, settings);
     writer = origin.duplicate();
@@ -58,8 +72,9 @@ final class Database implements AutoCloseable {
     }
     Database database = new Database(folder.database(), limits);
     try {
-      if (database.checkOwner(folder, site) < FORMAT_VERSION) {
-        database.upgrade();
+      int format = database.checkOwner(folder, site);
+      if (format < FORMAT_VERSION) {
+        database.upgrade(format);
       }
       database.execute(
           "SET enable_external_access = false; SET allowed_configs = ['memory_limit'];"
@@ -84,6 +99,7 @@ final class Database implements AutoCloseable {
         database.execute(StoredTables.definition(table));
       }
       database.execute(Ledger.DEFINITION);
+      database.execute(Segments.DEFINITION);
       database.execute(
           "CREATE TABLE owner AS SELECT %d AS version, '%s' AS site, %d AS created_at"
               .formatted(FORMAT_VERSION, site.replace("'", "''"), System.currentTimeMillis()));
@@ -116,14 +132,17 @@ final class Database implements AutoCloseable {
   }
 
   /** Changes no value and no line of the ledger, so every snapshot keeps its ID. */
-  private void upgrade() throws SQLException {
+  private void upgrade(int format) throws SQLException {
     LOG.info("Upgrading the logs to format {}", FORMAT_VERSION);
     execute("BEGIN");
-    for (Table table : StoredTables.LOGS) {
-      for (String statement : StoredTables.upgradeToFormat2(table)) {
-        execute(statement);
+    if (format < 2) {
+      for (Table table : StoredTables.LOGS) {
+        for (String statement : StoredTables.upgradeToFormat2(table)) {
+          execute(statement);
+        }
       }
     }
+    execute(Segments.DEFINITION);
     execute("UPDATE owner SET version = " + FORMAT_VERSION);
     execute("COMMIT; CHECKPOINT");
   }
@@ -138,14 +157,75 @@ final class Database implements AutoCloseable {
 
   /** Returns how many rows the statement changed. */
   int execute(String sql) throws SQLException {
-    try (Statement statement = writer.createStatement()) {
+    return execute(writer, sql);
+  }
+
+  static int execute(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
       return statement.getUpdateCount();
     }
   }
 
+  /** Begins a transaction that reads. {@link #endReading} must follow once it is over. */
+  void beginReading(Connection connection) throws SQLException {
+    gate.readLock().lock();
+    try {
+      execute(connection, "BEGIN");
+      readings.incrementAndGet();
+    } finally {
+      gate.readLock().unlock();
+    }
+  }
+
+  void endReading() {
+    readings.decrementAndGet();
+  }
+
+  /** Every commit must go through here, since any may set off a checkpoint. */
+  void commit(Connection connection) throws SQLException {
+    gate.writeLock().lock();
+    try {
+      execute(connection, "COMMIT");
+    } finally {
+      gate.writeLock().unlock();
+    }
+  }
+
+  /** Runs one statement in a transaction of its own, and returns how many rows it changed. */
+  int change(String sql) throws SQLException {
+    execute("BEGIN");
+    int changed = execute(sql);
+    commit(writer);
+    return changed;
+  }
+
+  /**
+   * Writes the log into the file, and frees the room of deleted rows.
+   *
+   * @return false if other transactions are open, so that it has to be tried again later
+   */
+  boolean checkpoint() throws SQLException {
+    gate.writeLock().lock();
+    try {
+      if (readings.get() > 0) {
+        return false;
+      }
+      execute("CHECKPOINT");
+      return true;
+    } catch (SQLException e) {
+      // A statement outside any reading can be older than a table that was made or dropped.
+      if (String.valueOf(e.getMessage()).contains("Cannot CHECKPOINT")) {
+        return false;
+      }
+      throw e;
+    } finally {
+      gate.writeLock().unlock();
+    }
+  }
+
   /** The first value that the query gives; empty if there is none, or it is NULL. */
-  static OptionalLong number(DuckDBConnection connection, String sql) throws SQLException {
+  static OptionalLong number(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery(sql)) {
       boolean present = result.next() && result.getObject(1) != null;

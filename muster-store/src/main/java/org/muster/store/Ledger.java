@@ -6,9 +6,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import org.duckdb.DuckDBAppender;
@@ -107,17 +111,44 @@ final class Ledger {
       throw e;
     }
     addLine(commit.head(), nowMillis, commit.rows(), batch);
-    database.execute("COMMIT");
+    database.commit(connection);
     return commit;
   }
 
+  /** Its line counts only the rows that are in no segment, as {@link #rowsByHour} needs. */
+  void recordBulk(Head head, long rows, long nowMillis) throws SQLException {
+    addLine(head, nowMillis, rows, null);
+  }
+
+  /**
+   * An estimate of how many records have come in each hour of a period, by the time in microseconds
+   * at which the hour begins. It counts those of all tables, at the time of the newest so far.
+   */
+  static Map<Long, Long> rowsByHour(Connection reader, Period period) throws SQLException {
+    String sql =
+        """
+        SELECT newest_record // 3600000, sum(row_count)::BIGINT FROM ledger
+        WHERE newest_record > %d AND newest_record < %d GROUP BY 1"""
+            .formatted(period.fromMicros() / 1000, period.untilMicros() / 1000);
+    Map<Long, Long> rows = new HashMap<>();
+    try (Statement statement = reader.createStatement();
+        ResultSet hour = statement.executeQuery(sql)) {
+      while (hour.next()) {
+        rows.put(hour.getLong(1) * Period.HOUR_MICROS, hour.getLong(2));
+      }
+    }
+    return rows;
+  }
+
   void recordRetention(Head head, long nowMillis) throws SQLException {
+    database.execute("BEGIN");
     addLine(head, nowMillis, null, null);
+    database.commit(connection);
   }
 
   /** Forgets older batches and their keys, but never the head or a source's last bookmark. */
   int trim(Head head, long beforeMillis) throws SQLException {
-    return database.execute(
+    return database.change(
         """
         DELETE FROM ledger WHERE committed_at < %d AND sequence < %d AND sequence NOT IN
           (SELECT max(sequence) FROM ledger WHERE source IS NOT NULL GROUP BY source)"""

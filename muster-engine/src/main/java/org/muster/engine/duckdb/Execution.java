@@ -4,12 +4,15 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.duckdb.DuckDBReadableVector;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.masking.Pseudonyms;
+import org.muster.core.plan.BucketSet;
 import org.muster.core.runtime.Interruption;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;
@@ -51,6 +54,7 @@ public final class Execution {
   private final String site;
   private final List<RowSource> inputs;
   private final List<NetworkSet> networkSets;
+  private final Map<String, BucketSet> bucketSets = new HashMap<>();
   private final List<Output> outputs = new ArrayList<>();
   private final List<Output> outputByPosition = new ArrayList<>();
   private @Nullable Pseudonyms pseudonyms;
@@ -75,6 +79,11 @@ public final class Execution {
     outputs.add(output);
     fields.forEach(_ -> outputByPosition.add(output));
     return this;
+  }
+
+  /** Runs code that writes the statement, and whose own queries may call the added functions. */
+  public String prepare(ScopedValue.CallableOp<String, SQLException> writing) throws SQLException {
+    return ScopedValue.where(CURRENT, this).call(writing);
   }
 
   /** Throws {@link QueryException} if the query is at fault, and SQLException if this peer is. */
@@ -148,6 +157,11 @@ public final class Execution {
       thrownInFunction = e;
       throw e;
     }
+  }
+
+  /** Each set is parsed once, and not for each chunk of rows. */
+  BucketSet bucketSet(String text) {
+    return bucketSets.computeIfAbsent(text, BucketSet::parse);
   }
 
   String site() {

@@ -47,7 +47,7 @@ class PeerQuestionsTest {
   void theReplyComesThoughTheLoopNeverRunsAgain(boolean beforePlanning, @TempDir Path folder)
       throws Exception {
     CompletableFuture<Boolean> release = new CompletableFuture<>();
-    try (Commons commons = new Commons(1, folder)) {
+    try (Commons commons = new Commons(1, 1, folder)) {
       commons.planner.plan(SQL, Instant.EPOCH);
       Loop loop = commons.loops.newLoop();
       if (beforePlanning) {
@@ -56,7 +56,8 @@ class PeerQuestionsTest {
       Terms terms = Terms.newBuilder().setDeadlineMillis(500).build();
 
       assertThat(
-              new PeerQuestions(loop, frozenStack(), commons, () -> SiteStatistics.NONE, false)
+              new PeerQuestions(
+                      loop, frozenStack(), commons, () -> SiteStatistics.NONE, () -> 1, false)
                   .ask(new Question("analyst", SQL, 0, terms)))
           .succeedsWithin(Duration.ofMinutes(1))
           .matches(
@@ -70,10 +71,15 @@ class PeerQuestionsTest {
 
   @Test
   void timeSpentUnreadCountsTowardsTheDeadline(@TempDir Path folder) throws Exception {
-    try (Commons commons = new Commons(1, folder)) {
+    try (Commons commons = new Commons(1, 1, folder)) {
       PeerQuestions questions =
           new PeerQuestions(
-              commons.loops.newLoop(), frozenStack(), commons, () -> SiteStatistics.NONE, false);
+              commons.loops.newLoop(),
+              frozenStack(),
+              commons,
+              () -> SiteStatistics.NONE,
+              () -> 1,
+              false);
       Question question =
           new Question("analyst", SQL, 0, Terms.newBuilder().setDeadlineMillis(2_000).build());
       List<String> order = new CopyOnWriteArrayList<>();
@@ -108,12 +114,17 @@ class PeerQuestionsTest {
 
   @Test
   void aShortQuestionLeavesMostOfItsSecondForAStall(@TempDir Path folder) throws Exception {
-    try (Commons commons = new Commons(1, folder)) {
+    try (Commons commons = new Commons(1, 1, folder)) {
       Question question =
           new Question("analyst", SQL, 0, Terms.newBuilder().setDeadlineMillis(1).build());
       var verdict =
           new PeerQuestions(
-                  commons.loops.newLoop(), frozenStack(), commons, () -> SiteStatistics.NONE, false)
+                  commons.loops.newLoop(),
+                  frozenStack(),
+                  commons,
+                  () -> SiteStatistics.NONE,
+                  () -> 1,
+                  false)
               .ask(question);
 
       // Timers of one thread keep their order, however slow the machine.
@@ -134,10 +145,15 @@ class PeerQuestionsTest {
             + IntStream.range(1, tables)
                 .mapToObj(n -> "t%d.dst_port = t%d.src_port".formatted(n - 1, n))
                 .collect(joining(" AND "));
-    try (Commons commons = new Commons(1, folder)) {
+    try (Commons commons = new Commons(1, 1, folder)) {
       PeerQuestions questions =
           new PeerQuestions(
-              commons.loops.newLoop(), frozenStack(), commons, () -> SiteStatistics.NONE, false);
+              commons.loops.newLoop(),
+              frozenStack(),
+              commons,
+              () -> SiteStatistics.NONE,
+              () -> 1,
+              false);
       Terms patient = Terms.newBuilder().setDeadlineMillis(120_000).build();
       List<CompletableFuture<Verdict>> abandoned =
           Stream.generate(() -> questions.ask(new Question("analyst", hard, 0, patient)))
@@ -164,7 +180,7 @@ class PeerQuestionsTest {
     }
   }
 
-  /** Its world never runs, so none of its timers fires. */
+  /** Makes a stack whose simulated world never runs, so that none of its timers fires. */
   private static ProtocolStack frozenStack() throws IOException {
     SeededPact pact = SeededPact.of(MEMBERS);
     String name = SeededPact.siteName(0);

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Plan;
+import org.muster.core.plan.Table;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
@@ -25,6 +27,7 @@ import org.muster.sql.Planner;
 import org.muster.sql.cost.Cost;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
+import org.muster.sql.cost.TableSample;
 import org.muster.sql.explain.TooExpensive;
 import org.muster.store.Snapshot;
 import org.muster.testkit.synthetic.Feeder;
@@ -111,6 +114,14 @@ class EstimatesTest {
       })
   void aQuestionGetsTheBenefitOfTheDoubt(String condition) {
     assertThat(check(PAIRS + condition, STATISTICS.getFirst(), 3000)).isEmpty();
+  }
+
+  @Test
+  void aLookUpOverAWeekOfALargeSitesLogsIsLetThrough() {
+    TableSample week =
+        TableSample.ofLog(Table.FLOWS, List.<long[]>of(new long[14]), 2_000_000, 0, Long.MAX_VALUE);
+    String sql = "SELECT site, count(*) FROM flows WHERE src_ip = '203.0.113.9' GROUP BY 1";
+    assertThat(check(sql, new SiteStatistics(Map.of(Table.FLOWS, week)), 3000)).isEmpty();
   }
 
   @Test

@@ -120,8 +120,13 @@ public final class QuestionBenchmark {
     }
     System.out.printf("\t%.1f", (System.nanoTime() - start) / 1e6 / statistics.size());
     Cost likely = new CostEstimator(statistics.getFirst(), 3000).estimate(plan, NOW);
-double worstBestCase = statistics.stream().mapToDouble(own -> new CostEstimator(own, 3000).bestCase(plan, NOW).workSeconds()).max().orElseThrow();
-System.out.printf("\t%.1f\t%.1f\t%s", likely.waitSeconds(), worstBestCase, likely.slowest().burden());
+    double worstBestCase =
+        statistics.stream()
+            .mapToDouble(own -> new CostEstimator(own, 3000).bestCase(plan, NOW).workSeconds())
+            .max()
+            .orElseThrow();
+    System.out.printf(
+        "\t%.1f\t%.1f\t%s", likely.waitSeconds(), worstBestCase, likely.slowest().burden());
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     for (int run = 0; run < Integer.getInteger("runs", 0); run++) {
       long before = system.getProcessCpuTime();

@@ -1,10 +1,10 @@
 package org.muster.sql.rewrite;
-import java.util.function.BiFunction;
 
 import com.google.common.math.LongMath;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import org.muster.core.plan.Call.Operator;
 import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.Node;

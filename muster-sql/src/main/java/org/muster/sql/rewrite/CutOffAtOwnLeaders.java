@@ -1,5 +1,4 @@
 package org.muster.sql.rewrite;
-import org.muster.sql.tree.Nulls;
 
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.Home;
 import org.muster.sql.tree.Node;
 import org.muster.sql.tree.Nodes;
+import org.muster.sql.tree.Nulls;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
 import org.muster.sql.tree.Variable;
@@ -38,21 +38,28 @@ final class CutOffAtOwnLeaders implements Rule {
     }
     return switch (node) {
       case Node.Filter filter
-          when filter.input() instanceof Node.Window window && keepsBestRows(filter, window, cutOff) ->
+          when filter.input() instanceof Node.Window window
+              && keepsBestRows(filter, window, cutOff) ->
           filter.mapInputs(
               _ -> window.mapInputs(rows -> cutOffRows(cutOff, rows, window.partition())));
-      case Node.Aggregate groups when ranksByExtreme(groups, cutOff) -> cutOffGroups(cutOff, groups);
+      case Node.Aggregate groups when ranksByExtreme(groups, cutOff) ->
+          cutOffGroups(cutOff, groups);
       default -> node;
     };
   }
 
-  /** Whether the filter keeps each key's first rows, in an order that begins as the result's does. */
+  /**
+   * Whether the filter keeps each key's first rows, in an order that begins as the result's does.
+   */
   private static boolean keepsBestRows(Node.Filter filter, Node.Window window, CutOff cutOff) {
     WindowFunction call = window.functions().values().iterator().next();
     List<Term> rankAndOne = List.of(window.outputs().getLast(), Constant.bigint(1));
     return window.functions().size() == 1
         && call.isRank()
-        && call.order().stream().dropWhile(key -> window.partition().contains(key.term())).limit(1).anyMatch(cutOff.order()::equals)
+        && call.order().stream()
+            .dropWhile(key -> window.partition().contains(key.term()))
+            .limit(1)
+            .anyMatch(cutOff.order()::equals)
         && Stream.of(Operator.EQUAL, Operator.LESS_OR_EQUAL)
             .anyMatch(test -> filter.condition().argumentsOf(test).equals(rankAndOne))
         && !window.partition().isEmpty()

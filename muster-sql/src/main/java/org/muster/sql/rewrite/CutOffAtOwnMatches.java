@@ -1,18 +1,8 @@
 package org.muster.sql.rewrite;
 
-import com.google.common.math.LongMath;
-import java.util.List;
-import java.util.Map;
-import org.muster.core.plan.Call.Operator;
-import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.Home;
 import org.muster.sql.tree.Node;
-import org.muster.sql.tree.Order;
-import org.muster.sql.tree.SqlType;
-import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
-import org.muster.sql.tree.Variable;
-import org.muster.sql.tree.WindowFunction;
 
 /**
  * Bounds the first N rows of a semi join across sites. A row that matches a row of its own site has
@@ -22,12 +12,18 @@ import org.muster.sql.tree.WindowFunction;
 final class CutOffAtOwnMatches implements Rule {
   @Override
   public Node apply(Node node) {
-    return CutOff.of(node).map(cutOff -> node.mapInputs(input -> cutOff.belowProjections(input, CutOffAtOwnMatches::apply))).orElse(node);
-}
+    return CutOff.of(node)
+        .map(
+            cutOff ->
+                node.mapInputs(input -> cutOff.belowProjections(input, CutOffAtOwnMatches::apply)))
+        .orElse(node);
+  }
 
-private static Node apply(CutOff cutOff, Node node) {
-if (!(node instanceof Node.Join join) || !cutOff.canBeComputed() || !hasOwnMatches(join)) { return node; }
-Copy left = Copy.of(join.left());
+  private static Node apply(CutOff cutOff, Node node) {
+    if (!(node instanceof Node.Join join) || !cutOff.canBeComputed() || !hasOwnMatches(join)) {
+      return node;
+    }
+    Copy left = Copy.of(join.left());
     Copy right = Copy.of(join.right());
     AtEachSite own = AtEachSite.of(left.node());
     Node matches =
@@ -35,7 +31,10 @@ Copy left = Copy.of(join.left());
             Node.Join.Kind.SEMI,
             AtEachSite.of(right.node()),
             join.conditions().stream().map(each -> right.term(left.term(each))).toList());
-    return join.with(cutOff.apply(join.left(), new AtEachSite(matches, own.site()), left.term(cutOff.value())), join.right()); }
+    return join.with(
+        cutOff.apply(join.left(), new AtEachSite(matches, own.site()), left.term(cutOff.value())),
+        join.right());
+  }
 
   private static boolean hasOwnMatches(Node.Join join) {
     return join.kind() == Node.Join.Kind.SEMI
@@ -43,7 +42,6 @@ Copy left = Copy.of(join.left());
         && Home.runs(join.left())
         && Home.runs(join.right())
         && Copy.isFaithful(join)
-        
         && join.conditions().stream().allMatch(Terms::cannotFail)
         // A join that compares sites is there to rule out a site's own rows.
         && Terms.variables(join.conditions()).stream()

@@ -25,21 +25,41 @@ public final class Optimizer {
 
   private Optimizer() {}
 
-  public static QueryTree optimize(QueryTree query) {
-    Node node = RefineInexactNumerics.refine(query.root());
+  /**
+   * The first steps for a bound query. They leave it simplified, with any ranking in it laid bare,
+   * and that is the form in which hints are looked for.
+   */
+  public static QueryTree prepare(QueryTree query) {
+    Node node = simplify(query.withRoot(RefineInexactNumerics.refine(query.root()))).root();
+    node = once(node, new JoinToTotals());
+    node = once(node, new TotalRowsRatherThanGroups());
+    return query.withRoot(once(node, new TakeFirstRowsEarly()));
+  }
+
+  /**
+   * Moves filters down, drops unused columns, and frees a ranking from the ranks and totals that
+   * are shown with it. Other joins and aggregates stay as they were written.
+   */
+  public static QueryTree simplify(QueryTree query) {
+    Node node = query.root();
     for (int pass = 0; pass < 2; pass++) {
       node = PruneColumns.prune(repeat(node, FILTERING), query.columns());
     }
-    node = once(node, new TestBeforeJoining());
-node = once(node, new JoinToTotals());
+    node = once(node, new JoinToTotals());
     node = once(node, new TotalRowsRatherThanGroups());
     node = once(node, new TakeFirstRowsEarly());
+    return query.withRoot(node);
+  }
+
+  /** Rewrites a prepared query so that less leaves the sites. */
+  public static QueryTree optimize(QueryTree query) {
+    Node node = once(query.root(), new TestBeforeJoining());
     node = once(node, new CompareWithExtremes());
     node = upward(node, new SearchEndsOfBuckets());
     node = upward(node, new KeepLocalExtremes());
     node = upward(node, new CutOffAtOwnMatches());
     node = upward(node, new CutOffAtOwnLeaders());
-node = upward(node, new JoinOnCoarseTimes());
+    node = upward(node, new JoinOnCoarseTimes());
     node = once(node, new RestrictToListedRows());
     node = repeat(node, List.of(new PushListTestThroughAggregate(), new MergeProjects()));
     node = CentreCovariances.centre(node);

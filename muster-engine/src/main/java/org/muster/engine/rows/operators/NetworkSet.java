@@ -1,6 +1,11 @@
 package org.muster.engine.rows.operators;
 
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.IpNetwork;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.RowSink;
@@ -18,6 +23,7 @@ public final class NetworkSet implements RowSink {
   private static final int MAX_NETWORKS = 2_000_000;
 
   private static final int NEARBY = 8;
+  private static final int PREFIX_SHIFT = 16;
   private static final int LEAST_PENDING = 100_000;
 
   // Each half of an address has its top bit flipped, so that it compares as a signed number.
@@ -28,8 +34,42 @@ public final class NetworkSet implements RowSink {
   /** As if every network were IPv6. */
   private long[] lengths = {};
 
+  /** The /16s that hold any part of a network. This rules out most addresses without a search. */
+  private final BitSet version4Prefixes = new BitSet();
+
   private Rows pending =
       Rows.empty(List.of(Field.UTINYINT, Field.UBIGINT, Field.UBIGINT, Field.UTINYINT));
+
+  public static NetworkSet of(List<IpNetwork> networks) {
+    NetworkSet set = new NetworkSet();
+    List<Vector> parts = set.pending.vectors();
+    parts.forEach(part -> part.grow(networks.size()));
+    for (int row = 0; row < networks.size(); row++) {
+      IpAddress first = networks.get(row).address();
+      parts.get(0).values()[row] = first.family();
+      parts.get(1).values()[row] = first.high();
+      parts.get(2).values()[row] = first.low();
+      parts.get(3).values()[row] = networks.get(row).bits();
+    }
+    set.finish();
+    return set;
+  }
+
+  /** The outermost networks, unless there are more than so many. */
+  public Optional<List<IpNetwork>> networks(int most) {
+    if (families.length > most) {
+      return Optional.empty();
+    }
+    List<IpNetwork> networks = new ArrayList<>();
+    for (int i = 0; i < families.length; i++) {
+      if (families[i] != 0) {
+        IpAddress first =
+            new IpAddress((int) families[i], highs[i] ^ Long.MIN_VALUE, lows[i] ^ Long.MIN_VALUE);
+        networks.add(IpNetwork.holding(first, (int) lengths[i] - (128 - first.width())));
+      }
+    }
+    return Optional.of(networks);
+  }
 
   /** Takes rows of one CIDR column. NULL has family 0, as no address has. */
   @Override
@@ -74,6 +114,13 @@ public final class NetworkSet implements RowSink {
     highs = outermost.vector(1).values();
     lows = outermost.vector(2).values();
     lengths = outermost.vector(3).values();
+    for (int i = 0; i < kept; i++) {
+      if (families[i] == 4) {
+        long start = lows[i] & 0xFFFFFFFFL;
+        long last = start | ((1L << (128 - lengths[i])) - 1);
+        version4Prefixes.set((int) (start >>> PREFIX_SHIFT), (int) (last >>> PREFIX_SHIFT) + 1);
+      }
+    }
   }
 
   /** For each of some addresses, whether a network holds it. None holds NULL. */
@@ -86,6 +133,9 @@ public final class NetworkSet implements RowSink {
     int candidate = -1;
     for (int row = 0; row < held.size(); row++) {
       long family = addressFamilies[row];
+      if (family == 4 && !version4Prefixes.get((int) addressLows[row] >>> PREFIX_SHIFT)) {
+        continue;
+      }
       long high = addressHighs[row] ^ Long.MIN_VALUE;
       long low = addressLows[row] ^ Long.MIN_VALUE;
       candidate = lastAtOrBefore(family, high, low, candidate);
@@ -96,7 +146,7 @@ public final class NetworkSet implements RowSink {
   }
 
   public long bytes() {
-    return 4L * Long.BYTES * families.length;
+    return 4L * Long.BYTES * families.length + version4Prefixes.size() / Byte.SIZE;
   }
 
   private static long[] joined(long[] known, Vector more, Vector into) {
