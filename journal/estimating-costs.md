@@ -38,6 +38,9 @@ These logs have the volumes that Muster was designed for, which flatters the sca
 are off by as much as the asking site differs from the mean. **The waits have not been compared with a pact of 3,000.** They rest on assumed
 speeds, and on the guess that two sites have a tenth of their outside addresses in common.
 
+On a running pact of the same size, `EXPLAIN ANALYZE` agreed with these figures for ten questions. An eleventh ran in several passes, and sent 1,600 rows
+from the mean site where 110,000 were estimated: the estimator cannot know how much a hint will keep at home.
+
 ## When a question is turned away
 
 A false `too_expensive` is as bad as a refusal, so the decision uses a second estimate, in which all that is unknown turns out well. A test

@@ -40,7 +40,8 @@ final class CostText {
   }
 
   static String volume(Volume volume) {
-    return "%s rows (%s)".formatted(count(volume.rows()), bytes(volume.bytes()));
+    String rows = count(volume.rows());
+return "%s %s (%s)".formatted(rows, rows.equals("1") ? "row" : "rows", bytes(volume.bytes()));
   }
 
   static String duration(double seconds) {
