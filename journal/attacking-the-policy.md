@@ -51,6 +51,7 @@ Both honest cell-mates resigned, and it was appointed after 0.9 s. A merge that 
 
 **A copy that goes to the asker is now charged for all of its rows**, whatever role the asker holds. A site's policy cannot protect rows
 that other aggregators have merged, so the dataflow must also keep the asker from being a reducer. That path was not tried.
+The [rebuilt dataflow](pushed-dataflow.md) closes both: sites give the asker no rows, and aggregators push it none, whatever role a root gives it.
 
 ### Records without their addresses
 

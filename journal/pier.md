@@ -25,6 +25,8 @@ queries and requests: rows are replies, and rest nowhere after the query.
 
 ## Push dataflow
 
+This section describes the first dataflow. The [present one](pushed-dataflow.md) rehashes rows as soon as they are sealed, before the manifest is chosen.
+
 In PIER, requests travel down a graph of operators and tuples are pushed up, on one event loop that
 never blocks, with the same code in simulation and deployment *[recalled]*. Muster keeps all three.
 A reducer's request for a slice is its credit, and the slice is pushed when it exists.
