@@ -2,19 +2,23 @@ package org.muster.engine.run;
 
 import com.google.common.collect.Iterables;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Table;
-import org.muster.engine.duckdb.Execution;
 import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.duckdb.sql.HomeSite;
+import org.muster.engine.duckdb.sql.StoredLogs;
+import org.muster.engine.lanes.Lanes;
 import org.muster.engine.memory.KeyIndex;
 import org.muster.engine.memory.Memory;
 import org.muster.engine.memory.RecentRows;
 import org.muster.engine.memory.TableCopy;
+import org.muster.store.Period;
 import org.muster.store.SiteStore;
+import org.muster.store.TableReader;
 
 /**
  * Stage 0. A statement whose scans can all be served from memory runs in the worker's own database,
@@ -26,21 +30,57 @@ record AtSite(SiteData site, Workspace workspace) implements Place {
   @Override
   public void execute(Inputs inputs, List<Relation> shared, List<Target> targets)
       throws SQLException {
-    String sql =
-        inputs.statement(
-            shared,
-            targets,
-            new HomeSite(site.kind(), site.region(), site.pseudonyms(), site.snapshot()::relation));
-    Execution execution = inputs.execution(site.name(), targets).masking(site.pseudonyms());
-    if (Iterables.all(
+    if (!readsStore(shared, targets)) {
+      HomeSite home =
+          new HomeSite(site.kind(), site.region(), site.pseudonyms(), StoredLogs.UNREAD);
+      inputs
+          .execution(site.name(), targets)
+          .masking(site.pseudonyms())
+          .run(workspace, inputs.statement(shared, targets, home));
+      return;
+    }
+    List<Period> slices = new ArrayList<>();
+    site.snapshot()
+        .read(
+            reader -> {
+              slices.addAll(
+                  StoreStatement.estimate(reader, site, inputs, shared, targets)
+                      .slices(site.scanThreads().rowsPerSlice()));
+              if (slices.isEmpty()) {
+                run(reader, inputs, shared, targets);
+              }
+            });
+    if (!slices.isEmpty()) {
+      executeLong(new LongScan(site, workspace, inputs, slices), shared, targets);
+    }
+  }
+
+  private void executeLong(LongScan scan, List<Relation> shared, List<Target> targets)
+      throws SQLException {
+    Lanes.declareLong();
+    List<Relation> sharedLeft = new ArrayList<>();
+    for (Relation relation : shared) {
+      sharedLeft.add(scan.rewrite(relation));
+    }
+    List<Target> left = new ArrayList<>();
+    for (Target target : targets) {
+      left.add(new Target(scan.rewrite(target.relation()), target.types(), target.sink()));
+    }
+    site.snapshot().read(reader -> run(reader, scan.inputs(), sharedLeft, left));
+  }
+
+  private void run(TableReader reader, Inputs inputs, List<Relation> shared, List<Target> targets)
+      throws SQLException {
+    new StoreStatement(reader, inputs, Period.ALWAYS, 0)
+        .run(site, site.pseudonyms(), shared, targets);
+  }
+
+  private static boolean readsStore(List<Relation> shared, List<Target> targets) {
+    return !Iterables.all(
         Iterables.concat(shared, Iterables.transform(targets, Target::relation)),
         relation ->
             Trees.allLeaves(
-                relation, leaf -> !leaf.hasScan() || leaf.getScan().getTable() == Table.SITES))) {
-      execution.run(workspace, sql);
-    } else {
-      site.snapshot().read(connection -> execution.run(connection, sql));
-    }
+                relation, leaf -> !leaf.hasScan() || leaf.getScan().getTable() == Table.SITES));
   }
 
   @Override

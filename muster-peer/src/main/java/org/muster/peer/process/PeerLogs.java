@@ -28,13 +28,14 @@ import org.muster.peer.configuration.LogRetention;
 import org.muster.peer.configuration.LogSource;
 import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.runtime.files.FileDisk;
+import org.muster.store.Compaction;
 import org.muster.store.Retention;
 import org.muster.store.SiteStore;
 import org.muster.store.StoreException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the log sources and the retention that a site's configuration asks for. */
+/** Runs the log sources, the compaction and the retention that a site's configuration asks for. */
 final class PeerLogs implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(PeerLogs.class);
   private static final int TIDY_EVERY_SECONDS = 60;
@@ -42,13 +43,18 @@ final class PeerLogs implements Closeable {
   private final Closer closer = Closer.create();
   private final SiteStore store;
   private final Retention retention;
-  private final ScheduledExecutorService housekeeping;
+  private final Compaction compaction;
+  private final ScheduledExecutorService logKeeping;
   private final Sources sources;
+
+  /** Whether a step of compaction is waiting for the thread. Only that thread touches it. */
+  private boolean compacting;
 
   PeerLogs(SiteConfiguration configuration, SiteStore store, Commons commons) throws IOException {
     this.store = store;
     retention = retention(store, configuration.retention());
-    housekeeping = commons.housekeeping;
+    compaction = new Compaction(store);
+    logKeeping = commons.logKeeping;
     sources = closer.register(new Sources(store));
     try {
       startSources(configuration);
@@ -64,9 +70,9 @@ final class PeerLogs implements Closeable {
    */
   void keepTidy(Supplier<CompletableFuture<OptionalLong>> confirmedTime) {
     Future<?> regularly =
-        housekeeping.scheduleWithFixedDelay(
+        logKeeping.scheduleWithFixedDelay(
             () -> {
-              var _ = confirmedTime.get().thenAcceptAsync(this::tidy, housekeeping);
+              var _ = confirmedTime.get().thenAcceptAsync(this::tidy, logKeeping);
             },
             ThreadLocalRandom.current().nextInt(TIDY_EVERY_SECONDS),
             TIDY_EVERY_SECONDS,
@@ -133,6 +139,22 @@ final class PeerLogs implements Closeable {
       store.releaseMemory();
     } catch (StoreException e) {
       LOG.warn("The logs could not be tidied: {}", e.getMessage());
+    }
+    if (!compacting) {
+      compact();
+    }
+  }
+
+  /** One step at a time, so that retention and the process's other sites get their turns. */
+  private void compact() {
+    compacting = false;
+    try {
+      if (compaction.step(System.currentTimeMillis())) {
+        logKeeping.execute(this::compact);
+        compacting = true;
+      }
+    } catch (StoreException e) {
+      LOG.warn("The logs could not be compacted: {}", e.getMessage());
     }
   }
 }
