@@ -21,7 +21,10 @@ public enum Misconduct {
   /** As a reducer, poses as the root, and tells each aggregator to push it all of a cell's rows. */
   STOLEN_SLICES,
 
-  /** As a reducer, pushes blocks to the other reducers under the names of the seals. */
+  /**
+   * As a reducer, pushes blocks to the other reducers under the names of the seals, and one of its
+   * own that it does not sign for.
+   */
   FORGED_BLOCKS,
 
   /** As a reducer, signs steps that did not read what was sent to it, and invents the rows. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Query;
@@ -27,6 +28,7 @@ import org.muster.protocol.dataflow.wire.ReduceRequest;
 import org.muster.protocol.dataflow.wire.Round;
 import org.muster.protocol.dataflow.wire.RunRequest;
 import org.muster.protocol.dataflow.wire.SignedQuery;
+import org.muster.protocol.dataflow.wire.Topology;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
@@ -155,19 +157,23 @@ final class Thefts {
     return aggregators.size();
   }
 
+  /** Its own block gets there before the one that the honest peer computes, and signs for. */
   private int pushForgedBlocks(ReduceRequest role) {
     Round round = role.getRound();
-    for (Destination reducer : round.getReducersList()) {
-      for (Round.Source source : round.getSourcesList()) {
+    LongStream ofOthers =
+        round.getSourcesList().stream()
+            .filter(source -> !source.getAggregator().equals(overlay.self()))
+            .mapToLong(Round.Source::getSeal);
+    long own = Topology.blockName(round.getNumber(), 1, role.getPartition());
+    for (long block : LongStream.concat(ofOthers, LongStream.of(own)).toArray()) {
+      for (Destination reducer : round.getReducersList()) {
         var empty =
             Chunk.newBuilder()
                 .setCreator(role.getAppointment().getRoot())
                 .setStore(reducer.getStore())
-                .setBlock(source.getSeal())
+                .setBlock(block)
                 .setCount(1);
-        if (!source.getAggregator().equals(overlay.self())) {
-          call(reducer.getSite(), Procedures.CHUNK, empty.build(), _ -> {});
-        }
+        call(reducer.getSite(), Procedures.CHUNK, empty.build(), _ -> {});
       }
     }
     return round.getReducersCount();
