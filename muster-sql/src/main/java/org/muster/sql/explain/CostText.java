@@ -41,7 +41,7 @@ final class CostText {
 
   static String volume(Volume volume) {
     String rows = count(volume.rows());
-return "%s %s (%s)".formatted(rows, rows.equals("1") ? "row" : "rows", bytes(volume.bytes()));
+    return "%s %s (%s)".formatted(rows, rows.equals("1") ? "row" : "rows", bytes(volume.bytes()));
   }
 
   static String duration(double seconds) {
