@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -20,70 +21,97 @@ import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.KeyTable;
+import org.muster.engine.rows.ordering.RadixSort;
+import org.muster.engine.rows.ordering.RowOrder;
 
 /**
- * An inner, semi, anti or mark join whose conditions all equate a column of each side. It may have
- * no condition, as when a site's rows are joined to its one row of {@code sites}.
+ * An inner, semi, anti or mark join on equal columns. It may have no condition, as when a site's
+ * rows are joined to its one row of {@code sites}.
+ *
+ * <p>The rows of one side are sorted by their key's number, so the matches of each row of the other
+ * side are a range. An inner join may also have a {@link Band}, which narrows that range, and other
+ * conditions, which filter the pairs.
  */
-public record HashJoin(Join.Kind kind, List<Integer> leftKeys, List<Integer> rightKeys) {
-  private static final Set<Join.Kind> KINDS =
-      EnumSet.of(Join.Kind.INNER, Join.Kind.SEMI, Join.Kind.ANTI, Join.Kind.MARK);
-
-  private static final int NONE = -1;
+public record HashJoin(
+    Join.Kind kind,
+    List<Integer> leftKeys,
+    List<Integer> rightKeys,
+    Optional<Band> band,
+    List<Expression> rest) {
+  private static final Set<Join.Kind> ASKS_IF_ANY =
+      EnumSet.of(Join.Kind.SEMI, Join.Kind.ANTI, Join.Kind.MARK);
 
   public static Optional<HashJoin> of(Join join, List<Type> left, List<Type> right) {
+    Pipeline pairs = Pipeline.of(new Pipeline.Held(concat(left, right), new HeldRows()));
     List<Integer> leftKeys = new ArrayList<>();
     List<Integer> rightKeys = new ArrayList<>();
+    List<Expression> rest = new ArrayList<>();
     for (Expression condition : join.getConditionsList()) {
-      List<Expression> operands = condition.getCall().getArgumentsList();
-      if (condition.getCall().getOperator() != Call.Operator.EQUAL
-          || operands.size() != 2
-          || !operands.stream().allMatch(Expression::hasColumn)) {
+      if (!pairs.supportsCondition(condition)) {
         return Optional.empty();
       }
-      int one = Math.min(operands.getFirst().getColumn(), operands.getLast().getColumn());
-      int other =
-          Math.max(operands.getFirst().getColumn(), operands.getLast().getColumn()) - left.size();
-      if (one < 0
-          || one >= left.size()
-          || other < 0
-          || other >= right.size()
-          || left.get(one).getKind() != right.get(other).getKind()) {
-        return Optional.empty();
+      List<Integer> columns = Expressions.columnsOf(condition);
+      if (condition.getCall().getOperator() == Call.Operator.EQUAL
+          && condition.getCall().getArgumentsList().stream().allMatch(Expression::hasColumn)
+          && columns.getFirst() < left.size()
+          && columns.getLast() >= left.size()
+          && left.get(columns.getFirst()).getKind()
+              == pairs.types().get(columns.getLast()).getKind()) {
+        leftKeys.add(columns.getFirst());
+        rightKeys.add(columns.getLast() - left.size());
+      } else {
+        rest.add(condition);
       }
-      leftKeys.add(one);
-      rightKeys.add(other);
     }
-    return KINDS.contains(join.getKind())
+    Optional<Band> band = Band.among(rest, pairs.types(), left.size());
+    boolean suits =
+        join.getKind() == Join.Kind.INNER
+            || (ASKS_IF_ANY.contains(join.getKind()) && rest.isEmpty());
+    band.ifPresent(found -> rest.removeAll(found.conditions()));
+    // DuckDB can hash on an equality of expressions, which would here be tested for every pair.
+    return suits
+            && rest.stream()
+                .map(each -> each.getCall().getOperator())
+                .noneMatch(HashJoin::canBeHashed)
             && KeyTable.suits(leftKeys.stream().map(left::get).toList())
-        ? Optional.of(new HashJoin(join.getKind(), leftKeys, rightKeys))
+        ? Optional.of(new HashJoin(join.getKind(), leftKeys, rightKeys, band, rest))
         : Optional.empty();
   }
 
-  Pipeline run(Pipeline.Held left, Pipeline.Held right, Resources resources) {
-    boolean swapped = kind == Join.Kind.INNER && left.rows().count() < right.rows().count();
+  private static boolean canBeHashed(Call.Operator operator) {
+    return operator == Call.Operator.EQUAL
+        || operator == Call.Operator.IS_NOT_DISTINCT_FROM
+        || operator == Call.Operator.IP_IN;
+  }
+
+  Pipeline run(
+      Pipeline.Held left, Pipeline.Held right, InMemoryEngine engine, Resources resources) {
+    boolean buildsLeft =
+        band.map(Band::isOnLeft)
+            .orElse(kind == Join.Kind.INNER && left.rows().count() < right.rows().count());
+    Pipeline.Held built = buildsLeft ? left : right;
+    Pipeline.Held probed = buildsLeft ? right : left;
     Build build =
-        swapped ? new Build(left, leftKeys, resources) : new Build(right, rightKeys, resources);
-    Pipeline.Held probe = swapped ? right : left;
-    int[] probeFields = Field.positions(probe.types(), swapped ? rightKeys : leftKeys);
+        new Build(
+            built,
+            buildsLeft ? leftKeys : rightKeys,
+            band.map(found -> engine.hold(Pipeline.of(built).project(List.of(found.subject())))),
+            resources);
+    int[] keyFields = Field.positions(probed.types(), buildsLeft ? rightKeys : leftKeys);
     if (kind != Join.Kind.INNER) {
-      return marked(left, kind, run -> marksOf(build.firstMatches(run, probeFields)), resources);
+      return marked(left, kind, run -> build.matches(run, keyFields).any(), resources);
     }
-    List<Type> types = Stream.concat(left.types().stream(), right.types().stream()).toList();
-    HeldRows pairs = new HeldRows();
-    for (Iterator<Rows> runs = probe.rows().read(); runs.hasNext(); ) {
-      Rows run = runs.next();
-      int[] matches = build.firstMatches(run, probeFields);
-      long count = 0;
-      for (int match : matches) {
-        count += match == NONE ? 0 : build.remaining[match];
-      }
-      Fallback.unless(
-          count < Integer.MAX_VALUE / 2
-              && resources.reserveHeap(count, Long.BYTES * (1 + Field.of(types).size())));
-      pairs.accept(build.pairs(run, matches, (int) count, swapped));
+    Fallback.unless(resources.reserveHeap(probed.rows().count(), 2 * Integer.BYTES));
+    Optional<Iterator<Rows>> bounds =
+        band.map(found -> engine.hold(Pipeline.of(probed).project(found.bounds())).rows().read());
+    List<Pairs.Matches> matches = new ArrayList<>();
+    for (Iterator<Rows> runs = probed.rows().read(); runs.hasNext(); ) {
+      matches.add(build.matches(runs.next(), keyFields));
+      band.ifPresent(
+          found -> found.narrow(matches.getLast(), build.subjects, bounds.orElseThrow().next()));
     }
-    return Pipeline.of(new Pipeline.Held(types, pairs));
+    List<Type> types = concat(left.types(), right.types());
+    return Pipeline.of(new Pairs(types, build.rows, build.order, buildsLeft, matches)).filter(rest);
   }
 
   /** A semi, anti or mark join, given a function that says which rows of a run have a match. */
@@ -107,86 +135,88 @@ public record HashJoin(Join.Kind kind, List<Integer> leftKeys, List<Integer> rig
     return all.filter(List.of(kept)).project(Expressions.columns(width));
   }
 
-  private static Vector marksOf(int[] matches) {
-    Vector marks = new Vector(Field.BOOLEAN);
-    marks.grow(matches.length);
-    Arrays.setAll(marks.values(), row -> matches[row] == NONE ? 0 : 1);
-    return marks;
-  }
-
   private static <T> List<T> concat(List<T> first, List<T> second) {
     return Stream.concat(first.stream(), second.stream()).toList();
   }
 
-  /** The side that is put in the hash table. The rows of each key form a linked list. */
+  /** The side that is put in the hash table. */
   private static final class Build {
     private final Rows rows;
     private final KeyTable table;
-    private final int[] firstOfKey;
-    private final int[] next;
 
-    /** For each row, the length of its list from there on. */
-    private final int[] remaining;
+    /** The rows that can match, by their key's number and then by the band's subject. */
+    private final int[] order;
 
-    Build(Pipeline.Held side, List<Integer> keys, Resources resources) {
+    /** Where each key's rows start in that order. One more entry says where the last key's end. */
+    private final int[] starts;
+
+    /** The fields of the band's subject, in that order. */
+    private final long[][] subjects;
+
+    Build(
+        Pipeline.Held side,
+        List<Integer> keys,
+        Optional<Pipeline.Held> subject,
+        Resources resources) {
       int[] fields = Field.positions(side.types(), keys);
-      rows = Rows.empty(Field.of(side.types()));
-      int bytesPerRow = Long.BYTES * (rows.vectors().size() + 2 * fields.length + 10);
+      int bytesPerRow = Long.BYTES * (Field.of(side.types()).size() + 2 * fields.length + 16);
       Fallback.unless(resources.reserveHeap(side.rows().count(), bytesPerRow));
-      side.rows().read().forEachRemaining(rows::append);
+      rows = inOneRun(side);
       List<Vector> key = Arrays.stream(fields).mapToObj(rows::vector).toList();
+      List<Vector> values = subject.map(held -> inOneRun(held).vectors()).orElse(List.of());
       table = new KeyTable(key.stream().map(Vector::field).toList());
       int[] numbers = new int[rows.size()];
       if (!key.isEmpty()) {
         table.add(key, numbers);
       }
-      firstOfKey = new int[Math.max(1, table.count())];
-      Arrays.fill(firstOfKey, NONE);
-      next = new int[rows.size()];
-      remaining = new int[rows.size()];
+      // A row with a NULL matches nothing, so it is numbered after every key and then left out.
+      int none = Math.max(1, table.count());
+      for (Vector field : concat(key, values)) {
+        for (int row = 0; field.nulls() != null && row < numbers.length; row++) {
+          numbers[row] = field.isNull(row) ? none : numbers[row];
+        }
+      }
+      starts = new int[none + 2];
+      Vector numbered = new Vector(Field.INTEGER);
+      numbered.grow(numbers.length);
       for (int row = 0; row < numbers.length; row++) {
-        if (!hasNull(key, row)) {
-          next[row] = firstOfKey[numbers[row]];
-          remaining[row] = 1 + (next[row] == NONE ? 0 : remaining[next[row]]);
-          firstOfKey[numbers[row]] = row;
-        }
+        numbered.values()[row] = numbers[row];
+        starts[numbers[row] + 1]++;
+      }
+      for (int number = 1; number < starts.length; number++) {
+        starts[number] += starts[number - 1];
+      }
+      Rows sortKeys = new Rows(concat(List.of(numbered), values));
+      order = RowOrder.by(sortKeys, Rows.numbers(0, 1 + values.size()), new RadixSort()).rows();
+      subjects = new long[values.size()][order.length];
+      for (int field = 0; field < subjects.length; field++) {
+        long[] unsorted = values.get(field).narrowValues();
+        Arrays.setAll(subjects[field], place -> unsorted[order[place]]);
       }
     }
 
-    /** For each row of the other side, the start of its list of matches. */
-    int[] firstMatches(Rows run, int[] fields) {
-      int[] matches = new int[run.size()];
-      if (fields.length > 0) {
-        table.find(Arrays.stream(fields).mapToObj(run::vector).toList(), matches);
+    Pairs.Matches matches(Rows run, int[] keyFields) {
+      int[] from = new int[run.size()];
+      int[] to = new int[run.size()];
+      if (keyFields.length > 0) {
+        table.find(Arrays.stream(keyFields).mapToObj(run::vector).toList(), from);
       }
-      for (int row = 0; row < matches.length; row++) {
-        matches[row] = matches[row] < 0 ? NONE : firstOfKey[matches[row]];
+      for (int row = 0; row < from.length; row++) {
+        int number = from[row];
+        from[row] = number < 0 ? 0 : starts[number];
+        to[row] = number < 0 ? 0 : starts[number + 1];
       }
-      return matches;
+      return new Pairs.Matches(run, from, to);
     }
 
-    Rows pairs(Rows run, int[] matches, int count, boolean isLeft) {
-      int[] theirs = new int[count];
-      int[] ours = new int[count];
-      int pair = 0;
-      for (int row = 0; row < matches.length; row++) {
-        for (int match = matches[row]; match != NONE; match = next[match]) {
-          theirs[pair] = row;
-          ours[pair++] = match;
-        }
+    private static Rows inOneRun(Pipeline.Held held) {
+      List<Rows> runs = Lists.newArrayList(held.rows().read());
+      if (runs.size() == 1) {
+        return runs.getFirst();
       }
-      List<Vector> built = rows.pick(ours, count).vectors();
-      List<Vector> probed = run.pick(theirs, count).vectors();
-      return new Rows(isLeft ? concat(built, probed) : concat(probed, built));
-    }
-
-    private static boolean hasNull(List<Vector> key, int row) {
-      for (Vector field : key) {
-        if (field.isNull(row)) {
-          return true;
-        }
-      }
-      return false;
+      Rows all = Rows.empty(Field.of(held.types()));
+      runs.forEach(all::append);
+      return all;
     }
   }
 }

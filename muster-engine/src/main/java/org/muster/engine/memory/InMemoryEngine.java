@@ -96,13 +96,15 @@ public final class InMemoryEngine {
     }
     HeldRows rows = new HeldRows();
     List<Field> fields = Field.of(pipeline.types());
-    long expected = 0;
-    if (pipeline.source() instanceof Pipeline.Streamed streamed
-        && pipeline.conditions().isEmpty()) {
-      // Rows that will not fit should not be unpacked in vain.
-      expected = streamed.rows().count();
-      Fallback.unless(resources.reserveHeap(expected, Long.BYTES * fields.size()));
-    }
+    // Rows that are known not to fit should not be unpacked or paired in vain.
+    long expected =
+        switch (pipeline.source()) {
+          case Pipeline.Streamed streamed when pipeline.conditions().isEmpty() ->
+              streamed.rows().count();
+          case Pairs pairs when pipeline.conditions().isEmpty() -> pairs.count();
+          default -> 0;
+        };
+    Fallback.unless(resources.reserveHeap(expected, Long.BYTES * fields.size()));
     RowSource.copy(computed(pipeline, expected), expected, fields, rows);
     return new Pipeline.Held(pipeline.types(), rows);
   }
@@ -113,7 +115,7 @@ public final class InMemoryEngine {
   }
 
   public Pipeline join(Pipeline left, Pipeline right, HashJoin join) {
-    return join.run(hold(left), hold(right), resources);
+    return join.run(hold(left), hold(right), this, resources);
   }
 
   /** A semi, anti or mark join that asks whether one of the networks holds a column's address. */

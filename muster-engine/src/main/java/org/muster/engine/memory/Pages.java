@@ -12,6 +12,8 @@ sealed interface Pages permits RunPages, StoredPages {
           new RunPages(held.types(), held.rows(), pipeline.conditions(), resources);
       case Pipeline.Streamed streamed ->
           new RunPages(streamed.types(), streamed.rows(), pipeline.conditions(), resources);
+      case Pairs pairs ->
+          new RunPages(pairs.types(), pairs::read, pipeline.conditions(), resources);
       case Pipeline.Stored stored -> new StoredPages(stored, pipeline.conditions(), resources);
     };
   }

@@ -27,7 +27,7 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
   private static final int MOST_EXPRESSION_BYTES = 512 << 10;
 
   /** Where the rows come from. */
-  public sealed interface Source {
+  public sealed interface Source permits Stored, Streamed, Held, Pairs {
     List<Type> types();
   }
 

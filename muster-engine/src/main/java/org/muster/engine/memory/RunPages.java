@@ -13,18 +13,34 @@ import org.muster.engine.memory.expressions.Scalar;
 import org.muster.engine.rows.RowSource;
 import org.muster.engine.rows.Rows;
 
-/**
- * The pages of rows that come in runs of vectors. Each condition sees what those before it have
- * passed.
- */
+/** The pages of rows that come in runs. Each condition sees what those before it have passed. */
 final class RunPages implements Pages {
+  /** Any number of rows. */
+  record Run(Page.Block block, int size) {
+    static Run of(Rows rows) {
+      return new Run(
+          (field, target, picks, count) -> {
+            if (picks[count - 1] - picks[0] == count - 1) {
+              target.append(rows.vector(field), picks[0], picks[0] + count);
+            } else {
+              target.append(rows.vector(field), picks, 0, count);
+            }
+          },
+          rows.size());
+    }
+  }
+
   private final List<Type> types;
-  private final RowSource source;
+  private final Iterable<Run> runs;
   private final List<Scalar> conditions;
 
   RunPages(List<Type> types, RowSource source, List<Expression> conditions, Resources resources) {
+    this(types, () -> Iterators.transform(source.read(), Run::of), conditions, resources);
+  }
+
+  RunPages(List<Type> types, Iterable<Run> runs, List<Expression> conditions, Resources resources) {
     this.types = types;
-    this.source = source;
+    this.runs = runs;
     Interpreter interpreter = new Interpreter(types, resources);
     this.conditions = conditions.stream().map(interpreter::compile).toList();
   }
@@ -33,18 +49,11 @@ final class RunPages implements Pages {
   public Iterator<Page> read() {
     Page page = new Page(types);
     int[] rows = new int[Page.MOST_ROWS];
-    return Iterators.concat(Iterators.transform(source.read(), run -> read(run, page, rows)));
+    return Iterators.concat(Iterators.transform(runs.iterator(), run -> read(run, page, rows)));
   }
 
-  private Iterator<Page> read(Rows run, Page page, int[] rows) {
-    Page.Block block =
-        (field, target, picks, count) -> {
-          if (picks[count - 1] - picks[0] == count - 1) {
-            target.append(run.vector(field), picks[0], picks[0] + count);
-          } else {
-            target.append(run.vector(field), picks, 0, count);
-          }
-        };
+  private Iterator<Page> read(Run run, Page page, int[] rows) {
+    Page.Block block = run.block();
     return new AbstractIterator<>() {
       private int next;
 

@@ -90,7 +90,7 @@ public final class Expressions {
   }
 
   /** In ascending order, and each once. */
-  static List<Integer> columnsOf(Expression expression) {
+  public static List<Integer> columnsOf(Expression expression) {
     Set<Integer> columns = new TreeSet<>();
     addColumns(expression, columns);
     return List.copyOf(columns);
