@@ -171,6 +171,7 @@ public final class EngineBenchmark {
     totals.forEach(EngineBenchmark::print);
     classes.forEach(EngineBenchmark::print);
     System.out.printf("%nMB of rows in memory: %d%n", memory.copiedBytes() >> 20);
+    ManagementFactory.getGarbageCollectorMXBeans().forEach(collector -> System.out.printf("ms of pauses by %s: %d%n", collector.getName(), collector.getCollectionTime()));
     stores.forEach(SiteStore::close);
   }
 
