@@ -4,6 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Function;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.checks.PlanChecker;
 import org.muster.sql.bind.Listings;
@@ -12,10 +13,13 @@ import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.distribute.Distributor;
 import org.muster.sql.explain.EngineChoice;
 import org.muster.sql.explain.Explanation;
+import org.muster.sql.passes.Pass;
+import org.muster.sql.passes.PassPlanner;
 import org.muster.sql.rewrite.Optimizer;
 import org.muster.sql.syntax.Parser;
 import org.muster.sql.syntax.Rejection;
 import org.muster.sql.syntax.Request;
+import org.muster.sql.tree.QueryTree;
 
 /** Turns SQL into a distributed plan. Safe to share between threads. */
 public final class Planner {
@@ -36,42 +40,41 @@ public final class Planner {
     this.engines = engines;
   }
 
-  /** Plans a statement for a typical pact of full size. */
+  /** Plans a statement in one pass, for a typical pact of full size. */
   public Plan plan(String sql, Instant asOf) {
-    return plan(sql, asOf, CostEstimator.TYPICAL);
+    return firstPass(sql, asOf, CostEstimator.TYPICAL, PassPlanner.NEVER).plan();
   }
 
   /**
-   * Plans one statement, in which {@code now()} means {@code asOf}.
+   * Plans one statement, in which {@code now()} means {@code asOf}, in as many passes as pay.
    *
    * @throws InvalidQueryException if the statement is wrong or unsupported
    */
-  public Plan plan(String sql, Instant asOf, CostEstimator estimator) {
+  public Pass firstPass(String sql, Instant asOf, CostEstimator estimator, PassPlanner passes) {
     try {
       Request request = Request.of(sql);
-      Plan plan =
-          Distributor.distribute(
-              Optimizer.optimize(QueryBinder.bind(Parser.parse(request.query()), asOf)));
-      checkNesting(plan);
-      Plan requested =
-          switch (request.kind()) {
-            case RUN -> plan;
-            case EXPLAIN -> listing(explain(plan, asOf, estimator));
-            case EXPLAIN_ANALYZE -> Explanation.analyzing(plan, explain(plan, asOf, estimator));
-          };
-      // Every peer will check it too, but could tell the analyst only that it is malformed.
-      PlanChecker.check(requested);
-      return requested;
+      QueryTree query =
+          Optimizer.simplify(
+              Optimizer.refine(QueryBinder.bind(Parser.parse(request.query()), asOf)));
+      Plan plan = checked(Distributor.distribute(Optimizer.optimize(query)));
+      var question = new PassPlanner.Question(query, plan, estimator, asOf);
+      Function<Plan, List<String>> explain =
+          each -> Explanation.of(each, estimator.estimate(each, asOf), engines);
+      return switch (request.kind()) {
+        case RUN -> passes.first(question, Planner::checked, each -> each);
+        case EXPLAIN ->
+            new Pass.Plain(listing(passes.explain(question, Planner::checked, explain)));
+        case EXPLAIN_ANALYZE ->
+            passes.first(
+                question,
+                Planner::checked,
+                each -> Explanation.analyzing(each, explain.apply(each)));
+      };
     } catch (Rejection rejection) {
       throw invalid(sql, rejection);
     } catch (StackOverflowError e) {
       throw invalid(sql, new Rejection(TOO_DEEP));
     }
-  }
-
-  private List<String> explain(Plan plan, Instant asOf, CostEstimator estimator) {
-    PlanChecker.check(plan);
-    return Explanation.of(plan, estimator.estimate(plan, asOf), engines);
   }
 
   private static Plan listing(List<String> texts) {
@@ -88,7 +91,8 @@ public final class Planner {
     return new InvalidQueryException(String.valueOf(rejection.getMessage()), line, column);
   }
 
-  private static void checkNesting(Plan plan) {
+  /** Every peer will check a plan too, but could tell the analyst only that it is malformed. */
+  private static Plan checked(Plan plan) {
     CodedInputStream bytes = plan.toByteString().newCodedInput();
     bytes.setRecursionLimit(MAX_NESTING);
     try {
@@ -96,5 +100,7 @@ public final class Planner {
     } catch (IOException e) {
       throw new Rejection(TOO_DEEP);
     }
+    PlanChecker.check(plan);
+    return plan;
   }
 }

@@ -196,6 +196,10 @@ final class SampleRelations {
   }
 
   private double guessSelectivity(Call test, SampleExpressions expressions) {
+    if (test.getOperator() == Operator.IN_BUCKETS) {
+      // A hint holds few keys, though they tend to be the commonest.
+      return outlook.unknownSelectivity / 10;
+    }
     boolean equality = test.getOperator() == Operator.EQUAL || test.getOperator() == Operator.IN;
     if (equality && expressions.compute(test.getArguments(0)).meaning() == Meaning.SITE) {
       return Math.min(1, (test.getArgumentsCount() - 1.0) / setting.sites);

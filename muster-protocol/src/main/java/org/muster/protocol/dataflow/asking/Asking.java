@@ -68,6 +68,7 @@ public final class Asking implements Cancellable {
   private final Roster roster;
   private final Query query;
   private final SignedQuery signed;
+  private final boolean isScout;
   private final long startedAt;
   private final long deadline;
   private final long giveUpAt;
@@ -103,6 +104,7 @@ public final class Asking implements Cancellable {
     this.answerCheck = answerCheck;
     this.archive = archive;
     this.done = done;
+    this.isScout = question.isScout();
     this.roster = cells.roster();
     this.startedAt = context.loop().now();
     this.deadline = startedAt + rootsMillis(remainingMillis);
@@ -272,7 +274,8 @@ public final class Asking implements Cancellable {
     } else if (!outcome.hasRefusal() || !hasWorkingRoot()) {
       // A root that was paused refuses on waking, while its successor may yet answer.
       boolean believed =
-          (lastResort == null && root.site().equals(context.self()))
+          leadsToAnotherPass(outcome)
+              || (lastResort == null && root.site().equals(context.self()))
               || unconfirmed.containsKey(outcome.getKindCase())
               || (outcome.hasOverloaded() && context.admission().seesQueues());
       Outcome attributed = attributed(outcome, root.site());
@@ -282,6 +285,11 @@ public final class Asking implements Cancellable {
       }
     }
     roots.dismiss(root);
+  }
+
+  /** If so, a lie costs no more than it would cost to ask a second root. */
+  private boolean leadsToAnotherPass(Outcome outcome) {
+    return isScout || (outcome.hasFailure() && query.getPlan().hasCounterexamples());
   }
 
   private static Outcome attributed(Outcome outcome, String root) {
@@ -313,7 +321,7 @@ public final class Asking implements Cancellable {
   /** An answer's ID is given out only once this peer has the replicas' receipts for it. */
   private void finish(Outcome outcome) {
     job.cancel();
-    if (outcome.hasAnswer()) {
+    if (outcome.hasAnswer() && !isScout) {
       storage = new AnswerStorage(outcome, done).start(context.loop(), archive, query, giveUpAt);
     } else {
       done.accept(outcome);
