@@ -1,8 +1,10 @@
 package org.muster.engine;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,6 +37,9 @@ import org.muster.engine.rows.packing.Spools;
 import org.muster.engine.run.Computation;
 import org.muster.engine.run.SiteData;
 import org.muster.sql.Planner;
+import org.muster.sql.cost.CostEstimator;
+import org.muster.sql.passes.Pass;
+import org.muster.sql.passes.PassPlanner;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
 import org.muster.testkit.questions.BenchQuestion;
@@ -55,9 +60,9 @@ import org.muster.testkit.synthetic.SiteLogs;
  * <p>Arguments: scale, sites, questions, megabytes of rows on the heap (0 leaves all to DuckDB).
  * The questions are the hunt's, over masked logs of both directions. {@code -Dattack=true} asks the
  * attack's instead, {@code -Dshapes=REGEX} only some shapes, and {@code -Dflood=N} floods the
- * second site from so many sources. {@code -DsitesOnly=true} leaves out the later steps. With 47
- * sites, the later stages get about as many rows and batches as one reducer of a pact of 3,000
- * does.
+ * second site from so many sources. {@code -DsitesOnly=true} leaves out the later steps, and {@code
+ * -Dpasses=true} plans several passes where a pact of 3,000 would. With 47 sites, the later stages
+ * get about as many rows and batches as one reducer of a pact of 3,000 does.
  */
 @SuppressWarnings("EnumOrdinal") // Indexes an array of totals.
 public final class EngineBenchmark {
@@ -151,7 +156,11 @@ public final class EngineBenchmark {
         figures = totals.computeIfAbsent(shape, _ -> new double[Figure.values().length]);
         add(Figure.QUESTIONS, 1);
         try {
-          ask(planner.plan(question.sql(), Instant.ofEpochMilli(now)));
+          PassPlanner passes =
+              Boolean.getBoolean("passes") ? PassPlanner.within(1) : PassPlanner.NEVER;
+          ask(
+              planner.firstPass(
+                  question.sql(), Instant.ofEpochMilli(now), CostEstimator.TYPICAL, passes));
         } catch (QueryException failure) {
           System.out.println(shape + " failed: " + failure.getMessage());
         }
@@ -171,7 +180,12 @@ public final class EngineBenchmark {
     totals.forEach(EngineBenchmark::print);
     classes.forEach(EngineBenchmark::print);
     System.out.printf("%nMB of rows in memory: %d%n", memory.copiedBytes() >> 20);
-    ManagementFactory.getGarbageCollectorMXBeans().forEach(collector -> System.out.printf("ms of pauses by %s: %d%n", collector.getName(), collector.getCollectionTime()));
+    ManagementFactory.getGarbageCollectorMXBeans()
+        .forEach(
+            collector ->
+                System.out.printf(
+                    "ms of pauses by %s: %d%n",
+                    collector.getName(), collector.getCollectionTime()));
     stores.forEach(SiteStore::close);
   }
 
@@ -200,7 +214,30 @@ public final class EngineBenchmark {
     }
   }
 
-  private void ask(Plan plan) throws Exception {
+  private void ask(Pass pass) throws Exception {
+    try {
+      String rows = ask(pass.plan()).toStringUtf8();
+      if (pass instanceof Pass.Scout scout) {
+        ask(
+            scout
+                .next()
+                .apply(
+                    Splitter.onPattern("[^0-9]")
+                        .omitEmptyStrings()
+                        .splitToStream(rows)
+                        .map(Integer::valueOf)
+                        .toList()));
+      }
+    } catch (QueryException failure) {
+      if (!(pass instanceof Pass.Hinted hinted)) {
+        throw failure;
+      }
+      ask(hinted.retry().get());
+    }
+  }
+
+  private ByteString ask(Plan plan) throws Exception {
+    workspace.tidy();
     Computation computation = new Computation(plan, workspace, Spools.TEMPORARY);
     List<Bundle> contributions = new ArrayList<>();
     int largest =
@@ -235,7 +272,7 @@ public final class EngineBenchmark {
     }
 
     if (Boolean.getBoolean("sitesOnly")) {
-      return;
+      return ByteString.EMPTY;
     }
     Bundle seal =
         timed(Figure.MERGE_MS, () -> computation.merge(contributions, Batches.Inspector.NONE));
@@ -246,7 +283,7 @@ public final class EngineBenchmark {
       int number = stage;
       slices.addAll(timed(Figure.LATER_STAGES_MS, () -> computation.reduce(number, slices, ONE)));
     }
-    timed(Figure.LATER_STAGES_MS, () -> computation.finish(slices));
+    return timed(Figure.LATER_STAGES_MS, () -> computation.finish(slices));
   }
 
   private <T> T timed(Figure figure, Callable<T> step) throws Exception {

@@ -11,9 +11,9 @@ import static org.muster.core.plan.Type.Kind.INTERVAL;
 import static org.muster.core.plan.Type.Kind.TEXT;
 import static org.muster.core.plan.Type.Kind.TIMESTAMP;
 
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
