@@ -1,12 +1,13 @@
 package org.muster.engine.memory;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
 import org.muster.engine.memory.expressions.Interpreter;
@@ -17,19 +18,18 @@ import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.Combiner;
-import org.muster.engine.rows.operators.KeyTable;
 import org.muster.engine.rows.operators.Totals;
 
 /**
- * Runs a {@link Grouping} over a pipeline. Each row is given the number of its group, by a hash
- * table or by a {@link KeyIndex}, and is then added into arrays.
+ * Runs a {@link Grouping} over a pipeline. Each row is given the number of its group, and is then
+ * added into arrays.
  *
  * <p>The totals over a site's logs are kept. A later query that differs only in its window starts
  * from them, and adds or subtracts the rows between the two windows' edges. So a second pass over
  * the same window reads only the rows that have arrived since the first.
  */
 final class Aggregation {
-  /** An index's totals have room for every key, so hashing is quicker for fewer rows than this. */
+  /** Using an index costs time for each of its keys, so hashing is quicker for fewer rows. */
   private static final int LEAST_ROWS_FOR_INDEX = 10_000;
 
   /** The totals of fewer rows are made again about as quickly as they are brought up to date. */
@@ -42,8 +42,8 @@ final class Aggregation {
       int keyCount,
       List<? extends Record> measures) {}
 
-  /** Totals whose groups are numbered by a {@link KeyTable}, or by an index of some lineage. */
-  private record Kept(Totals totals, Object numbering, Position end, TimeWindow window) {}
+  private record Kept(
+      Totals totals, GroupNumbers.State numbering, Position end, TimeWindow window) {}
 
   /** A place among the rows of a lineage, which only ever gain rows at their end. */
   private record Position(int segment, int row) {
@@ -63,14 +63,13 @@ final class Aggregation {
   private final Pipeline input;
   private final Combiner combiner;
   private final Resources resources;
-  private final List<Expression> keyColumns;
-  private final Scalar keys;
+  private final Interpreter interpreter;
+  private final Pipeline keys;
   private final Scalar arguments;
   private final List<Vector> unreadKeys;
   private final int[] groups = new int[Page.MOST_ROWS];
   private Totals totals;
-  private KeyTable table;
-  private @Nullable KeyIndex index;
+  private GroupNumbers numbers;
   private long reservedBytes;
 
   Aggregation(Pipeline pipeline, Grouping grouping, Resources resources) {
@@ -78,14 +77,12 @@ final class Aggregation {
     combiner = grouping.combiner();
     this.resources = resources;
     List<Expression> columns = input.outputs();
-    keyColumns = columns.subList(0, grouping.keyCount());
-    Interpreter interpreter = new Interpreter(input.source().types(), resources);
-    keys = interpreter.compile(keyColumns);
-    arguments = interpreter.compile(columns.subList(keyColumns.size(), columns.size()));
-    List<Field> keyFields = Field.of(input.types().subList(0, keyColumns.size()));
-    unreadKeys = Rows.empty(keyFields).vectors();
-    table = new KeyTable(keyFields);
-    totals = combiner.totals(keyColumns.isEmpty() ? 1 : 0);
+    keys = new Pipeline(input.source(), List.of(), columns.subList(0, grouping.keyCount()));
+    interpreter = new Interpreter(input.source().types(), resources);
+    arguments = interpreter.compile(columns.subList(grouping.keyCount(), columns.size()));
+    unreadKeys = Rows.empty(Field.of(keys.types())).vectors();
+    numbers = new GroupNumbers(keys, Map.of(), Optional.empty(), interpreter);
+    totals = combiner.totals(1);
   }
 
   Rows run() {
@@ -93,8 +90,14 @@ final class Aggregation {
     if (pages instanceof StoredPages stored) {
       return runOverLogs(stored, resources.memory().orElseThrow());
     }
-    pages.read().forEachRemaining(page -> change(hashed(page), false));
-    return result();
+    pages
+        .read()
+        .forEachRemaining(
+            page -> {
+              numbers.number(page, groups);
+              change(page, false);
+            });
+    return numbers.result(totals);
   }
 
   private Rows runOverLogs(StoredPages pages, Memory memory) {
@@ -103,7 +106,7 @@ final class Aggregation {
             pages.recent().lineage(),
             pages.timeless(),
             input.outputs(),
-            keyColumns.size(),
+            keys.outputs().size(),
             combiner.measures());
     Position end = Position.endOf(pages.recent().segments());
     Optional<Kept> kept =
@@ -122,14 +125,16 @@ final class Aggregation {
       long rows = pages.count();
       worthKeeping = rows >= LEAST_ROWS_TO_KEEP;
       if (rows >= LEAST_ROWS_FOR_INDEX) {
-        indexOf(pages).ifPresent(this::use);
+        numbers = new GroupNumbers(keys, indexesOf(pages), Optional.empty(), interpreter);
       }
       change(pages, Position.START, end, pages.window(), false);
     }
-    Rows result = result();
+    makeRoom();
+    Rows result = numbers.result(totals);
+    GroupNumbers.State numbering = numbers.state();
     // A table never loses a key, so it is dropped once most of its keys have left the window.
-    if (worthKeeping && table.count() <= 2 * result.size() + Page.MOST_ROWS) {
-      Object numbering = index == null ? table : index.lineage();
+    if (worthKeeping && numbering.table().count() <= 2 * result.size() + Page.MOST_ROWS) {
+
       long bytesOfName =
           Stream.concat(name.conditions.stream(), name.columns.stream())
               .mapToLong(expression -> 10L * expression.getSerializedSize())
@@ -137,7 +142,7 @@ final class Aggregation {
       memory.keep(
           name,
           new Kept(totals, numbering, end, pages.window()),
-          totals.bytes() + table.bytes() + bytesOfName);
+          totals.bytes() + numbers.bytes() + bytesOfName);
     }
     return result;
   }
@@ -156,35 +161,32 @@ final class Aggregation {
         < cost.applyAsLong(window);
   }
 
-  /** Goes on from the kept totals, unless the index that numbered them has been replaced. */
+  /** Goes on from the kept totals, unless an index that numbered them has been replaced. */
   private boolean resume(Kept kept, StoredPages pages) {
-    if (kept.numbering instanceof KeyTable earlier) {
-      table = earlier;
-      totals = kept.totals;
-      return true;
+    Map<Integer, Object> lineages = kept.numbering.lineages();
+    Map<Integer, KeyIndex> indexes = lineages.isEmpty() ? Map.of() : indexesOf(pages);
+    if (!GroupNumbers.lineagesOf(indexes).equals(lineages)) {
+      return false;
     }
-    Optional<KeyIndex> same = indexOf(pages).filter(now -> now.lineage().equals(kept.numbering));
-    if (same.isPresent()) {
-      totals = kept.totals;
-      use(same.get());
-    }
-    return same.isPresent();
+    totals = kept.totals;
+    numbers = new GroupNumbers(keys, indexes, Optional.of(kept.numbering.table()), interpreter);
+    return true;
   }
 
-  /** A site indexes its logs by each address, since hashing and sorting those costs the most. */
-  private Optional<KeyIndex> indexOf(StoredPages pages) {
-    return keyColumns.size() == 1
-            && keyColumns.getFirst().hasColumn()
-            && input.types().getFirst().getKind() == Type.Kind.INET
-        ? resources
-            .index(pages.table(), keyColumns.getFirst().getColumn(), pages.window().from())
-            .filter(found -> found.rows().equals(pages.recent()))
-        : Optional.empty();
-  }
-
-  private void use(KeyIndex found) {
-    index = found;
-    makeRoom(found.keyCount());
+  /** By the place of the key. Only addresses are indexed, since they cost the most to hash. */
+  private Map<Integer, KeyIndex> indexesOf(StoredPages pages) {
+    Map<Integer, KeyIndex> indexes = new HashMap<>();
+    for (int place = 0; place < keys.outputs().size(); place++) {
+      Expression key = keys.outputs().get(place);
+      Optional<KeyIndex> index =
+          key.hasColumn() && keys.types().get(place).getKind() == Type.Kind.INET
+              ? resources.index(pages.table(), key.getColumn(), pages.window().from())
+              : Optional.empty();
+      if (index.isPresent() && index.get().rows().equals(pages.recent())) {
+        indexes.put(place, index.get());
+      }
+    }
+    return indexes;
   }
 
   /** Adds or subtracts the rows between two positions that are in a window. */
@@ -201,28 +203,15 @@ final class Aggregation {
         continue;
       }
       page.turnTo(segments.get(place), rows, count);
-      if (index == null) {
-        change(hashed(page), subtracting);
-      } else {
-        index.numbersOf(segments.get(place)).getSmall(rows, count, groups);
-        makeRoom(index.keyCount());
-        change(page, subtracting);
-      }
+      numbers.number(page, segments.get(place), rows, groups);
+      change(page, subtracting);
     }
   }
 
-  /** Finds the groups of the page's rows in the table. Without keys, all are of group 0. */
-  private Page hashed(Page page) {
-    if (!keyColumns.isEmpty()) {
-      table.add(keys.evaluate(page), groups);
-    }
-    makeRoom(Math.max(1, table.count()));
-    return page;
-  }
-
-  private void makeRoom(int groupCount) {
+  private void makeRoom() {
+    int groupCount = numbers.count();
     // The totals' own bytes include the values that DISTINCT measures have seen.
-    long needed = table.bytes() + totals.bytes() + (long) groupCount * combiner.bytesPerGroup();
+    long needed = numbers.bytes() + totals.bytes() + (long) groupCount * combiner.bytesPerGroup();
     if (needed > reservedBytes) {
       Fallback.unless(resources.reserveHeap(needed - reservedBytes, 1));
       reservedBytes = needed;
@@ -231,6 +220,7 @@ final class Aggregation {
   }
 
   private void change(Page page, boolean subtracting) {
+    makeRoom();
     List<Vector> fields = new ArrayList<>(unreadKeys);
     fields.addAll(arguments.evaluate(page));
     if (subtracting) {
@@ -238,16 +228,5 @@ final class Aggregation {
     } else {
       totals.add(groups, page.size(), new Rows(fields));
     }
-  }
-
-  private Rows result() {
-    if (index != null) {
-      return index.result(totals);
-    }
-    if (keyColumns.isEmpty()) {
-      return totals.result(List.of(), new int[] {0});
-    }
-    int[] present = totals.placesWithRows(Rows.numbers(0, table.count()));
-    return totals.result(table.keys(present), present);
   }
 }

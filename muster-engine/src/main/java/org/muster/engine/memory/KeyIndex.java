@@ -19,10 +19,10 @@ import org.muster.engine.rows.ordering.FirstColumn;
 import org.muster.engine.rows.ordering.Groups;
 
 /**
- * Gives every recent row the number of its group, once, for all the queries that group by the same
- * column of addresses. Whatever their windows, filters and measures, they then only add into
- * arrays, and read the groups out in order. Immutable; a number keeps its meaning in the indexes
- * that follow this one.
+ * A sorted dictionary of one column of addresses, with the number of each recent row's address in
+ * it. It is made once, for all the queries that group by that column, whatever their windows,
+ * filters and measures. It is immutable, and a number keeps its meaning in the indexes that follow
+ * this one.
  */
 public final class KeyIndex {
   private static final int MOST_KEYS = 3_000_000;
@@ -86,6 +86,17 @@ public final class KeyIndex {
     Rows keys = sortedKeys.pick(places, places.length);
     Arrays.setAll(places, i -> numberOfSorted[places[i]]);
     return totals.result(keys.vectors(), places);
+  }
+
+  /** The keys that have these numbers. */
+  Rows keysOf(Vector keyNumbers) {
+    int[] placeOfNumber = new int[keyCount()];
+    for (int place = 0; place < placeOfNumber.length; place++) {
+      placeOfNumber[numberOfSorted[place]] = place;
+    }
+    int[] places = new int[keyNumbers.size()];
+    Arrays.setAll(places, row -> placeOfNumber[(int) keyNumbers.value(row)]);
+    return sortedKeys.pick(places, places.length);
   }
 
   int keyCount() {
