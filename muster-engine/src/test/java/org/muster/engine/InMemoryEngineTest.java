@@ -110,6 +110,8 @@ class InMemoryEngineTest {
         "SELECT count(*) FROM flows WHERE %s AND dst_port IN (4294967318, 443)",
         "SELECT count(*) FROM flows WHERE %s AND (src_ip <<= '::/0' OR dst_ip <<= '128.0.0.0/1')",
         "SELECT count(*) FROM flows WHERE %s AND src_ip > '8000::' AND -dst_port < -22",
+        "SELECT count(*) FROM flows WHERE %s AND subnet(src_ip, 0) <<= '0.0.0.0/1'",
+        "SELECT count(*) FROM flows WHERE %s AND proto - proto IS NOT DISTINCT FROM tcp_flags",
         "SELECT count(*) FROM flows WHERE %s AND (tcp_flags = 2 OR reply) IS NULL",
         "SELECT sum(bytes::numeric * bytes * 1000000), sum(-packets / 2) FROM flows WHERE %s",
         "SELECT upper(rule), count(*) FROM firewall WHERE %s AND rule LIKE '%%1%%' GROUP BY 1",
@@ -118,7 +120,7 @@ class InMemoryEngineTest {
         "SELECT * FROM flows WHERE %s ORDER BY tcp_flags NULLS LAST LIMIT 7",
         """
         SELECT * FROM (
-          SELECT proto, tcp_flags, rank() OVER (PARTITION BY site, proto ORDER BY tcp_flags DESC) AS place
+          SELECT proto, tcp_flags, rank() OVER (PARTITION BY site, reply ORDER BY tcp_flags DESC) AS place
           FROM flows WHERE %s) ranked
         WHERE place < 3"""
       })

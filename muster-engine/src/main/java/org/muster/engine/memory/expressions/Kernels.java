@@ -12,8 +12,6 @@ import static org.muster.core.plan.Type.Kind.TEXT;
 import static org.muster.core.plan.Type.Kind.TIMESTAMP;
 
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -139,11 +137,8 @@ final class Kernels {
   private Kernel among() {
     List<Literal> listed =
         call.getArgumentsList().stream().skip(1).map(Expression::getLiteral).toList();
-    // The table keeps only as many bits as its type has, so it takes the widest.
-    Type widest =
-        Collections.max(types, Comparator.comparingInt(each -> WHOLE.indexOf(each.getKind())));
-    KeyTable candidates = new KeyTable(Field.of(widest));
-    candidates.add(Constants.column(listed, widest).vectors(), new int[listed.size()]);
+    KeyTable candidates = new KeyTable(Field.of(types.getFirst()));
+    candidates.add(Constants.column(listed, types.getFirst()).vectors(), new int[listed.size()]);
     return Logic.among(candidates);
   }
 
@@ -152,7 +147,8 @@ final class Kernels {
         .skip(1)
         .allMatch(
             listed ->
-                listed.getLiteral().getValueCase() != Literal.ValueCase.VALUE_NOT_SET
+                listed.getType().getKind() == kinds.getFirst()
+                    && listed.getLiteral().getValueCase() != Literal.ValueCase.VALUE_NOT_SET
                     && Constants.isPlain(listed.getLiteral(), listed.getType()));
   }
 
