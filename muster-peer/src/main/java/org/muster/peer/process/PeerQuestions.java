@@ -192,7 +192,7 @@ final class PeerQuestions implements Questions {
     }
 
     private void startPlanning() {
-      PassPlanner passes = PassPlanner.within(disclosureLeft.getAsDouble());
+      PassPlanner passes = PassPlanner.suiting(disclosureLeft.getAsDouble(), stack.seesQueues());
       plan(
           estimator -> commons.planner.firstPass(question.sql(), asOf(), estimator, passes),
           Outcome.getDefaultInstance());

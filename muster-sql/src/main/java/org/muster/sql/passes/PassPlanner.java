@@ -29,8 +29,17 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
   public static final PassPlanner NEVER =
       new PassPlanner(Margins.STANDARD, Double.POSITIVE_INFINITY);
 
-  /** Where the two ways were measured to cost the same. See journal/hint-then-prove.md. */
+  /** From about here on, two passes take less processor time. See journal/hint-then-prove.md. */
   private static final double ROWS_PER_PASS = 60_000;
+
+  /** In a busy pact thin links are the limit, so bytes count for more than a second's wait does. */
+  private static final double ROWS_PER_PASS_WHEN_BUSY = 12_000;
+
+  /** With less of the budget for disclosure left, a scout must save twice the usual rows. */
+  private static final double LOW_BUDGET = 0.6;
+
+  /** This much of that budget is kept for answers alone. */
+  private static final double RESERVED_BUDGET = 0.1;
 
   /** Each hint makes the plans larger, and is one more proof that can fail. */
   private static final int MOST_HINTS = 4;
@@ -38,7 +47,7 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
   /**
    * A question, and what is known of its cost.
    *
-   * @param query as {@link Optimizer#simplify} leaves it
+   * @param query as {@link Optimizer#prepare} leaves it
    * @param plain its plan in one pass
    */
   public record Question(QueryTree query, Plan plain, CostEstimator estimator, Instant asOf) {
@@ -52,12 +61,15 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
    * scouts are kept for the heaviest questions, and the rest of the budget for answers.
    *
    * @param disclosureLeft the share of that budget which is left
+   * @param isBusy whether work is queueing at some sites
    */
-  public static PassPlanner within(double disclosureLeft) {
-    if (disclosureLeft < 0.1) {
+  public static PassPlanner suiting(double disclosureLeft, boolean isBusy) {
+    if (disclosureLeft < RESERVED_BUDGET) {
       return NEVER;
     }
-    return new PassPlanner(Margins.STANDARD, (disclosureLeft < 0.7 ? 2 : 1) * ROWS_PER_PASS);
+    double rows = isBusy ? ROWS_PER_PASS_WHEN_BUSY : ROWS_PER_PASS;
+    return new PassPlanner(
+        Margins.STANDARD, disclosureLeft < LOW_BUDGET ? 2 * ROWS_PER_PASS : rows);
   }
 
   /**

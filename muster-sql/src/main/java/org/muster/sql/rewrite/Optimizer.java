@@ -25,9 +25,15 @@ public final class Optimizer {
 
   private Optimizer() {}
 
-  /** Makes a bound query compute all the digits that it needs. This comes before all else. */
-  public static QueryTree refine(QueryTree query) {
-    return query.withRoot(RefineInexactNumerics.refine(query.root()));
+  /**
+   * The first steps for a bound query. They leave it simplified, with any ranking in it laid bare,
+   * and that is the form in which hints are looked for.
+   */
+  public static QueryTree prepare(QueryTree query) {
+    Node node = simplify(query.withRoot(RefineInexactNumerics.refine(query.root()))).root();
+    node = once(node, new JoinToTotals());
+    node = once(node, new TotalRowsRatherThanGroups());
+    return query.withRoot(once(node, new TakeFirstRowsEarly()));
   }
 
   /**
@@ -41,9 +47,13 @@ public final class Optimizer {
     return query.withRoot(node);
   }
 
-  /** Rewrites a simplified query so that less leaves the sites. */
+  /** Rewrites a prepared query so that less leaves the sites. */
   public static QueryTree optimize(QueryTree query) {
     Node node = once(query.root(), new CompareWithExtremes());
+    node = upward(node, new SearchEndsOfBuckets());
+    node = upward(node, new KeepLocalExtremes());
+    node = upward(node, new CutOffAtOwnMatches());
+    node = upward(node, new JoinOnCoarseTimes());
     node = once(node, new RestrictToListedRows());
     node = repeat(node, List.of(new PushListTestThroughAggregate(), new MergeProjects()));
     node = CentreCovariances.centre(node);
@@ -80,6 +90,11 @@ public final class Optimizer {
       node = rule.apply(node);
     }
     return node;
+  }
+
+  /** From the bottom up, so the rule never sees what it has made. */
+  private static Node upward(Node node, Rule rule) {
+    return rule.apply(node.mapInputs(input -> upward(input, rule)));
   }
 
   /** From the top down, so the rule also sees what it has just put below a node. */

@@ -41,7 +41,7 @@ public final class Home {
           Optional.of(Maps.filterValues(scan.columns(), position -> position == 0).keySet());
       case Node.Filter filter -> siteColumns(filter.input());
       case Node.Project project ->
-          siteColumns(project.input()).map(below -> carried(project.assignments(), below));
+          siteColumns(project.input()).map(below -> naming(project.assignments(), below));
       case Node.Aggregate aggregate ->
           siteColumns(aggregate.input())
               .map(below -> naming(aggregate.keys(), below))
