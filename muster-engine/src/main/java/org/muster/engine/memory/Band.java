@@ -1,7 +1,6 @@
 package org.muster.engine.memory;
 
 import com.google.common.collect.ImmutableMap;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -45,56 +44,39 @@ public record Band(
 
   /** The band of a network if there is one, and otherwise that of the subject with most bounds. */
   static Optional<Band> among(List<Expression> conditions, List<Type> types, int leftWidth) {
-    Map<List<?>, Band> bySubject = new LinkedHashMap<>();
+    Map<JoinOperand, Band> bySubject = new LinkedHashMap<>();
     for (Expression condition : conditions) {
+      List<JoinOperand> pair = JoinOperand.pairOf(condition, leftWidth);
+      if (pair.isEmpty()) {
+        continue;
+      }
       Call.Operator operator = condition.getCall().getOperator();
-      List<Expression> operands = condition.getCall().getArgumentsList();
       List<Type.Kind> kinds =
-          Expressions.typesOf(operands, types).stream().map(Type::getKind).toList();
-      List<Band> bands = new ArrayList<>();
+          Expressions.typesOf(condition.getCall().getArgumentsList(), types).stream()
+              .map(Type::getKind)
+              .toList();
       if (operator == Call.Operator.IP_IN
           && kinds.equals(List.of(Type.Kind.INET, Type.Kind.CIDR))) {
-        Optional<Band> network = of(condition, operands, operator, leftWidth);
-        if (network.isPresent()) {
-          return network;
-        }
+        return Optional.of(of(condition, pair, operator));
       }
       Call.Operator mirrored = MIRRORED.get(operator);
       if (mirrored != null && NUMBERS.containsAll(kinds)) {
-        of(condition, operands, operator, leftWidth).ifPresent(bands::add);
-        of(condition, operands.reversed(), mirrored, leftWidth).ifPresent(bands::add);
+        bySubject.merge(pair.getFirst(), of(condition, pair, operator), Band::and);
+        bySubject.merge(pair.getLast(), of(condition, pair.reversed(), mirrored), Band::and);
       }
-      bands.forEach(band -> bySubject.merge(List.of(band.isOnLeft, band.subject), band, Band::and));
     }
     return bySubject.values().stream().max(Comparator.comparingInt(band -> band.bounds.size()));
   }
 
-  /** Empty unless the subject reads only one side, and the bound only the other. */
-  private static Optional<Band> of(
-      Expression condition,
-      List<Expression> subjectAndBound,
-      Call.Operator operator,
-      int leftWidth) {
-    List<Boolean> sides = new ArrayList<>();
-    List<Expression> local = new ArrayList<>();
-    for (Expression operand : subjectAndBound) {
-      List<Integer> columns = Expressions.columnsOf(operand);
-      if (columns.isEmpty() || (columns.getFirst() < leftWidth && columns.getLast() >= leftWidth)) {
-        return Optional.empty();
-      }
-      sides.add(columns.getFirst() < leftWidth);
-      int first = sides.getLast() ? 0 : leftWidth;
-      local.add(Expressions.substitute(operand, column -> Expressions.column(column - first)));
-    }
-    return sides.getFirst().equals(sides.getLast())
-        ? Optional.empty()
-        : Optional.of(
-            new Band(
-                sides.getFirst(),
-                local.getFirst(),
-                List.of(local.getLast()),
-                List.of(operator),
-                List.of(condition)));
+  private static Band of(
+      Expression condition, List<JoinOperand> subjectAndBound, Call.Operator operator) {
+    JoinOperand subject = subjectAndBound.getFirst();
+    return new Band(
+        subject.isOnLeft(),
+        subject.expression(),
+        List.of(subjectAndBound.getLast().expression()),
+        List.of(operator),
+        List.of(condition));
   }
 
   private Band and(Band other) {

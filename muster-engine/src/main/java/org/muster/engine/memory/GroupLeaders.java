@@ -18,8 +18,6 @@ import org.muster.engine.memory.expressions.Interpreter;
 import org.muster.engine.memory.expressions.Scalar;
 import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Field;
-import org.muster.engine.rows.HeldRows;
-import org.muster.engine.rows.RowSource;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.KeyTable;
@@ -95,13 +93,9 @@ public record GroupLeaders(List<Integer> partition, SortKey key, int count) {
             page -> {
               int[] picks = groups.next();
               int kept = best.select(picks, valueOf.evaluate(page).getFirst());
-              Rows rows = new Rows(outputs.evaluate(page.narrowTo(picks, kept)));
-              Fallback.unless(resources.reserveHeap(kept, Long.BYTES * rows.vectors().size()));
-              return rows;
+              return new Rows(outputs.evaluate(page.narrowTo(picks, kept)));
             });
-    HeldRows held = new HeldRows();
-    RowSource.copy(leaders, 0, Field.of(input.types()), held);
-    return Pipeline.of(new Pipeline.Held(input.types(), held));
+    return Pipeline.of(InMemoryEngine.gather(leaders, input.types(), 0, resources));
   }
 
   /** The best values of each group so far, with the worst of them first. */

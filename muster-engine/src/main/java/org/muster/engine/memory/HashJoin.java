@@ -25,8 +25,8 @@ import org.muster.engine.rows.ordering.RadixSort;
 import org.muster.engine.rows.ordering.RowOrder;
 
 /**
- * An inner, semi, anti or mark join on equal columns. It may have no condition, as when a site's
- * rows are joined to its one row of {@code sites}.
+ * An inner, semi, anti or mark join on equal keys. It may have no condition, as when a site's rows
+ * are joined to its one row of {@code sites}.
  *
  * <p>The rows of one side are sorted by their key's number, so the matches of each row of the other
  * side are a range. An inner join may also have a {@link Band}, which narrows that range, and other
@@ -34,8 +34,8 @@ import org.muster.engine.rows.ordering.RowOrder;
  */
 public record HashJoin(
     Join.Kind kind,
-    List<Integer> leftKeys,
-    List<Integer> rightKeys,
+    List<Expression> leftKeys,
+    List<Expression> rightKeys,
     Optional<Band> band,
     List<Expression> rest) {
   private static final Set<Join.Kind> ASKS_IF_ANY =
@@ -43,22 +43,22 @@ public record HashJoin(
 
   public static Optional<HashJoin> of(Join join, List<Type> left, List<Type> right) {
     Pipeline pairs = Pipeline.of(new Pipeline.Held(concat(left, right), new HeldRows()));
-    List<Integer> leftKeys = new ArrayList<>();
-    List<Integer> rightKeys = new ArrayList<>();
+    List<Expression> leftKeys = new ArrayList<>();
+    List<Expression> rightKeys = new ArrayList<>();
     List<Expression> rest = new ArrayList<>();
     for (Expression condition : join.getConditionsList()) {
       if (!pairs.supportsCondition(condition)) {
         return Optional.empty();
       }
-      List<Integer> columns = Expressions.columnsOf(condition);
+      List<JoinOperand> pair = JoinOperand.pairOf(condition, left.size());
       if (condition.getCall().getOperator() == Call.Operator.EQUAL
-          && condition.getCall().getArgumentsList().stream().allMatch(Expression::hasColumn)
-          && columns.getFirst() < left.size()
-          && columns.getLast() >= left.size()
-          && left.get(columns.getFirst()).getKind()
-              == pairs.types().get(columns.getLast()).getKind()) {
-        leftKeys.add(columns.getFirst());
-        rightKeys.add(columns.getLast() - left.size());
+          && !pair.isEmpty()
+          && Expressions.typesOf(condition.getCall().getArgumentsList(), pairs.types()).stream()
+                  .map(Type::getKind)
+                  .distinct()
+                  .count()
+              == 1) {
+        pair.forEach(key -> (key.isOnLeft() ? leftKeys : rightKeys).add(key.expression()));
       } else {
         rest.add(condition);
       }
@@ -68,12 +68,12 @@ public record HashJoin(
         join.getKind() == Join.Kind.INNER
             || (ASKS_IF_ANY.contains(join.getKind()) && rest.isEmpty());
     band.ifPresent(found -> rest.removeAll(found.conditions()));
-    // DuckDB can hash on an equality of expressions, which would here be tested for every pair.
+    // DuckDB can hash on some conditions that would here be tested for every pair.
     return suits
             && rest.stream()
                 .map(each -> each.getCall().getOperator())
                 .noneMatch(HashJoin::canBeHashed)
-            && KeyTable.suits(leftKeys.stream().map(left::get).toList())
+            && KeyTable.suits(Expressions.typesOf(leftKeys, left))
         ? Optional.of(new HashJoin(join.getKind(), leftKeys, rightKeys, band, rest))
         : Optional.empty();
   }
@@ -84,29 +84,34 @@ public record HashJoin(
         || operator == Call.Operator.IP_IN;
   }
 
-  Pipeline run(
+  /** A semi, anti or mark join. The left side is only read, and need not fit on the heap. */
+  Pipeline probe(Pipeline left, Pipeline.Held right, InMemoryEngine engine, Resources resources) {
+    Build build = new Build(right, rightKeys, Optional.empty(), engine, resources);
+    return engine.marked(left, kind, orConstant(leftKeys), keys -> build.matches(keys, keys).any());
+  }
+
+  /** An inner join. */
+  Pipeline pair(
       Pipeline.Held left, Pipeline.Held right, InMemoryEngine engine, Resources resources) {
     boolean buildsLeft =
-        band.map(Band::isOnLeft)
-            .orElse(kind == Join.Kind.INNER && left.rows().count() < right.rows().count());
-    Pipeline.Held built = buildsLeft ? left : right;
+        band.map(Band::isOnLeft).orElse(left.rows().count() < right.rows().count());
     Pipeline.Held probed = buildsLeft ? right : left;
     Build build =
         new Build(
-            built,
+            buildsLeft ? left : right,
             buildsLeft ? leftKeys : rightKeys,
-            band.map(found -> engine.hold(Pipeline.of(built).project(List.of(found.subject())))),
+            band.map(Band::subject),
+            engine,
             resources);
-    int[] keyFields = Field.positions(probed.types(), buildsLeft ? rightKeys : leftKeys);
-    if (kind != Join.Kind.INNER) {
-      return marked(left, kind, run -> build.matches(run, keyFields).any(), resources);
-    }
     Fallback.unless(resources.reserveHeap(probed.rows().count(), 2 * Integer.BYTES));
-    Optional<Iterator<Rows>> bounds =
-        band.map(found -> engine.hold(Pipeline.of(probed).project(found.bounds())).rows().read());
+    // A projection of rows on the heap has the same runs as they do.
+    Function<List<Expression>, Iterator<Rows>> runsOf =
+        outputs -> engine.hold(Pipeline.of(probed).project(outputs)).rows().read();
+    Iterator<Rows> keys = runsOf.apply(orConstant(buildsLeft ? rightKeys : leftKeys));
+    Optional<Iterator<Rows>> bounds = band.map(Band::bounds).map(runsOf);
     List<Pairs.Matches> matches = new ArrayList<>();
     for (Iterator<Rows> runs = probed.rows().read(); runs.hasNext(); ) {
-      matches.add(build.matches(runs.next(), keyFields));
+      matches.add(build.matches(runs.next(), keys.next()));
       band.ifPresent(
           found -> found.narrow(matches.getLast(), build.subjects, bounds.orElseThrow().next()));
     }
@@ -114,25 +119,9 @@ public record HashJoin(
     return Pipeline.of(new Pairs(types, build.rows, build.order, buildsLeft, matches)).filter(rest);
   }
 
-  /** A semi, anti or mark join, given a function that says which rows of a run have a match. */
-  static Pipeline marked(
-      Pipeline.Held left, Join.Kind kind, Function<Rows, Vector> matches, Resources resources) {
-    Fallback.unless(resources.reserveHeap(left.rows().count(), Long.BYTES));
-    HeldRows rows = new HeldRows();
-    left.rows()
-        .read()
-        .forEachRemaining(
-            run -> rows.accept(new Rows(concat(run.vectors(), List.of(matches.apply(run))))));
-    int width = left.types().size();
-    Type truth = Type.newBuilder().setKind(Type.Kind.BOOLEAN).build();
-    Pipeline all = Pipeline.of(new Pipeline.Held(concat(left.types(), List.of(truth)), rows));
-    if (kind == Join.Kind.MARK) {
-      return all;
-    }
-    Expression mark = Expressions.column(width);
-    Expression kept =
-        kind == Join.Kind.SEMI ? mark : Expressions.condition(Call.Operator.NOT, mark);
-    return all.filter(List.of(kept)).project(Expressions.columns(width));
+  /** Without keys, all rows match as if they had the same one. */
+  private static List<Expression> orConstant(List<Expression> keys) {
+    return keys.isEmpty() ? List.of(Expressions.truth()) : keys;
   }
 
   private static <T> List<T> concat(List<T> first, List<T> second) {
@@ -155,22 +144,23 @@ public record HashJoin(
 
     Build(
         Pipeline.Held side,
-        List<Integer> keys,
-        Optional<Pipeline.Held> subject,
+        List<Expression> keys,
+        Optional<Expression> subject,
+        InMemoryEngine engine,
         Resources resources) {
-      int[] fields = Field.positions(side.types(), keys);
-      int bytesPerRow = Long.BYTES * (Field.of(side.types()).size() + 2 * fields.length + 16);
+      int bytesPerRow = Long.BYTES * (Field.of(side.types()).size() + 6 * keys.size() + 16);
       Fallback.unless(resources.reserveHeap(side.rows().count(), bytesPerRow));
       rows = inOneRun(side);
-      List<Vector> key = Arrays.stream(fields).mapToObj(rows::vector).toList();
-      List<Vector> values = subject.map(held -> inOneRun(held).vectors()).orElse(List.of());
+      Pipeline whole = Pipeline.of(new Pipeline.Held(side.types(), HeldRows.of(rows)));
+      Function<List<Expression>, List<Vector>> fieldsOf =
+          outputs -> inOneRun(engine.hold(whole.project(outputs))).vectors();
+      List<Vector> key = fieldsOf.apply(orConstant(keys));
+      List<Vector> values = subject.map(List::of).map(fieldsOf).orElse(List.of());
       table = new KeyTable(key.stream().map(Vector::field).toList());
       int[] numbers = new int[rows.size()];
-      if (!key.isEmpty()) {
-        table.add(key, numbers);
-      }
+      table.add(key, numbers);
       // A row with a NULL matches nothing, so it is numbered after every key and then left out.
-      int none = Math.max(1, table.count());
+      int none = table.count();
       for (Vector field : concat(key, values)) {
         for (int row = 0; field.nulls() != null && row < numbers.length; row++) {
           numbers[row] = field.isNull(row) ? none : numbers[row];
@@ -195,12 +185,10 @@ public record HashJoin(
       }
     }
 
-    Pairs.Matches matches(Rows run, int[] keyFields) {
+    Pairs.Matches matches(Rows run, Rows keys) {
       int[] from = new int[run.size()];
       int[] to = new int[run.size()];
-      if (keyFields.length > 0) {
-        table.find(Arrays.stream(keyFields).mapToObj(run::vector).toList(), from);
-      }
+      table.find(keys.vectors(), from);
       for (int row = 0; row < from.length; row++) {
         int number = from[row];
         from[row] = number < 0 ? 0 : starts[number];

@@ -3,11 +3,12 @@ package org.muster.engine.memory;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongPriorityQueue;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
@@ -19,6 +20,7 @@ import org.muster.core.plan.Type;
 import org.muster.engine.memory.expressions.Constants;
 import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.memory.expressions.Interpreter;
+import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
 import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Field;
@@ -91,11 +93,11 @@ public final class InMemoryEngine {
 
   /** The pipeline's rows, on the heap. */
   public Pipeline.Held hold(Pipeline pipeline) {
+    Fallback.unless(!pipeline.outputs().isEmpty());
     if (pipeline.source() instanceof Pipeline.Held held && pipeline.conditions().isEmpty()) {
       return project(held, pipeline.outputs());
     }
-    HeldRows rows = new HeldRows();
-    List<Field> fields = Field.of(pipeline.types());
+
     // Rows that are known not to fit should not be unpacked or paired in vain.
     long expected =
         switch (pipeline.source()) {
@@ -104,9 +106,11 @@ public final class InMemoryEngine {
           case Pairs pairs when pipeline.conditions().isEmpty() -> pairs.count();
           default -> 0;
         };
-    Fallback.unless(resources.reserveHeap(expected, Long.BYTES * fields.size()));
-    RowSource.copy(computed(pipeline, expected), expected, fields, rows);
-    return new Pipeline.Held(pipeline.types(), rows);
+    Scalar outputs = outputsOf(pipeline);
+    Iterator<Rows> pages =
+        Iterators.transform(
+            Pages.of(pipeline, resources).read(), page -> new Rows(outputs.evaluate(page)));
+    return gather(pages, pipeline.types(), expected, resources);
   }
 
   public Pipeline aggregate(Pipeline input, Grouping grouping) {
@@ -115,18 +119,48 @@ public final class InMemoryEngine {
   }
 
   public Pipeline join(Pipeline left, Pipeline right, HashJoin join) {
-    return join.run(hold(left), hold(right), this, resources);
+    return join.kind() == Join.Kind.INNER
+        ? join.pair(hold(left), hold(right), this, resources)
+        : join.probe(left, hold(right), this, resources);
   }
 
   /** A semi, anti or mark join that asks whether one of the networks holds a column's address. */
   public Pipeline search(Pipeline left, int column, NetworkSet networks, Join.Kind kind) {
-    Pipeline.Held held = hold(left);
-    int[] fields = Field.positions(held.types(), List.of(column));
-    return HashJoin.marked(
-        held,
-        kind,
-        run -> networks.holds(new Rows(Arrays.stream(fields).mapToObj(run::vector).toList())),
-        resources);
+    return marked(left, kind, List.of(Expressions.column(column)), networks::holds);
+  }
+
+  /**
+   * A semi, anti or mark join, given a function that says which keys have a match. The other
+   * columns are read only for the rows that are kept.
+   */
+  Pipeline marked(
+      Pipeline left, Join.Kind kind, List<Expression> keys, Function<Rows, Vector> matches) {
+    Scalar keysOf = outputsOf(left.project(keys));
+    Scalar outputs = outputsOf(left);
+    int[] places = new int[Page.MOST_ROWS];
+    long wanted = kind == Join.Kind.SEMI ? 1 : 0;
+    Iterator<Rows> pages =
+        Iterators.transform(
+            Pages.of(left, resources).read(),
+            page -> {
+              Vector marks = matches.apply(new Rows(keysOf.evaluate(page)));
+              if (kind == Join.Kind.MARK) {
+                return new Rows(
+                    Stream.concat(outputs.evaluate(page).stream(), Stream.of(marks)).toList());
+              }
+              long[] values = marks.values();
+              int count = 0;
+              for (int row = 0; row < page.size(); row++) {
+                places[count] = row;
+                count += (int) (values[row] ^ wanted ^ 1);
+              }
+              return new Rows(outputs.evaluate(page.narrowTo(places, count)));
+            });
+    List<Type> types = new ArrayList<>(left.types());
+    if (kind == Join.Kind.MARK) {
+      types.add(Expressions.truth().getType());
+    }
+    return Pipeline.of(gather(pages, types, 0, resources));
   }
 
   /** The inputs must have the same types, but for their nullability. */
@@ -227,19 +261,23 @@ public final class InMemoryEngine {
             outputs.stream().map(each -> each.hasColumn() ? each.getColumn() : next[0]++).toList());
   }
 
-  /** The pipeline's pages. Rows beyond those already reserved are counted against the heap. */
-  private Iterator<Rows> computed(Pipeline pipeline, long reservedRows) {
-    Scalar outputs = outputsOf(pipeline);
-    return Iterators.transform(
-        Pages.of(pipeline, resources).read(),
-        page -> {
-          Rows rows = new Rows(outputs.evaluate(page));
-          long textBytes = rows.vectors().stream().mapToLong(Vector::textBytes).sum();
-          long numberBytes =
-              reservedRows > 0 ? 0 : (long) Long.BYTES * page.size() * rows.vectors().size();
-          Fallback.unless(resources.reserveHeap(numberBytes + textBytes, 1));
-          return rows;
-        });
+  /** Copies pages to the heap, if it has room. The number of rows is zero if it is not known. */
+  static Pipeline.Held gather(
+      Iterator<Rows> pages, List<Type> types, long count, Resources resources) {
+    List<Field> fields = Field.of(types);
+    Fallback.unless(!fields.isEmpty() && resources.reserveHeap(count, Long.BYTES * fields.size()));
+    Iterator<Rows> counted =
+        Iterators.transform(
+            pages,
+            page -> {
+              long textBytes = page.vectors().stream().mapToLong(Vector::textBytes).sum();
+              long numberBytes = count > 0 ? 0 : (long) Long.BYTES * page.size() * fields.size();
+              Fallback.unless(resources.reserveHeap(numberBytes + textBytes, 1));
+              return page;
+            });
+    HeldRows rows = new HeldRows();
+    RowSource.copy(counted, count, fields, rows);
+    return new Pipeline.Held(types, rows);
   }
 
   private Scalar outputsOf(Pipeline pipeline) {

@@ -1,6 +1,7 @@
 package org.muster.engine.rows.operators;
 
 import java.util.List;
+import org.muster.engine.rows.Bits;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.RowSink;
@@ -27,6 +28,13 @@ public final class NetworkSet implements RowSink {
 
   /** As if every network were IPv6. */
   private long[] lengths = {};
+
+  /**
+   * For each block of IPv4 addresses and one more, the first network that starts in it or later.
+   */
+  private int[] firstOfBlock = {};
+
+  private int blockShift;
 
   private Rows pending =
       Rows.empty(List.of(Field.UTINYINT, Field.UBIGINT, Field.UBIGINT, Field.UTINYINT));
@@ -74,6 +82,22 @@ public final class NetworkSet implements RowSink {
     highs = outermost.vector(1).values();
     lows = outermost.vector(2).values();
     lengths = outermost.vector(3).values();
+    indexBlocks();
+  }
+
+  /** There are about as many blocks as networks, so a search in one takes a step or two. */
+  private void indexBlocks() {
+    int blockBits = Math.min(Bits.length(families.length), 16);
+    blockShift = Integer.SIZE - blockBits;
+    firstOfBlock = new int[(1 << blockBits) + 1];
+    for (int block = 0, network = 0; block < firstOfBlock.length; block++) {
+      long before = (((long) block << blockShift) ^ Long.MIN_VALUE);
+      while (network < families.length
+          && (families[network] < 4 || (families[network] == 4 && lows[network] < before))) {
+        network++;
+      }
+      firstOfBlock[block] = network;
+    }
   }
 
   /** For each of some addresses, whether a network holds it. None holds NULL. */
@@ -96,7 +120,7 @@ public final class NetworkSet implements RowSink {
   }
 
   public long bytes() {
-    return 4L * Long.BYTES * families.length;
+    return 4L * Long.BYTES * families.length + (long) Integer.BYTES * firstOfBlock.length;
   }
 
   private static long[] joined(long[] known, Vector more, Vector into) {
@@ -107,12 +131,17 @@ public final class NetworkSet implements RowSink {
   }
 
   /**
-   * Addresses usually come in order, so the networks just after the last answer are tried first.
+   * An IPv4 address is sought in its block. Others usually come in order, so the networks just
+   * after the last answer are tried first.
    */
   private int lastAtOrBefore(long family, long high, long low, int last) {
     int from = 0;
     int to = families.length;
-    if (last < 0 || isAtOrBefore(last, family, high, low)) {
+    long block = (low ^ Long.MIN_VALUE) >>> blockShift;
+    if (family == 4 && block >= 0 && block < firstOfBlock.length - 1) {
+      from = firstOfBlock[(int) block];
+      to = firstOfBlock[(int) block + 1];
+    } else if (last < 0 || isAtOrBefore(last, family, high, low)) {
       from = last + 1;
       for (int end = Math.min(to, from + NEARBY); from < end; from++) {
         if (!isAtOrBefore(from, family, high, low)) {
