@@ -1,6 +1,10 @@
 package org.muster.engine.rows.operators;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.IpNetwork;
 import org.muster.engine.rows.Bits;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;
@@ -19,6 +23,7 @@ public final class NetworkSet implements RowSink {
   private static final int MAX_NETWORKS = 2_000_000;
 
   private static final int NEARBY = 8;
+
   private static final int LEAST_PENDING = 100_000;
 
   // Each half of an address has its top bit flipped, so that it compares as a signed number.
@@ -38,6 +43,37 @@ public final class NetworkSet implements RowSink {
 
   private Rows pending =
       Rows.empty(List.of(Field.UTINYINT, Field.UBIGINT, Field.UBIGINT, Field.UTINYINT));
+
+  public static NetworkSet of(List<IpNetwork> networks) {
+    NetworkSet set = new NetworkSet();
+    List<Vector> parts = set.pending.vectors();
+    parts.forEach(part -> part.grow(networks.size()));
+    for (int row = 0; row < networks.size(); row++) {
+      IpAddress first = networks.get(row).address();
+      parts.get(0).values()[row] = first.family();
+      parts.get(1).values()[row] = first.high();
+      parts.get(2).values()[row] = first.low();
+      parts.get(3).values()[row] = networks.get(row).bits();
+    }
+    set.finish();
+    return set;
+  }
+
+  /** The outermost networks, unless there are more than so many. */
+  public Optional<List<IpNetwork>> networks(int most) {
+    if (families.length > most) {
+      return Optional.empty();
+    }
+    List<IpNetwork> networks = new ArrayList<>();
+    for (int i = 0; i < families.length; i++) {
+      if (families[i] != 0) {
+        IpAddress first =
+            new IpAddress((int) families[i], highs[i] ^ Long.MIN_VALUE, lows[i] ^ Long.MIN_VALUE);
+        networks.add(IpNetwork.holding(first, (int) lengths[i] - (128 - first.width())));
+      }
+    }
+    return Optional.of(networks);
+  }
 
   /** Takes rows of one CIDR column. NULL has family 0, as no address has. */
   @Override
@@ -110,6 +146,7 @@ public final class NetworkSet implements RowSink {
     int candidate = -1;
     for (int row = 0; row < held.size(); row++) {
       long family = addressFamilies[row];
+
       long high = addressHighs[row] ^ Long.MIN_VALUE;
       long low = addressLows[row] ^ Long.MIN_VALUE;
       candidate = lastAtOrBefore(family, high, low, candidate);

@@ -1,0 +1,236 @@
+package org.muster.store;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
+
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.duckdb.DuckDBConnection;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Table;
+import org.muster.core.schema.Schema;
+
+/**
+ * Gives SQL for the rows of a snapshot, wherever they lie. Compaction moves rows, so that SQL is
+ * right only on this reader's connection, and only until {@link Snapshot#read} returns.
+ */
+public final class TableReader {
+  /**
+   * A look-up by one of a row's two addresses.
+   *
+   * @param unless the test of a side that was looked up before, and has given its rows already
+   */
+  private record Side(Summary index, String test, @Nullable String unless) {}
+
+  /** Queries that together have at least the rows that a side finds; all rows for null. */
+  private interface Parts {
+    List<String> of(@Nullable Side side) throws SQLException;
+  }
+
+  private final DuckDBConnection connection;
+  private final Head head;
+  private final Map<Table, List<Segment>> segments = new EnumMap<>(Table.class);
+
+  TableReader(DuckDBConnection connection, Head head) {
+    this.connection = connection;
+    this.head = head;
+  }
+
+  public DuckDBConnection connection() {
+    return connection;
+  }
+
+  /**
+   * A subquery in parentheses with all the rows. It has the table's stored columns in the order of
+   * the schema, and then {@code batch}.
+   */
+  public String rows(Table table) throws SQLException {
+    return rows(table, Restriction.NONE);
+  }
+
+  /**
+   * The same, with exactly the rows that are wanted. A blocklist is never restricted. A condition
+   * outside the subquery is never evaluated on a row whose addresses are not wanted.
+   */
+  public String rows(Table table, Restriction wanted) throws SQLException {
+    checkArgument(StoredTables.STORED.contains(table), "%s is not stored", table);
+    String columns = StoredTables.columns(table);
+    if (table == Table.BLOCKLIST) {
+      return "(SELECT %s FROM blocklist WHERE batch = %d)"
+          .formatted(columns, head.blocklistSequence());
+    }
+    Period period = wanted.period().intersect(head.retained());
+    return bySide(
+        wanted.addresses(),
+        side -> {
+          List<String> parts = scans(overlapping(table, period), period, side, columns, "true");
+          parts.add(uncompacted(table, period, columns));
+          return parts;
+        });
+  }
+
+  /**
+   * As {@link #rows}, but whole hours come from a summary where they can, so that one row may stand
+   * for many. The columns {@code row_count} and {@code last_ts} follow. The caller must use only
+   * what {@link Summary} holds, also in the tests of the addresses. As an exception, one single
+   * address may be sought on both sides. The caller must then use neither address.
+   *
+   * <p>An hour that retention has cut short is not whole, so its summary is never read.
+   */
+  public String totals(Table table, Summary summary, Restriction wanted) throws SQLException {
+    Period period = wanted.period().intersect(head.retained());
+    return bySide(wanted.addresses(), side -> totals(table, summary, period, side));
+  }
+
+  private List<String> totals(Table table, Summary summary, Period period, @Nullable Side side)
+      throws SQLException {
+    Period hours = period.wholeHours();
+    List<Segment> summarised = new ArrayList<>();
+    List<Segment> others = new ArrayList<>();
+    for (Segment segment : overlapping(table, period)) {
+      boolean usable = segment.lastBatch() <= head.sequence() && segment.overlaps(hours);
+      (usable ? summarised : others).add(segment);
+    }
+    String columns = StoredTables.columns(table) + ", 1::BIGINT AS row_count, ts AS last_ts";
+    List<String> parts = new ArrayList<>(List.of(uncompacted(table, period, columns)));
+    parts.addAll(scans(others, period, side, columns, "true"));
+    if (!summarised.isEmpty()) {
+      List<Segment> atEdges = summarised.stream().filter(each -> !each.liesWithin(hours)).toList();
+      String outsideHours = "NOT (" + hours.condition() + ")";
+      parts.addAll(scans(atEdges, period, side, columns, outsideHours));
+      String inHours =
+          summarised.stream()
+              .map(segment -> Integer.toString(segment.number()))
+              .collect(joining(", ", "segment IN (", ") AND " + hours.condition()));
+      Summary source = side == null ? summary : side.index();
+      boolean second = side != null && side.unless() != null;
+      parts.add(source.select(table, second ? inHours + " AND NOT to_self" : inHours));
+    }
+    return parts;
+  }
+
+  /** The time of a log's earliest stored record, which retention may be hiding. */
+  public OptionalLong oldestMillis(Table table) throws SQLException {
+    List<Segment> all = segments(table);
+    // DuckDB answers this from the table's statistics, as long as there is no condition.
+    return all.isEmpty()
+        ? Database.number(connection, "SELECT epoch_ms(min(ts)) FROM " + Schema.name(table))
+        : OptionalLong.of(all.getFirst().firstMicros() / 1000);
+  }
+
+  List<Segment> segments(Table table) throws SQLException {
+    List<Segment> known = segments.get(table);
+    if (known == null) {
+      known = new Segments(connection).of(table);
+      segments.put(table, known);
+    }
+    return known;
+  }
+
+  private List<Segment> overlapping(Table table, Period period) throws SQLException {
+    return segments(table).stream().filter(segment -> segment.overlaps(period)).toList();
+  }
+
+  /** The rows that are in no segment. */
+  private String uncompacted(Table table, Period period, String columns) {
+    return "SELECT %s FROM %s WHERE batch <= %d AND %s"
+        .formatted(columns, Schema.name(table), head.sequence(), period.condition());
+  }
+
+  /** One query for each of the segments that may hold a wanted row. */
+  private List<String> scans(
+      List<Segment> candidates,
+      Period period,
+      @Nullable Side side,
+      String columns,
+      String condition)
+      throws SQLException {
+    Map<Integer, BitSet> pages =
+        side == null || candidates.isEmpty() ? Map.of() : findPages(side, candidates);
+    List<String> queries = new ArrayList<>();
+    for (Segment segment : candidates) {
+      BitSet found = pages.get(segment.number());
+      if (side != null && found == null) {
+        continue;
+      }
+      String source = found == null ? segment.name() : Pages.of(segment, found);
+      StringBuilder query =
+          new StringBuilder("SELECT " + columns + " FROM " + source + " WHERE " + condition);
+      if (!segment.liesWithin(period)) {
+        query.append(" AND ").append(period.condition());
+      }
+      if (segment.lastBatch() > head.sequence()) {
+        query.append(" AND batch <= ").append(head.sequence());
+      }
+      queries.add(query.toString());
+    }
+    return queries;
+  }
+
+  /** By the segment's number, the pages in which the index has an address that passes. */
+  private Map<Integer, BitSet> findPages(Side side, List<Segment> candidates) throws SQLException {
+    Map<Integer, BitSet> pages = new HashMap<>();
+    String sql =
+        "SELECT segment, first_page, last_page FROM %s WHERE segment BETWEEN %d AND %d AND %s"
+            .formatted(
+                side.index().tableName(candidates.getFirst().table()),
+                candidates.stream().mapToInt(Segment::number).min().orElseThrow(),
+                candidates.stream().mapToInt(Segment::number).max().orElseThrow(),
+                side.test());
+    try (PreparedStatement statement = connection.prepareStatement(sql);
+        ResultSet range = statement.executeQuery()) {
+      while (range.next()) {
+        pages
+            .computeIfAbsent(range.getInt(1), _ -> new BitSet())
+            .set(range.getInt(2), range.getInt(3) + 1);
+      }
+    }
+    return pages;
+  }
+
+  /** DuckDB tests one address while it scans, and two only afterwards. So each gets a scan. */
+  private static String bySide(Restriction.@Nullable Addresses addresses, Parts parts)
+      throws SQLException {
+    if (addresses == null) {
+      return "(" + balancedUnion(parts.of(null)) + ")";
+    }
+    List<Side> sides = new ArrayList<>();
+    if (addresses.sourceTest() != null) {
+      sides.add(new Side(Summary.BY_SOURCE, addresses.sourceTest(), null));
+    }
+    if (addresses.destinationTest() != null || sides.isEmpty()) {
+      String test = requireNonNullElse(addresses.destinationTest(), "false");
+      sides.add(new Side(Summary.BY_DESTINATION, test, addresses.sourceTest()));
+    }
+    List<String> found = new ArrayList<>();
+    for (Side side : sides) {
+      String rows =
+          "FROM (" + balancedUnion(parts.of(side)) + ") WHERE " + side.test() + Pages.BARRIER;
+      found.add(
+          side.unless() == null
+              ? rows
+              : "FROM (%s) WHERE (%s) IS NOT TRUE".formatted(rows, side.unless()));
+    }
+    return "(" + balancedUnion(found) + ")";
+  }
+
+  /** DuckDB limits the depth of a statement, and a chain of unions is as deep as it is long. */
+  private static String balancedUnion(List<String> parts) {
+    int half = parts.size() / 2;
+    return half == 0
+        ? parts.getFirst()
+        : "(%s) UNION ALL (%s)"
+            .formatted(
+                balancedUnion(parts.subList(0, half)),
+                balancedUnion(parts.subList(half, parts.size())));
+  }
+}
