@@ -164,7 +164,7 @@ class InMemoryEngineTest {
     // The value that an error quotes, and the last bits of a sum of doubles, depend on the rows'
     // order.
     boolean same =
-        expected.hasFailure() || sendsDoubles
+        (expected.hasFailure() || sendsDoubles)
             ? actual.hasFailure() == expected.hasFailure()
                 && rowCounts(actual).equals(rowCounts(expected))
             : actual.equals(expected);
