@@ -1,4 +1,5 @@
 package org.muster.cli;
+import org.muster.core.runtime.Release;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -50,7 +51,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     name = "muster",
     description = "Exact SQL across the sites of a pact, with no operator.",
     mixinStandardHelpOptions = true,
-    version = "Muster 0.1.0",
+    versionProvider = Main.Version.class,
     scope = ScopeType.INHERIT)
 public final class Main {
   /** In the order in which the help lists them. */
@@ -74,7 +75,11 @@ public final class Main {
           PactCommand.class,
           AutoComplete.GenerateCompletion.class);
 
-  private Main() {}
+  static final class Version implements CommandLine.IVersionProvider {
+@Override public String[] getVersion() { return new String[] {"Muster " + Release.VERSION}; }
+}
+
+private Main() {}
 
   public static void main(String[] arguments) {
     run(List.of(), arguments);

@@ -1,4 +1,8 @@
 package org.muster.cli.enrolling;
+import java.util.ArrayList;
+import org.muster.core.roster.RecordSet;
+import org.muster.core.roster.Stewards;
+import org.muster.peer.enrolment.Stewardship;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -62,7 +66,7 @@ public final class PactCommand {
     }
     Charter charter = Roster.founding(draft.build()).charter();
     Files.write(Path.of("charter"), charter.toByteArray(), StandardOpenOption.CREATE_NEW);
-    out().println(RecordText.of(charter));
+    out().println(RecordText.of(charter, Stewards.of(charter)));
   }
 
   @Command(description = "Say what a record means, or without one, what the charter does.")
@@ -71,27 +75,25 @@ public final class PactCommand {
           Path charterFile,
       @Parameters(paramLabel = "RECORD", arity = "0..1") @Nullable Path file)
       throws IOException {
-    Charter charter = PublicFiles.charter(charterFile).charter();
-    if (file == null) {
-      out().println(RecordText.of(charter));
-      return;
-    }
-    for (SignedRecord record : PublicFiles.records(file).getRecordsList()) {
-      out().println(RecordText.of(record, charter));
-    }
+    Roster roster = Stewardship.amended(charterFile);
+if (file == null) { out().println(RecordText.of(roster.charter(), roster.stewards())); return; }
+List<SignedRecord> records = PublicFiles.allRecords(file).stream().flatMap(site -> site.getRecordsList().stream()).toList();
+out().println(RecordText.of(records, roster.charter()));
   }
 
   @Command(description = "Have a peer spread a signed record, such as an expulsion.")
   void publish(@Mixin PeerOptions peer, @Parameters(paramLabel = "RECORD") Path file)
       throws IOException {
-    byte[] records = PublicFiles.records(file).toByteArray();
-    JsonNode reply = peer.client().call("POST", "/v1/roster", BodyPublishers.ofByteArray(records));
-    out()
-        .printf(
-            "Published. %s is %s; members: %d.%n",
-            reply.path("site").asText(),
-            reply.path("member").asBoolean() ? "a member" : "no longer a member",
-            reply.path("members").asInt());
+    byte[] records = RecordSet.newBuilder().addAllSites(PublicFiles.allRecords(file)).build().toByteArray();
+JsonNode reply = peer.client().call("POST", "/v1/roster", BodyPublishers.ofByteArray(records));
+List<String> effects = new ArrayList<>();
+for (JsonNode site : reply.path("sites")) {
+effects.add(site.path("site").asText() + (site.path("member").asBoolean() ? " is a member" : " is no longer a member"));
+}
+if (effects.isEmpty()) {
+effects.add("The stewards are " + String.join(", ", reply.path("stewards").valueStream().map(JsonNode::asText).toList()));
+}
+out().printf("Published. %s; members: %d.%n", String.join("; ", effects), reply.path("members").asInt());
   }
 
   private PrintWriter out() {

@@ -36,7 +36,7 @@ final class SiteInitCommand implements Callable<Integer> {
   @Option(names = "--name", required = true, description = "The site's name in the pact, for good.")
   private String name;
 
-  @Option(names = "--kind", required = true, description = "university, hospital or isp.")
+  @Option(names = "--kind", required = true, description = "university, hospital, isp, or another short word, such as cert.")
   private String kind;
 
   @Option(names = "--region", required = true, description = "A short word, such as eu.")

@@ -1,4 +1,7 @@
 package org.muster.cli.operating;
+import java.time.Duration;
+import org.muster.client.display.Durations;
+import java.util.stream.Stream;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -15,9 +18,13 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-@Command(name = "members", description = "List the pact's members, as one peer sees them.")
+@Command(name = "members", description = "List the pact's members, with their versions and problems.")
 public final class MembersCommand implements Callable<Integer> {
   private static final long CLOCK_TOLERANCE_SECONDS = 5;
+private static final List<String> FIELDS = List.of("site", "kind", "region", "address", "version", "link");
+
+/** A shorter silence may be only a restart. */
+private static final Duration NOTABLE_SILENCE = Duration.ofMinutes(2);
 
   @Spec private CommandSpec spec;
   @Mixin private PeerOptions peer;
@@ -25,7 +32,13 @@ public final class MembersCommand implements Callable<Integer> {
   @Option(names = "--problems", description = "Only those that are silent, or whose clock is off.")
   private boolean onlyProblems;
 
-  @Option(names = "--json", description = "Print the peer's reply as it is, with key fingerprints.")
+  @Option(names = "--silent-for", paramLabel = "TIME", description = "Only those that no member has seen for this long, as in 30d.")
+private Duration leastSilence = Duration.ZERO;
+
+@Option(names = "--names", description = "Print only names, as `muster steward expel` takes them.")
+private boolean onlyNames;
+
+@Option(names = "--json", description = "Print the peer's reply as it is, with key fingerprints.")
   private boolean json;
 
   @Override
@@ -41,20 +54,23 @@ public final class MembersCommand implements Callable<Integer> {
     for (JsonNode member : roster.path("members")) {
       String problem = problem(member);
       troubled += problem.isEmpty() ? 0 : 1;
-      if (!onlyProblems || !problem.isEmpty()) {
+      if ((!onlyProblems || !problem.isEmpty()) && silence(member).compareTo(leastSilence) >= 0) {
         List<String> row = new ArrayList<>();
-        List.of("site", "kind", "region", "address", "link")
-            .forEach(field -> row.add(member.path(field).asText()));
+        FIELDS.forEach(field -> row.add(member.path(field).asText()));
         row.add(problem);
         rows.add(row);
       }
     }
-    out.print(TextTable.of(List.of("site", "kind", "region", "address", "link", "problem"), rows));
+    if (onlyNames) { rows.forEach(row -> out.println(row.getFirst())); return ExitCode.OK; }
+out.print(TextTable.of(Stream.concat(FIELDS.stream(), Stream.of("problem")).toList(), rows));
     out.printf("Members: %d; with a problem: %d.%n", roster.path("members").size(), troubled);
     return ExitCode.OK;
   }
 
-  private static String problem(JsonNode member) {
+  private static Duration silence(JsonNode member) { return Duration.ofMillis(member.path("silent_ms").asLong()); }
+
+private static String problem(JsonNode member) {
+if (silence(member).compareTo(NOTABLE_SILENCE) >= 0) { return "silent for " + Durations.roughly(silence(member)); }
     long seconds = member.path("clock_ahead_ms").asLong() / 1000;
     if (member.path("link").asText().equals("silent")) {
       return "down, or its port cannot be reached";

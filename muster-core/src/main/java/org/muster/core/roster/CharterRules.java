@@ -1,4 +1,5 @@
 package org.muster.core.roster;
+import java.util.List;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.net.HostAndPort;
@@ -11,8 +12,7 @@ import org.muster.core.identity.Signatures;
 
 /** What a charter and a site's details must look like. Breaches are InvalidRecordExceptions. */
 public final class CharterRules {
-  private static final ImmutableList<String> KINDS =
-      ImmutableList.of("university", "hospital", "isp");
+  private static final Pattern KIND = Pattern.compile("[a-z][a-z0-9-]{0,31}");
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
   private static final Pattern ADDRESS = Pattern.compile("[A-Za-z0-9._:\\[\\]-]{3,260}");
   private static final int MAX_STEWARDS = 64;
@@ -28,18 +28,7 @@ public final class CharterRules {
         "the charter has format %d, and this Muster reads format %d",
         charter.getVersion(),
         VERSION);
-    int stewards = charter.getStewardsCount();
-    require(stewards <= MAX_STEWARDS, "a charter has at most %d stewards", MAX_STEWARDS);
-    require(
-        charter.getSignaturesNeeded() >= 1 && charter.getSignaturesNeeded() <= stewards,
-        "the number of signatures needed must be from 1 to %d, the number of stewards",
-        stewards);
-    Set<ByteString> keys = new HashSet<>();
-    for (Steward steward : charter.getStewardsList()) {
-      checkName("steward's name", steward.getName());
-      require(Signatures.isPublicKey(steward.getPublicKey()), "a steward's key is malformed");
-      require(keys.add(steward.getPublicKey()), "two stewards have the same key");
-    }
+    checkStewards(charter.getStewardsList(), charter.getSignaturesNeeded());
     // Without a founder, two newcomers could each take themselves for the whole pact.
     require(charter.getFoundersCount() > 0, "a pact needs at least one founding site");
     Set<String> names = new HashSet<>();
@@ -49,10 +38,22 @@ public final class CharterRules {
     }
   }
 
-  public static void check(SiteDetails details) {
+  static void checkStewards(List<Steward> stewards, int signaturesNeeded) {
+require(stewards.size() <= MAX_STEWARDS, "a pact has at most %d stewards", MAX_STEWARDS);
+require(signaturesNeeded >= 1 && signaturesNeeded <= stewards.size(),
+"the number of signatures needed must be from 1 to %d, the number of stewards", stewards.size());
+Set<ByteString> keys = new HashSet<>();
+for (Steward steward : stewards) {
+checkName("steward's name", steward.getName());
+require(Signatures.isPublicKey(steward.getPublicKey()), "a steward's key is malformed");
+require(keys.add(steward.getPublicKey()), "two stewards have the same key");
+}
+}
+
+public static void check(SiteDetails details) {
     checkName("site's name", details.getSite());
     checkName("region", details.getRegion());
-    require(KINDS.contains(details.getKind()), "a site's kind must be one of %s", KINDS);
+    require(KIND.matcher(details.getKind()).matches(), "a site's kind must be one short word in lower case, such as university, hospital, isp or cert");
     require(Signatures.isPublicKey(details.getPublicKey()), "the site's key is malformed");
     checkLink(details.getAddress(), details.getLinkMegabits());
   }

@@ -1,4 +1,5 @@
 package org.muster.core.roster;
+import java.util.function.Predicate;
 
 import static java.util.Objects.requireNonNull;
 
@@ -56,20 +57,32 @@ public final class Directory implements Supplier<Roster> {
   }
 
   /**
-   * Takes in another site's {@link #introduction}.
+   * Takes in the {@link #introduction} of a site that has not yet shown that it is a member.
    *
-   * @return false if it is forged or malformed
+   * @return false if it is forged or malformed, or is news that only former stewards have signed
    */
-  public boolean introduced(ByteString introduction) {
-    try {
-      if (!introduction.isEmpty()) {
-        learn(List.of(SiteRecords.parseFrom(introduction)));
-      }
-      return true;
-    } catch (InvalidProtocolBufferException | InvalidRecordException rejected) {
-      return false;
-    }
-  }
+public boolean introduced(ByteString introduction) {
+return learnIf(introduction, records -> !get().isNewsFromFormerStewards(records));
+}
+
+/**
+ * Takes in the introduction of a contact, which may have been admitted by any of the pact's stewards, past or present. A newcomer has to trust its contacts anyway.
+ *
+ * @return false if it is forged or malformed
+ */
+public boolean introducedByContact(ByteString introduction) {
+return learnIf(introduction, _ -> true);
+}
+
+private boolean learnIf(ByteString introduction, Predicate<SiteRecords> acceptable) {
+if (introduction.isEmpty()) { return true; }
+try {
+SiteRecords records = SiteRecords.parseFrom(introduction);
+if (!acceptable.test(records)) { return false; }
+learn(List.of(records));
+return true;
+} catch (InvalidProtocolBufferException | InvalidRecordException rejected) { return false; }
+}
 
   private void update(UnaryOperator<Roster> change) {
     long before = roster.getAndUpdate(change).digest();

@@ -1,4 +1,6 @@
 package org.muster.core.roster;
+import com.google.common.collect.ImmutableList;
+import java.util.List;
 
 import static org.muster.core.roster.CharterRules.require;
 
@@ -18,17 +20,21 @@ import org.muster.core.roster.Statement.KindCase;
  * reaches the same one, and peers in one process reach it once. Thread-safe.
  */
 final class RecordValidator {
-  private static final int MAX_RECORDS_BYTES = 20_000;
+  private static final int MAX_RECORDS_BYTES = 60_000;
+private static final int REMEMBERED_CHAINS = 64;
 
-  private final Charter charter;
+  private final Stewards founding;
   private final ByteString pact;
   private final ImmutableMap<String, SiteDetails> founders;
   private final Cache<SiteRecords, RosterEntry> accepted =
       CacheBuilder.newBuilder().weakValues().build();
 
-  RecordValidator(Charter charter) {
+  /** Thousands of records carry the same amendments, whose signatures are checked only once. */
+private final Cache<List<SignedRecord>, Stewards> checkedChains = CacheBuilder.newBuilder().maximumSize(REMEMBERED_CHAINS).build();
+
+RecordValidator(Charter charter) {
     CharterRules.check(charter);
-    this.charter = charter;
+    this.founding = Stewards.of(charter);
     this.pact = Records.pactOf(charter);
     this.founders = Maps.uniqueIndex(charter.getFoundersList(), SiteDetails::getSite);
   }
@@ -67,13 +73,14 @@ final class RecordValidator {
             admission,
             entries.get(KindCase.MOVE),
             entries.get(KindCase.RESIGNATION),
-            entries.get(KindCase.EXPULSION));
+            entries.get(KindCase.EXPULSION), entries.get(KindCase.AMENDMENT));
     accepted.put(records, entry);
     return entry;
   }
 
   private Map<KindCase, Entry> entries(SiteRecords records) {
-    CharterRules.checkName("site's name", records.getSite());
+    boolean aboutStewards = records.getSite().equals(Stewards.ROSTER_NAME);
+if (!aboutStewards) { CharterRules.checkName("site's name", records.getSite()); }
     require(records.getRecordsCount() > 0, "there is no record");
     require(records.getSerializedSize() <= MAX_RECORDS_BYTES, "the records are too large");
     Map<KindCase, Entry> entries = new EnumMap<>(KindCase.class);
@@ -81,7 +88,8 @@ final class RecordValidator {
       Statement statement = Records.statementOf(record);
       require(statement.getPact().equals(pact), "the record belongs to another pact");
       require(statement.getSite().equals(records.getSite()), "the record is about another site");
-      Entry earlier = entries.put(statement.getKindCase(), new Entry(record, statement));
+      require(statement.hasAmendment() == aboutStewards, "the record is filed under a wrong name");
+Entry earlier = entries.put(statement.getKindCase(), new Entry(record, statement));
       require(earlier == null, "there are two records of one kind");
     }
     return entries;
@@ -104,25 +112,30 @@ final class RecordValidator {
           require(
               statement.getResignation().getGeneration() == generation,
               "the resignation belongs to another admission");
-      case EXPULSION -> {}
+      case EXPULSION, AMENDMENT -> {}
       case KIND_NOT_SET -> throw new InvalidRecordException("the record is of an unknown kind");
     }
   }
 
   private void checkSignatures(Entry entry, @Nullable SiteDetails details) {
-    KindCase kind = entry.statement().getKindCase();
-    if (kind != KindCase.EXPULSION) {
+    Statement statement = entry.statement();
+if (!statement.hasExpulsion() && !statement.hasAmendment()) {
       require(
           details != null && Records.isSignedBy(entry.signed(), details.getPublicKey()),
           "the record is not signed with the site's key");
     }
-    if (kind == KindCase.ADMISSION || kind == KindCase.EXPULSION) {
-      long signed = Records.stewardsWhoSigned(entry.signed(), charter);
-      require(
-          signed >= charter.getSignaturesNeeded(),
-          "the record has %d of the %d stewards' signatures that it needs",
-          signed,
-          charter.getSignaturesNeeded());
-    }
-  }
+    if (statement.hasAmendment()) {
+stewardsAppointedBy(entry.signed());
+} else if (Records.needsStewards(statement)) {
+stewardsAfter(entry.signed().getAmendmentsList()).requireSignatures(entry.signed());
+}
+}
+
+Stewards stewardsAppointedBy(SignedRecord amendment) {
+return stewardsAfter(ImmutableList.<SignedRecord>builder().addAll(amendment.getAmendmentsList()).add(amendment).build());
+}
+
+Stewards stewardsAfter(List<SignedRecord> amendments) {
+return checkedChains.asMap().computeIfAbsent(amendments, founding::after);
+}
 }

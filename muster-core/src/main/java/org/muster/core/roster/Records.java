@@ -60,11 +60,10 @@ public final class Records {
                     publicKey, PURPOSE, record.getStatement(), signature.getSignature()));
   }
 
-  static long stewardsWhoSigned(SignedRecord record, Charter charter) {
-    return charter.getStewardsList().stream()
-        .filter(steward -> isSignedBy(record, steward.getPublicKey()))
-        .count();
-  }
+  /** Whether stewards sign statements of this kind. The others are signed by their site alone. */
+public static boolean needsStewards(Statement statement) {
+return statement.hasAdmission() || statement.hasExpulsion() || statement.hasAmendment();
+}
 
   public static Statement statementOf(SignedRecord record) {
     if (record.getStatement().size() > MAX_STATEMENT_BYTES) {

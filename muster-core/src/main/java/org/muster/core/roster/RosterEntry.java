@@ -22,10 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class RosterEntry {
   /** A record and what it says. */
   record Entry(SignedRecord signed, Statement statement) {
-    /** Only one of the two is set, and neither for the kinds that have no order. */
-    long rank() {
-      return statement.getAdmission().getGeneration() + statement.getMove().getSequence();
-    }
+    /** At most one of the three is set, and none for the kinds that have no order. */
+long rank() { return statement.getAdmission().getGeneration() + statement.getMove().getSequence() + statement.getAmendment().getNumber(); }
   }
 
   private static final Comparator<@Nullable Entry> PRECEDENCE =
@@ -55,27 +53,30 @@ final class RosterEntry {
   private final @Nullable Entry resignation;
   private final @Nullable Entry expulsion;
 
+/** Only the entry named {@link Stewards#ROSTER_NAME} has an amendment, and it has nothing else. */
+private final @Nullable Entry amendment;
+
   RosterEntry(
       String site,
       @Nullable SiteDetails details,
       @Nullable Entry admission,
       @Nullable Entry move,
       @Nullable Entry resignation,
-      @Nullable Entry expulsion) {
+      @Nullable Entry expulsion, @Nullable Entry amendment) {
     this.site = site;
     this.id = Member.idOf(site);
     this.details = details;
     this.admission = admission;
     this.move = move;
     this.resignation = resignation;
-    this.expulsion = expulsion;
+    this.expulsion = expulsion; this.amendment = amendment;
     boolean departed = resignation != null || expulsion != null;
     this.member = details == null || departed ? null : member(details);
     this.fingerprint = entries().findAny().isPresent() ? hashOfStatements() : 0;
   }
 
   static RosterEntry ofFounder(SiteDetails details) {
-    return new RosterEntry(details.getSite(), details, null, null, null, null);
+    return new RosterEntry(details.getSite(), details, null, null, null, null, null);
   }
 
   /** Gives one of the two themselves where it can, so that peers in one process share them. */
@@ -94,7 +95,7 @@ final class RosterEntry {
             newer.admission,
             higher(newer.move, rival.move),
             higher(newer.resignation, rival.resignation),
-            higher(expulsion, other.expulsion));
+            higher(expulsion, other.expulsion), higher(amendment, other.amendment));
     if (merged.fingerprint == fingerprint) {
       return this;
     }
@@ -129,7 +130,7 @@ final class RosterEntry {
   }
 
   private Stream<Entry> entries() {
-    return Stream.of(admission, move, resignation, expulsion).filter(Objects::nonNull);
+    return Stream.of(admission, move, resignation, expulsion, amendment).filter(Objects::nonNull);
   }
 
   private long hashOfStatements() {

@@ -62,7 +62,7 @@ public final class Routes implements RequestRouter {
     add(name, Optional.of(right), SMALL_BODY_BYTES, endpoint);
   }
 
-  void add(String name, Right right, long maxBodyBytes, Endpoint endpoint) {
+  public void add(String name, Right right, long maxBodyBytes, Endpoint endpoint) {
     add(name, Optional.of(right), maxBodyBytes, endpoint);
   }
 

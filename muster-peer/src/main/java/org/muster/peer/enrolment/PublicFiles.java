@@ -1,4 +1,8 @@
 package org.muster.peer.enrolment;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.muster.core.roster.RecordSet;
+import com.google.protobuf.UnknownFieldSet;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -49,7 +53,22 @@ public final class PublicFiles {
     return read(file, SiteRecords.parser(), "a record", one -> one.getRecordsCount() > 0);
   }
 
-  /** A crash leaves the old file or the new. */
+  /** Reads a file that holds one site's records, or the expulsions of several sites. */
+public static List<SiteRecords> allRecords(Path file) throws IOException {
+try { return parseRecords(ByteString.copyFrom(Files.readAllBytes(file))); }
+catch (InvalidProtocolBufferException malformed) { throw new IOException(file + " is not a record, or is damaged.", malformed); }
+}
+
+/** Parses the bytes of a file that {@link #allRecords} reads. */
+public static List<SiteRecords> parseRecords(ByteString bytes) throws InvalidProtocolBufferException {
+// Only one site's records have a second field.
+boolean isOneSite = UnknownFieldSet.parseFrom(bytes).hasField(SiteRecords.RECORDS_FIELD_NUMBER);
+List<SiteRecords> sites = isOneSite ? List.of(SiteRecords.parseFrom(bytes)) : RecordSet.parseFrom(bytes).getSitesList();
+if (sites.isEmpty() || sites.stream().anyMatch(site -> site.getRecordsCount() == 0)) { throw new InvalidProtocolBufferException("there is no record"); }
+return sites;
+}
+
+/** A crash leaves the old file or the new. */
   public static void write(Path file, MessageLite content) throws IOException {
     Path next = file.resolveSibling(file.getFileName() + ".partial");
     Files.write(next, content.toByteArray(), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);

@@ -1,55 +1,114 @@
 package org.muster.peer.enrolment;
-
-import java.io.IOException;
-import java.nio.file.Path;
-import org.muster.core.identity.SigningKey;
+import java.util.ArrayList;
 import org.muster.core.roster.Charter;
 import org.muster.core.roster.CharterRules;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.io.IOException;
+import org.muster.core.roster.InvalidRecordException;
+import java.util.List;
+import java.nio.file.Path;
+import org.muster.core.roster.RecordSet;
 import org.muster.core.roster.Records;
+import org.muster.core.roster.Roster;
 import org.muster.core.roster.SignedRecord;
+import org.muster.core.identity.SigningKey;
 import org.muster.core.roster.SiteDetails;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.roster.Statement;
+import org.muster.core.roster.Steward;
+import org.muster.core.roster.Stewards;
 
-/** What one steward does, offline. Each method gives the record as it now stands in its file. */
-public record Stewardship(Charter charter, SigningKey key) {
+/**
+ * What one steward does, offline. Each method gives the records as they now stand in their file.
+ *
+ * @param stewards those who are in office, as far as this steward's files tell
+ */
+public record Stewardship(Charter charter, Stewards stewards, SigningKey key) {
+  private static final String AMENDMENT = ".amendment";
+
+  /** Reads the charter, and the amendments that lie in the same folder. */
   public static Stewardship open(Path charterFile, Path keyFile) throws IOException {
-    Charter charter = PublicFiles.charter(charterFile).charter();
+    Roster roster = amended(charterFile);
     SigningKey key = SigningKey.read(keyFile);
-    if (charter.getStewardsList().stream()
-        .noneMatch(steward -> steward.getPublicKey().equals(key.publicKey()))) {
-      throw new IOException(keyFile + " is not the key of any steward in " + charterFile + ".");
+    if (roster.stewards().members().stream().noneMatch(steward -> steward.getPublicKey().equals(key.publicKey()))) {
+      throw new IOException("%s is not the key of a present steward, according to %s and the amendments beside it.".formatted(keyFile, charterFile));
     }
-    return new Stewardship(charter, key);
+    return new Stewardship(roster.charter(), roster.stewards(), key);
   }
 
-  public SignedRecord sign(Path file) throws IOException {
-    SiteRecords records = PublicFiles.records(file);
-    SignedRecord record = records.getRecords(0);
-    Statement statement = Records.statementOf(record);
-    if (records.getRecordsCount() > 1 || !(statement.hasAdmission() || statement.hasExpulsion())) {
-      throw new IOException("Stewards sign only requests and expulsions, and this is neither.");
-    }
-    if (!statement.getPact().equals(Records.pactOf(charter))) {
-      throw new IOException(file + " was made for another charter than yours.");
-    }
-    if (statement.hasAdmission()) {
-      SiteDetails details = statement.getAdmission().getDetails();
-      CharterRules.check(details);
-      if (!Records.isSignedBy(record, details.getPublicKey())) {
-        throw new IOException(file + " is not signed by the key that it asks you to admit.");
+  /** The roster that the charter founds, with every amendment beside it that has enough signatures. */
+  public static Roster amended(Path charterFile) throws IOException {
+    Roster roster = PublicFiles.charter(charterFile);
+    Path folder = charterFile.toAbsolutePath().resolveSibling(".");
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*" + AMENDMENT)) {
+      for (Path file : files) {
+        try {
+          roster = roster.with(List.of(PublicFiles.records(file)));
+        } catch (InvalidRecordException stillBeingSigned) {
+          // It changes nothing until enough stewards have signed it.
+        }
       }
     }
-    return signInto(file, record);
+    return roster;
   }
 
-  public SignedRecord expel(String site, String reason, Path file) throws IOException {
-    return signInto(file, new Records(charter).expulsion(site, reason));
+  public List<SignedRecord> sign(Path file) throws IOException {
+    List<SignedRecord> records = new ArrayList<>();
+    for (SiteRecords site : PublicFiles.allRecords(file)) {
+      SignedRecord record = site.getRecords(0);
+      Statement statement = Records.statementOf(record);
+      if (site.getRecordsCount() > 1 || !Records.needsStewards(statement)) {
+        throw new IOException("Stewards sign only requests, expulsions and amendments, and this is none of those.");
+      }
+      if (!statement.getPact().equals(Records.pactOf(charter))) {
+        throw new IOException(file + " was made for another charter than yours.");
+      }
+      if (statement.hasAdmission()) {
+        SiteDetails details = statement.getAdmission().getDetails();
+        CharterRules.check(details);
+        if (!Records.isSignedBy(record, details.getPublicKey())) {
+          throw new IOException(file + " is not signed by the key that it asks you to admit.");
+        }
+      }
+      records.add(record);
+    }
+    return signInto(file, records);
   }
 
-  private SignedRecord signInto(Path file, SignedRecord record) throws IOException {
-    SignedRecord signed = Records.sign(record, key);
-    PublicFiles.write(file, Records.alone(signed));
+  public List<SignedRecord> expel(List<String> sites, String reason, Path file) throws IOException {
+    Records records = new Records(charter);
+    return signInto(file, sites.stream().distinct().map(site -> records.expulsion(site, reason)).toList());
+  }
+
+  /** The name for the file of the next amendment. */
+  public Path nextAmendmentFile() {
+    return Path.of("stewards-" + (stewards.amendments().size() + 1) + AMENDMENT);
+  }
+
+  /** To replace a steward's key, remove the steward and add the new file. */
+  public List<SignedRecord> amend(List<Steward> added, List<String> removed, int signaturesNeeded, Path file) throws IOException {
+    List<Steward> successors = new ArrayList<>(stewards.members());
+    for (String name : removed) {
+      if (!successors.removeIf(steward -> steward.getName().equals(name))) {
+        throw new IOException("No steward is named " + name + ".");
+      }
+    }
+    successors.addAll(added);
+    return signInto(file, List.of(stewards.amendment(successors, signaturesNeeded)));
+  }
+
+  private List<SignedRecord> signInto(Path file, List<SignedRecord> records) throws IOException {
+    List<SignedRecord> signed = records.stream().map(record -> Records.sign(withAmendments(record), key)).toList();
+    List<SiteRecords> sites = signed.stream().map(Records::alone).toList();
+    PublicFiles.write(file, sites.size() == 1 ? sites.getFirst() : RecordSet.newBuilder().addAllSites(sites).build());
     return signed;
+  }
+
+  /** Attaches the amendments that show who is in office. An amendment keeps those that it follows. */
+  private SignedRecord withAmendments(SignedRecord record) {
+    return stewards.precedeSignersOf(record) || Records.statementOf(record).hasAmendment()
+        ? record
+        : record.toBuilder().clearAmendments().addAllAmendments(stewards.amendments()).build();
   }
 }

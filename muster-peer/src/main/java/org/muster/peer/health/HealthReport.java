@@ -1,4 +1,5 @@
 package org.muster.peer.health;
+import static org.muster.client.display.Durations.roughly;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -232,12 +233,5 @@ record HealthReport(
     }
   }
 
-  private static String roughly(Duration time) {
-    if (time.toDays() >= 2) {
-      return time.toDays() + " days";
-    } else if (time.toHours() >= 2) {
-      return time.toHours() + " hours";
-    }
-    return time.toMinutes() >= 2 ? time.toMinutes() + " minutes" : time.toSeconds() + " seconds";
-  }
+  
 }

@@ -1,4 +1,8 @@
 package org.muster.peer.process;
+import org.muster.protocol.membership.Census;
+import java.util.stream.Collectors;
+import org.muster.runtime.transport.LinkReport;
+import org.muster.core.runtime.Release;
 
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
@@ -190,7 +194,7 @@ final class Peer implements Closeable {
     Pages.addTo(routes);
     SiteCalls.addTo(routes, site);
     HealthCalls.addTo(routes, monitor, site, metrics);
-    RosterCalls.addTo(routes, stack, transport);
+    RosterCalls.addTo(routes, stack, transport, startCensus(stack, transport));
     TableCalls.addTo(
         routes,
         metrics.measure(new PeerIntake(store, loop, stack.recovery(), commons), logs.statuses()));
@@ -206,7 +210,14 @@ final class Peer implements Closeable {
     closer.register(new HttpServer(commons.httpThreads, settings, routes)::close);
   }
 
-  private void serveSql(Callers callers, Questions logged) throws IOException {
+  private Census startCensus(ProtocolStack stack, NettyTransport transport) throws IOException {
+Census census = new Census(stack.overlay(), disk("census"), Release.VERSION,
+() -> transport.links().stream().collect(Collectors.toMap(LinkReport::site, LinkReport::release)));
+loop.execute(census::start);
+return census;
+}
+
+private void serveSql(Callers callers, Questions logged) throws IOException {
     if (configuration.sql() instanceof SiteConfiguration.Sql(HostAndPort listen)) {
       Optional<SSLContext> tls = ClientTls.forPlainSockets(listen, configuration.api());
       closer.register(

@@ -1,4 +1,9 @@
 package org.muster.peer.process;
+import com.google.protobuf.ByteString;
+import org.muster.protocol.membership.Census;
+import org.muster.peer.enrolment.PublicFiles;
+import org.muster.protocol.membership.Sighting;
+import org.muster.core.roster.Stewards;
 
 import static org.muster.peer.api.Replies.JSON;
 import static org.muster.peer.api.Replies.whenDone;
@@ -30,39 +35,38 @@ import org.muster.runtime.transport.NettyTransport;
 
 /** Shows the roster with this peer's view of each member, and takes in signed records. */
 final class RosterCalls {
-  private record Sighting(Member member, String link, Optional<LinkReport> report) {}
+  /** Enough for the expulsion of a thousand sites. */
+private static final long MAX_RECORDS_BYTES = 4 << 20;
+
+private record Line(Member member, String link, Optional<LinkReport> report, Optional<Sighting> sighting) {}
 
   private final Overlay overlay;
   private final Membership membership;
-  private final NettyTransport transport;
+  private final NettyTransport transport; private final Census census;
 
-  private RosterCalls(ProtocolStack stack, NettyTransport transport) {
+  private RosterCalls(ProtocolStack stack, NettyTransport transport, Census census) { this.census = census;
     this.overlay = stack.overlay();
     this.membership = stack.membership();
     this.transport = transport;
   }
 
-  static void addTo(Routes routes, ProtocolStack stack, NettyTransport transport) {
-    RosterCalls calls = new RosterCalls(stack, transport);
+  static void addTo(Routes routes, ProtocolStack stack, NettyTransport transport, Census census) { RosterCalls calls = new RosterCalls(stack, transport, census);
     routes.add("GET /v1/roster", calls::show);
-    routes.add("POST /v1/roster", Right.ADMINISTER, calls::publish);
+    routes.add("POST /v1/roster", Right.ADMINISTER, MAX_RECORDS_BYTES, calls::publish);
   }
 
   private void show(Call call) {
-    whenDone(
-        call.exchange(),
-        CompletableFuture.supplyAsync(this::sightings, overlay.loop()::execute)
-            .thenApplyAsync(RosterCalls::json, call.exchange().thread()),
-        call.exchange()::reply);
-  }
+CompletableFuture<List<Line>> lines = new CompletableFuture<>();
+overlay.loop().execute(() -> census.take(sightings -> lines.complete(lines(sightings))));
+whenDone(call.exchange(), lines.thenApplyAsync(this::json, call.exchange().thread()), call.exchange()::reply);
+}
 
-  private List<Sighting> sightings() {
+  private List<Line> lines(Map<String, Sighting> sightings) {
     Map<String, LinkReport> links = Maps.uniqueIndex(transport.links(), LinkReport::site);
     return overlay.roster().members().stream()
         .map(
             member ->
-                new Sighting(
-                    member, link(member.site()), Optional.ofNullable(links.get(member.site()))))
+                new Line(member, link(member.site()), Optional.ofNullable(links.get(member.site())), Optional.ofNullable(sightings.get(member.site()))))
         .toList();
   }
 
@@ -76,12 +80,10 @@ final class RosterCalls {
     return overlay.detector().isLinked(site) ? "up" : "none";
   }
 
-  private static JsonNode json(List<Sighting> sightings) {
-    ObjectNode reply = JSON.createObjectNode();
+  private JsonNode json(List<Line> lines) { ObjectNode reply = withStewards();
     ArrayNode members = reply.putArray("members");
-    for (Sighting sighting :
-        sightings.stream().sorted(Comparator.comparing(one -> one.member().site())).toList()) {
-      Member member = sighting.member();
+    for (Line line : lines.stream().sorted(Comparator.comparing(one -> one.member().site())).toList()) {
+      Member member = line.member();
       ObjectNode entry =
           members
               .addObject()
@@ -90,34 +92,62 @@ final class RosterCalls {
               .put("region", member.region())
               .put("address", member.address())
               .put("key", Signatures.fingerprint(member.publicKey()))
-              .put("link", sighting.link());
-      sighting.report().ifPresent(link -> entry.put("clock_ahead_ms", link.clockAheadMillis()));
+              .put("link", line.link());
+      line.report().ifPresent(link -> entry.put("clock_ahead_ms", link.clockAheadMillis()));
+line.sighting().ifPresent(seen -> entry.put("version", seen.getRelease()).put("silent_ms", seen.getSilentMillis()));
     }
     return reply;
   }
 
-  private void publish(Call call) throws HttpException, IOException {
-    SiteRecords records;
-    try {
-      records = SiteRecords.parseFrom(call.exchange().body());
-      overlay.roster().with(List.of(records));
-    } catch (InvalidProtocolBufferException | InvalidRecordException invalid) {
-      throw new HttpException(
-          400, "invalid_record", "It was refused: " + invalid.getMessage() + ".");
-    }
-    CompletableFuture<Boolean> stored = new CompletableFuture<>();
-    overlay.loop().execute(() -> membership.publish(records, stored::complete));
+  private ObjectNode withStewards() {
+ObjectNode reply = JSON.createObjectNode();
+ArrayNode stewards = reply.putArray("stewards");
+overlay.roster().stewards().members().forEach(steward -> stewards.add(steward.getName()));
+return reply;
+}
+
+private List<SiteRecords> examine(ByteString body) throws HttpException {
+try {
+List<SiteRecords> records = PublicFiles.parseRecords(body);
+overlay.roster().with(records);
+if (records.stream().anyMatch(overlay.roster()::isNewsFromFormerStewards)) {
+throw refusal("it was signed under former stewards. The present ones must sign it, with their latest amendment beside the charter");
+}
+if (records.size() > 1 && records.stream().anyMatch(one -> one.getSite().equals(overlay.self()))) {
+throw refusal("it concerns this site among others, so publish it at another member");
+}
+return records;
+} catch (InvalidProtocolBufferException | InvalidRecordException invalid) {
+throw refusal(String.valueOf(invalid.getMessage()));
+}
+}
+
+private static HttpException refusal(String reason) {
+return new HttpException(400, "invalid_record", "It was refused: " + reason + ".");
+}
+
+private JsonNode effectOf(List<SiteRecords> records) {
+ObjectNode reply = withStewards().put("members", overlay.roster().members().size());
+ArrayNode sites = reply.putArray("sites");
+for (SiteRecords one : records) {
+if (!one.getSite().equals(Stewards.ROSTER_NAME)) {
+sites.addObject().put("site", one.getSite()).put("member", overlay.roster().find(one.getSite()).isPresent());
+}
+}
+return reply;
+}
+
+private void publish(Call call) throws HttpException, IOException {
+List<SiteRecords> records = examine(ByteString.readFrom(call.exchange().body()));
+CompletableFuture<Boolean> stored = new CompletableFuture<>();
+    overlay.loop().execute(() -> { if (records.size() == 1) { membership.publish(records.getFirst(), stored::complete); } else { membership.publishAll(records, stored::complete); } });
     whenDone(
         call.exchange(),
         stored,
         confirmed -> {
           if (confirmed) {
             call.exchange()
-                .reply(
-                    JSON.createObjectNode()
-                        .put("site", records.getSite())
-                        .put("member", overlay.roster().find(records.getSite()).isPresent())
-                        .put("members", overlay.roster().members().size()));
+                .reply(effectOf(records));
           } else {
             call.exchange()
                 .reply(

@@ -144,8 +144,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [members]
+                required: [members, stewards]
                 properties:
+                  stewards: {type: array, items: {type: string}}
                   members:
                     type: array
                     items:
@@ -158,10 +159,12 @@ paths:
                         address: {type: string}
                         key: {type: string, description: A fingerprint.}
                         link: {type: string, enum: [self, up, silent, none]}
+                        version: {type: string, description: The release that the site ran when a member last saw it.}
+                        silent_ms: {type: integer, description: How long other members have looked for the site in vain.}
                         clock_ahead_ms: {type: integer}
         default: {$ref: "#/components/responses/Error"}
     post:
-      summary: Publish a signed record, such as an expulsion or a resignation.
+      summary: Publish signed records, such as expulsions, a resignation or an amendment.
       requestBody:
         required: true
         description: The record's file, as `muster steward` or `muster site` wrote it.
@@ -175,10 +178,17 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [site, member, members]
+                required: [sites, stewards, members]
                 properties:
-                  site: {type: string}
-                  member: {type: boolean}
+                  sites:
+                    type: array
+                    items:
+                      type: object
+                      required: [site, member]
+                      properties:
+                        site: {type: string}
+                        member: {type: boolean}
+                  stewards: {type: array, items: {type: string}}
                   members: {type: integer}
         default: {$ref: "#/components/responses/Error"}
   /v1/sources:

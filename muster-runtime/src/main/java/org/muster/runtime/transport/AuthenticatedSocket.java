@@ -10,6 +10,7 @@ import org.muster.core.roster.Member;
  * @param startedAt when the socket opened, by the loop's time
  * @param clockOriginMillis what to add to the loop's time, which never jumps, to get that end's
  *     clock
+ * @param release the version of Muster that the other end says that it runs
  */
 record AuthenticatedSocket(
-    Channel channel, Member member, boolean dialled, long startedAt, long clockOriginMillis) {}
+    Channel channel, Member member, boolean dialled, long startedAt, long clockOriginMillis, String release) {}

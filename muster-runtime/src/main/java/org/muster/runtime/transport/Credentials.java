@@ -29,14 +29,19 @@ public record Credentials(Notary notary, Directory directory) {
     return notary.sign(PURPOSE, claim(site(), certificate));
   }
 
-  /** The member that sent this hello from behind this certificate, if it is one. */
-  Optional<Member> identify(Hello hello, ByteString certificate) {
+  /**
+ * The member that sent this hello from behind this certificate, if it is one.
+ *
+ * @param isContact whether this peer dialled the sender by its address alone
+ */
+Optional<Member> identify(Hello hello, ByteString certificate, boolean isContact) {
     Optional<Member> member = check(hello, certificate);
     if (member.isPresent()) {
       return member;
     }
     // Its admission, return or new key may be more recent than the gossip that has come here.
-    return directory.introduced(hello.getRecords()) ? check(hello, certificate) : Optional.empty();
+    boolean accepted = isContact ? directory.introducedByContact(hello.getRecords()) : directory.introduced(hello.getRecords());
+return accepted ? check(hello, certificate) : Optional.empty();
   }
 
   /**

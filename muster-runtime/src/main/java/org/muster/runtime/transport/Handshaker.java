@@ -1,4 +1,5 @@
 package org.muster.runtime.transport;
+import org.muster.core.runtime.Release;
 
 import com.google.protobuf.ByteString;
 import io.netty.channel.Channel;
@@ -43,7 +44,7 @@ final class Handshaker {
     return WireVersions.CURRENT
         .newHello()
         .setSite(credentials.site())
-        .setProof(proof)
+        .setProof(proof).setRelease(Release.VERSION)
         .setRecords(credentials.directory().introduction())
         .setClockMillis(loop.wallClock())
         .build();
