@@ -10,14 +10,17 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.muster.core.identity.Signatures;
 
-/** What a charter and a site's details must look like. Breaches are InvalidRecordExceptions. */
+/**
+ * Checks the form of a charter and of a site's details. A breach throws {@link
+ * InvalidRecordException}.
+ */
 public final class CharterRules {
   private static final Pattern KIND = Pattern.compile("[a-z][a-z0-9-]{0,31}");
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
   private static final Pattern ADDRESS = Pattern.compile("[A-Za-z0-9._:\\[\\]-]{3,260}");
   private static final int MAX_STEWARDS = 64;
 
-  /** Of the charter, and so of every record that names it. */
+  /** The version of the charter's format, and so of every record that names the charter. */
   public static final int VERSION = 1;
 
   private CharterRules() {}

@@ -30,7 +30,7 @@ public record Credentials(Notary notary, Directory directory) {
   }
 
   /**
- * The member that sent this hello from behind this certificate, if it is one.
+ * Returns the member that sent this hello with this TLS certificate, or empty if the sender is not a member.
  *
  * @param isContact whether this peer dialled the sender by its address alone
  */
@@ -39,7 +39,7 @@ Optional<Member> identify(Hello hello, ByteString certificate, boolean isContact
     if (member.isPresent()) {
       return member;
     }
-    // Its admission, return or new key may be more recent than the gossip that has come here.
+    // The sender's admission or new key may be too recent for gossip to have brought it here.
     boolean accepted = isContact ? directory.introducedByContact(hello.getRecords()) : directory.introduced(hello.getRecords());
 return accepted ? check(hello, certificate) : Optional.empty();
   }
@@ -67,7 +67,10 @@ return accepted ? check(hello, certificate) : Optional.empty();
     return notary.verify(key, PURPOSE, claim(hello.getSite(), certificate), hello.getProof());
   }
 
-  /** A certificate's encoding states its own length, so the two parts cannot be confused. */
+  /**
+   * Returns the bytes that a site signs. A certificate's encoding states its own length, so the two
+   * parts cannot be confused.
+   */
   private static ByteString claim(String site, ByteString certificate) {
     return certificate.concat(ByteString.copyFromUtf8(site));
   }

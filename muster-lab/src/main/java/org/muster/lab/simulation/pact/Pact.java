@@ -19,6 +19,7 @@ import org.muster.lab.simulation.model.Ballast;
 import org.muster.lab.simulation.model.ModelSite;
 import org.muster.lab.testpact.Enrolment;
 import org.muster.protocol.answers.Copies;
+import org.muster.protocol.dataflow.transfer.Limits;
 import org.muster.protocol.overlay.Cells;
 import org.muster.testkit.SeededPact;
 import org.muster.testkit.synthetic.SiteLogs;
@@ -29,7 +30,7 @@ public final class Pact {
   private static final int START_SPREAD_MILLIS = 2_000;
   private static final int DRAWS = 100;
 
-  /** One site in so many has not been upgraded. */
+  /** One site in this many runs the previous plan version. */
   private static final int OLDER_EVERY = 7;
 
   private final World world;
@@ -38,6 +39,8 @@ public final class Pact {
   private final Roster firstRoster;
   private final List<Site> sites = new ArrayList<>();
   private final Map<String, Site> sitesByName = new HashMap<>();
+  private Limits rowLimits = Limits.forHeap(2L << 30);
+  private int paddedBytes;
   private Consumer<String> log = _ -> {};
 
   /** The first sites start within a few seconds of the world's beginning. */
@@ -62,6 +65,23 @@ public final class Pact {
     Site site = add();
     site.start();
     return site;
+  }
+
+  /**
+   * Makes the dataflow's limits so small that the model's few bytes are cut into chunks, spilled
+   * and sealed in parts, and that cells are split. Call it before the world runs.
+   */
+  public void shrinkLimits() {
+    rowLimits = new Limits(256, 2_500, 4_000, 2_000);
+    paddedBytes = 600;
+  }
+
+  Limits rowLimits() {
+    return rowLimits;
+  }
+
+  int paddedBytes() {
+    return paddedBytes;
   }
 
   public World world() {
@@ -101,16 +121,11 @@ public final class Pact {
     return cells.cellOf(one) == cells.cellOf(other);
   }
 
-  /** Whether the site's link is fast enough for it to be chosen as an aggregator. */
-  public boolean isFast(String site) {
-    return firstRoster.find(site).filter(Cells::isFast).isPresent();
-  }
-
   public Site anySite(RandomGenerator random) {
     return sites.get(random.nextInt(sites.size()));
   }
 
-  /** A site that a client could use now; empty if there are hardly any. */
+  /** Picks a site that a client could use now. The result is empty if there are hardly any. */
   public Optional<Site> anyServing(RandomGenerator random) {
     for (int draw = 0; draw < DRAWS; draw++) {
       Site site = anySite(random);
