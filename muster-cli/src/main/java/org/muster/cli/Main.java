@@ -1,5 +1,4 @@
 package org.muster.cli;
-import org.muster.core.runtime.Release;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -22,14 +21,17 @@ import org.muster.cli.enrolling.PactCommand;
 import org.muster.cli.enrolling.SiteCommand;
 import org.muster.cli.enrolling.StewardCommand;
 import org.muster.cli.operating.AuditCommand;
+import org.muster.cli.operating.BackupCommand;
 import org.muster.cli.operating.ImportCommand;
 import org.muster.cli.operating.MembersCommand;
 import org.muster.cli.operating.PeerCommand;
 import org.muster.cli.operating.ReplayCommand;
+import org.muster.cli.operating.RestoreCommand;
 import org.muster.cli.operating.StatusCommand;
 import org.muster.cli.operating.TokenCommand;
 import org.muster.client.display.Durations;
 import org.muster.core.roster.InvalidRecordException;
+import org.muster.core.runtime.Release;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -70,16 +72,21 @@ public final class Main {
           PeerCommand.class,
           StatusCommand.class,
           MembersCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
           SiteCommand.class,
           StewardCommand.class,
           PactCommand.class,
           AutoComplete.GenerateCompletion.class);
 
   static final class Version implements CommandLine.IVersionProvider {
-@Override public String[] getVersion() { return new String[] {"Muster " + Release.VERSION}; }
-}
+    @Override
+    public String[] getVersion() {
+      return new String[] {"Muster " + Release.VERSION};
+    }
+  }
 
-private Main() {}
+  private Main() {}
 
   public static void main(String[] arguments) {
     run(List.of(), arguments);

@@ -35,6 +35,7 @@ final class Database implements AutoCloseable {
   private final Deque<DuckDBConnection> idleReaders = new ArrayDeque<>();
 
   private long createdAtMillis;
+  private boolean checkpointsAllowed = true;
 
   private Database(Path file, StoreLimits limits) throws SQLException {
     this.limits = limits;
@@ -62,7 +63,7 @@ final class Database implements AutoCloseable {
         database.upgrade();
       }
       database.execute(
-          "SET enable_external_access = false; SET allowed_configs = ['memory_limit'];"
+          "SET enable_external_access = false; SET allowed_configs = ['memory_limit', 'checkpoint_threshold'];"
               + " SET lock_configuration = true");
       return database;
     } catch (SQLException | StoreException e) {
@@ -130,6 +131,23 @@ final class Database implements AutoCloseable {
 
   long createdAtMillis() {
     return createdAtMillis;
+  }
+
+  /**
+   * Turns checkpoints off or on again, both DuckDB's automatic ones and those that are asked for.
+   */
+  void allowCheckpoints(boolean allowed) throws SQLException {
+    if (allowed != checkpointsAllowed) {
+      execute(allowed ? "RESET checkpoint_threshold" : "SET checkpoint_threshold = '1000TB'");
+      checkpointsAllowed = allowed;
+    }
+  }
+
+  /** Writes the log into the file, unless a backup is under way. */
+  void checkpoint() throws SQLException {
+    if (checkpointsAllowed) {
+      execute("CHECKPOINT");
+    }
   }
 
   DuckDBConnection writer() {

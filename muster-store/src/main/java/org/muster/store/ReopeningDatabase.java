@@ -2,6 +2,7 @@ package org.muster.store;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.FileLock;
 import java.sql.SQLException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,8 @@ final class ReopeningDatabase implements Closeable {
   /** One piece of work at a time. After a failure the database is opened anew. */
   synchronized <T> T exclusively(Work<T> work) throws StoreException {
     Open current = ensureOpen();
-    try {
+    try (FileLock lock = folder.tryLockForCheckpoints()) {
+      current.database().allowCheckpoints(lock != null);
       return work.run(current);
     } catch (StoreException e) {
       throw e;

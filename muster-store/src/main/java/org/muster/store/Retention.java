@@ -30,6 +30,7 @@ public final class Retention {
   private final Duration maxAge;
   private final OptionalLong maxBytes;
   private long checkedCutoff = Head.NEVER;
+  private volatile double shareOfLimit;
 
   public Retention(SiteStore store, Duration maxAge, OptionalLong maxBytes) {
     this.store = store;
@@ -68,6 +69,13 @@ public final class Retention {
     }
   }
 
+  /**
+   * The share of the size limit that the logs took when it was last applied, or 0 without a limit.
+   */
+  public double shareOfLimit() {
+    return shareOfLimit;
+  }
+
   private static StoreException failure(SQLException cause) {
     return new StoreException("Cannot apply retention: " + cause.getMessage(), cause);
   }
@@ -79,6 +87,7 @@ public final class Retention {
       if (used > limit) {
         used = (long) (used * liveShare(snapshot));
       }
+      shareOfLimit = Math.min(1, (double) used / limit);
       if (used > limit) {
         double share = 1 - FILL_AFTER_DROPPING * limit / used;
         cutoff = overLogs(snapshot, "approx_quantile(epoch_ms(ts), " + share + "::FLOAT)", "true");

@@ -212,7 +212,7 @@ public final class SiteStore implements Closeable {
                           + " WHERE ts < "
                           + StoredTables.timestamp(mark));
             }
-            open.database().execute("CHECKPOINT");
+            open.database().checkpoint();
             recordsDeletedBefore = mark;
           }
           return mark == head().retainedFromMillis();

@@ -7,22 +7,33 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The store's folder, locked against every other store for as long as this is open. */
 final class StoreFolder implements Closeable {
+  static final String DATABASE = "logs.duckdb";
+  static final String WRITE_AHEAD_LOG = "logs.duckdb.wal";
+
+  /** The store makes a checkpoint only while it holds this file's lock. See {@link HotCopy}. */
+  static final String CHECKPOINT_LOCK = "checkpoint.lock";
+
   /** Closing any channel to a file drops the process's lock on it, so never open a second. */
   private static final Set<Path> OPEN_IN_THIS_PROCESS = ConcurrentHashMap.newKeySet();
 
   private final Path path;
   private final FileChannel lock;
+  private final FileChannel checkpointLock;
 
-  private StoreFolder(Path path, FileChannel lock) {
+  private StoreFolder(Path path, FileChannel lock) throws IOException {
     this.path = path;
     this.lock = lock;
+    checkpointLock = FileChannel.open(path.resolve(CHECKPOINT_LOCK), CREATE, WRITE);
   }
 
   static StoreFolder lock(Path wanted) throws StoreException {
@@ -52,11 +63,20 @@ final class StoreFolder implements Closeable {
   }
 
   Path database() {
-    return path.resolve("logs.duckdb");
+    return path.resolve(DATABASE);
   }
 
   Path writeAheadLog() {
-    return path.resolve("logs.duckdb.wal");
+    return path.resolve(WRITE_AHEAD_LOG);
+  }
+
+  /** Returns null while a backup is copying the files. */
+  @Nullable FileLock tryLockForCheckpoints() throws IOException {
+    try {
+      return checkpointLock.tryLock();
+    } catch (OverlappingFileLockException heldInThisProcess) {
+      return null;
+    }
   }
 
   long freeBytes() {
@@ -76,8 +96,8 @@ final class StoreFolder implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try {
-      lock.close();
+    try (lock) {
+      checkpointLock.close();
     } finally {
       OPEN_IN_THIS_PROCESS.remove(path);
     }

@@ -1,8 +1,4 @@
 package org.muster.cli.enrolling;
-import java.util.ArrayList;
-import org.muster.core.roster.RecordSet;
-import org.muster.core.roster.Stewards;
-import org.muster.peer.enrolment.Stewardship;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -11,15 +7,19 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.cli.options.PeerOptions;
 import org.muster.core.roster.Charter;
 import org.muster.core.roster.CharterRules;
+import org.muster.core.roster.RecordSet;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SignedRecord;
+import org.muster.core.roster.Stewards;
 import org.muster.peer.enrolment.PublicFiles;
 import org.muster.peer.enrolment.RecordText;
+import org.muster.peer.enrolment.Stewardship;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -76,24 +76,39 @@ public final class PactCommand {
       @Parameters(paramLabel = "RECORD", arity = "0..1") @Nullable Path file)
       throws IOException {
     Roster roster = Stewardship.amended(charterFile);
-if (file == null) { out().println(RecordText.of(roster.charter(), roster.stewards())); return; }
-List<SignedRecord> records = PublicFiles.allRecords(file).stream().flatMap(site -> site.getRecordsList().stream()).toList();
-out().println(RecordText.of(records, roster.charter()));
+    if (file == null) {
+      out().println(RecordText.of(roster.charter(), roster.stewards()));
+      return;
+    }
+    List<SignedRecord> records =
+        PublicFiles.allRecords(file).stream()
+            .flatMap(site -> site.getRecordsList().stream())
+            .toList();
+    out().println(RecordText.of(records, roster.charter()));
   }
 
   @Command(description = "Have a peer spread a signed record, such as an expulsion.")
   void publish(@Mixin PeerOptions peer, @Parameters(paramLabel = "RECORD") Path file)
       throws IOException {
-    byte[] records = RecordSet.newBuilder().addAllSites(PublicFiles.allRecords(file)).build().toByteArray();
-JsonNode reply = peer.client().call("POST", "/v1/roster", BodyPublishers.ofByteArray(records));
-List<String> effects = new ArrayList<>();
-for (JsonNode site : reply.path("sites")) {
-effects.add(site.path("site").asText() + (site.path("member").asBoolean() ? " is a member" : " is no longer a member"));
-}
-if (effects.isEmpty()) {
-effects.add("The stewards are " + String.join(", ", reply.path("stewards").valueStream().map(JsonNode::asText).toList()));
-}
-out().printf("Published. %s; members: %d.%n", String.join("; ", effects), reply.path("members").asInt());
+    byte[] records =
+        RecordSet.newBuilder().addAllSites(PublicFiles.allRecords(file)).build().toByteArray();
+    JsonNode reply = peer.client().call("POST", "/v1/roster", BodyPublishers.ofByteArray(records));
+    List<String> effects = new ArrayList<>();
+    for (JsonNode site : reply.path("sites")) {
+      effects.add(
+          site.path("site").asText()
+              + (site.path("member").asBoolean() ? " is a member" : " is no longer a member"));
+    }
+    if (effects.isEmpty()) {
+      effects.add(
+          "The stewards are "
+              + String.join(
+                  ", ", reply.path("stewards").valueStream().map(JsonNode::asText).toList()));
+    }
+    out()
+        .printf(
+            "Published. %s; members: %d.%n",
+            String.join("; ", effects), reply.path("members").asInt());
   }
 
   private PrintWriter out() {

@@ -32,12 +32,16 @@ public final class SiteCommand {
       @Option(names = "--new-key", description = "Make a key to replace one that is lost or old.")
           boolean newKey)
       throws IOException {
+    writeRequest(configuration, newKey, out());
+  }
+
+  static void writeRequest(Path configuration, boolean newKey, PrintWriter out) throws IOException {
     SiteFolder folder = new SiteFolder(configuration);
     SignedRecord request = folder.request(newKey);
     Path file = Path.of(folder.site() + ".request");
     PublicFiles.write(file, Records.alone(request));
-    out().println(RecordText.of(Records.statementOf(request).getAdmission().getDetails()));
-    out().println("Send " + file + " to the stewards, and read them this key by another channel.");
+    out.println(RecordText.of(Records.statementOf(request).getAdmission().getDetails()));
+    out.println("Send " + file + " to the stewards, and read them this key by another channel.");
   }
 
   @Command(description = "Take in the request that stewards have signed.")

@@ -1,5 +1,7 @@
 package org.muster.cli.enrolling;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import java.io.Console;
@@ -7,11 +9,18 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.muster.cli.options.Installation;
+import org.muster.core.roster.Charter;
 import org.muster.core.roster.SiteDetails;
+import org.muster.core.roster.Stewards;
 import org.muster.core.schema.IpNetwork;
+import org.muster.peer.configuration.LogSource;
+import org.muster.peer.configuration.Ownership;
 import org.muster.peer.enrolment.NewSite;
+import org.muster.peer.enrolment.PublicFiles;
 import org.muster.peer.enrolment.RecordText;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -36,7 +45,10 @@ final class SiteInitCommand implements Callable<Integer> {
   @Option(names = "--name", required = true, description = "The site's name in the pact, for good.")
   private String name;
 
-  @Option(names = "--kind", required = true, description = "university, hospital, isp, or another short word, such as cert.")
+  @Option(
+      names = "--kind",
+      required = true,
+      description = "university, hospital, isp, or another short word, such as cert.")
   private String kind;
 
   @Option(names = "--region", required = true, description = "A short word, such as eu.")
@@ -88,8 +100,28 @@ final class SiteInitCommand implements Callable<Integer> {
 
   @Option(
       names = "--state-dir",
-      description = "For all that the peer stores. Default: FOLDER/state.")
+      description =
+          "For all that the peer stores. Default: FOLDER/state, or /var/lib/muster for /etc/muster.")
   private @Nullable Path stateFolder;
+
+  @Option(
+      names = "--follow",
+      paramLabel = "FORMAT=FILE",
+      description = "A log file to follow, as in zeek=/opt/zeek/logs/current/conn.log.")
+  private List<String> followed = new ArrayList<>();
+
+  @Option(
+      names = "--collect",
+      paramLabel = "FORMAT=HOST:PORT",
+      description = "Where to listen for flows or syslog, as in netflow=0.0.0.0:2055.")
+  private List<String> collected = new ArrayList<>();
+
+  @Option(
+      names = "--charter",
+      paramLabel = "FILE",
+      description =
+          "The charter of the pact to join. It is copied to FOLDER, and a request to join is written.")
+  private @Nullable Path charter;
 
   @Override
   public Integer call() throws IOException {
@@ -101,7 +133,8 @@ final class SiteInitCommand implements Callable<Integer> {
             .setAddress(address)
             .setLinkMegabits(megabits)
             .build();
-    Path state = stateFolder == null ? Path.of("state") : stateFolder.toAbsolutePath();
+    Path state = stateFolder == null ? usualStateFolder() : stateFolder.toAbsolutePath();
+    Optional<Charter> pact = pactToJoin();
     NewSite site =
         new NewSite(
             details,
@@ -115,7 +148,7 @@ final class SiteInitCommand implements Callable<Integer> {
         .getOut()
         .printf(
             "%s%nWrote %s. Keep site.key and token secret; %s.site is public.%n",
-            RecordText.of(site.writeInto(folder)), folder.resolve("muster.toml"), name);
+            RecordText.of(site.writeInto(folder, sources())), folder.resolve("muster.toml"), name);
     if (site.networks().isEmpty()) {
       spec.commandLine()
           .getOut()
@@ -123,7 +156,53 @@ final class SiteInitCommand implements Callable<Integer> {
               "No networks were given, so this site's own hosts will not be masked, and rows will"
                   + " have a direction only where a log states it. Set `networks` in muster.toml.");
     }
+    if (pact.isPresent()) {
+      PublicFiles.write(folder.resolve("charter"), pact.get());
+      Ownership.inherit(folder.resolve("charter"));
+      spec.commandLine().getOut().println(RecordText.of(pact.get(), Stewards.of(pact.get())));
+      SiteCommand.writeRequest(folder.resolve("muster.toml"), false, spec.commandLine().getOut());
+    }
     return ExitCode.OK;
+  }
+
+  private Path usualStateFolder() {
+    return folder.toAbsolutePath().normalize().equals(Installation.CONFIGURATION_FOLDER)
+        ? Installation.STATE_FOLDER
+        : Path.of("state");
+  }
+
+  private Optional<Charter> pactToJoin() throws IOException {
+    if (charter != null && contacts.isEmpty()) {
+      throw new ParameterException(
+          spec.commandLine(), "To join a pact, name some of its present members with --contact.");
+    }
+    return charter == null ? Optional.empty() : Optional.of(PublicFiles.charter(charter).charter());
+  }
+
+  private List<LogSource> sources() {
+    List<LogSource> sources = new ArrayList<>();
+    try {
+      for (List<String> file : pairs(followed)) {
+        sources.add(
+            new LogSource(
+                file.getFirst(), Path.of(file.getLast()).toAbsolutePath(), null, null, null, null));
+      }
+      for (List<String> port : pairs(collected)) {
+        sources.add(new LogSource(port.getFirst(), null, parse(port.getLast()), null, null, null));
+      }
+    } catch (IllegalArgumentException mistake) {
+      throw new ParameterException(spec.commandLine(), mistake.getMessage());
+    }
+    return sources;
+  }
+
+  private static List<List<String>> pairs(List<String> options) {
+    List<List<String>> pairs =
+        options.stream().map(Splitter.on('=').limit(2)::splitToList).toList();
+    checkArgument(
+        pairs.stream().allMatch(pair -> pair.size() == 2),
+        "Begin each source with its format, as in zeek=conn.log.");
+    return pairs;
   }
 
   @SuppressWarnings("SystemConsoleNull") // System.console() can be null again since JDK 25.

@@ -1,15 +1,15 @@
 package org.muster.cli.operating;
-import java.time.Duration;
-import org.muster.client.display.Durations;
-import java.util.stream.Stream;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.muster.cli.options.PeerOptions;
+import org.muster.client.display.Durations;
 import org.muster.client.display.TextTable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -18,13 +18,16 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-@Command(name = "members", description = "List the pact's members, with their versions and problems.")
+@Command(
+    name = "members",
+    description = "List the pact's members, with their versions and problems.")
 public final class MembersCommand implements Callable<Integer> {
   private static final long CLOCK_TOLERANCE_SECONDS = 5;
-private static final List<String> FIELDS = List.of("site", "kind", "region", "address", "version", "link");
+  private static final List<String> FIELDS =
+      List.of("site", "kind", "region", "address", "version", "link");
 
-/** A shorter silence may be only a restart. */
-private static final Duration NOTABLE_SILENCE = Duration.ofMinutes(2);
+  /** A shorter silence may be only a restart. */
+  private static final Duration NOTABLE_SILENCE = Duration.ofMinutes(2);
 
   @Spec private CommandSpec spec;
   @Mixin private PeerOptions peer;
@@ -32,13 +35,18 @@ private static final Duration NOTABLE_SILENCE = Duration.ofMinutes(2);
   @Option(names = "--problems", description = "Only those that are silent, or whose clock is off.")
   private boolean onlyProblems;
 
-  @Option(names = "--silent-for", paramLabel = "TIME", description = "Only those that no member has seen for this long, as in 30d.")
-private Duration leastSilence = Duration.ZERO;
+  @Option(
+      names = "--silent-for",
+      paramLabel = "TIME",
+      description = "Only those that no member has seen for this long, as in 30d.")
+  private Duration leastSilence = Duration.ZERO;
 
-@Option(names = "--names", description = "Print only names, as `muster steward expel` takes them.")
-private boolean onlyNames;
+  @Option(
+      names = "--names",
+      description = "Print only names, as `muster steward expel` takes them.")
+  private boolean onlyNames;
 
-@Option(names = "--json", description = "Print the peer's reply as it is, with key fingerprints.")
+  @Option(names = "--json", description = "Print the peer's reply as it is, with key fingerprints.")
   private boolean json;
 
   @Override
@@ -61,16 +69,23 @@ private boolean onlyNames;
         rows.add(row);
       }
     }
-    if (onlyNames) { rows.forEach(row -> out.println(row.getFirst())); return ExitCode.OK; }
-out.print(TextTable.of(Stream.concat(FIELDS.stream(), Stream.of("problem")).toList(), rows));
+    if (onlyNames) {
+      rows.forEach(row -> out.println(row.getFirst()));
+      return ExitCode.OK;
+    }
+    out.print(TextTable.of(Stream.concat(FIELDS.stream(), Stream.of("problem")).toList(), rows));
     out.printf("Members: %d; with a problem: %d.%n", roster.path("members").size(), troubled);
     return ExitCode.OK;
   }
 
-  private static Duration silence(JsonNode member) { return Duration.ofMillis(member.path("silent_ms").asLong()); }
+  private static Duration silence(JsonNode member) {
+    return Duration.ofMillis(member.path("silent_ms").asLong());
+  }
 
-private static String problem(JsonNode member) {
-if (silence(member).compareTo(NOTABLE_SILENCE) >= 0) { return "silent for " + Durations.roughly(silence(member)); }
+  private static String problem(JsonNode member) {
+    if (silence(member).compareTo(NOTABLE_SILENCE) >= 0) {
+      return "silent for " + Durations.roughly(silence(member));
+    }
     long seconds = member.path("clock_ahead_ms").asLong() / 1000;
     if (member.path("link").asText().equals("silent")) {
       return "down, or its port cannot be reached";

@@ -13,7 +13,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
-/** Which peer a command talks to: from its options, else the environment, else a saved profile. */
+/**
+ * Chooses the peer that a command talks to. It looks at the options, the environment, the saved
+ * profiles and the site that is installed on this machine, in that order.
+ */
 public final class PeerOptions {
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
@@ -52,8 +55,9 @@ public final class PeerOptions {
 
   private Profile saved(Optional<String> otherToken) throws IOException {
     Optional<String> name = Optional.ofNullable(profile).or(() -> environment("PROFILE"));
+    Optional<Profile> found = Profiles.find(name.orElse(Profiles.DEFAULT_NAME));
     Profile saved =
-        Profiles.find(name.orElse(Profiles.DEFAULT_NAME))
+        (found.isEmpty() && name.isEmpty() ? Installation.operator() : found)
             .orElseThrow(
                 () ->
                     misuse(

@@ -10,11 +10,15 @@ public final class Durations {
 
   private Durations() {}
 
-/** Writes a time in one unit, as in "3 days" or "90 seconds". */
-public static String roughly(Duration time) {
-if (time.toDays() >= 2) { return time.toDays() + " days"; } else if (time.toHours() >= 2) { return time.toHours() + " hours"; }
-return time.toMinutes() >= 2 ? time.toMinutes() + " minutes" : time.toSeconds() + " seconds";
-}
+  /** Writes a time in one unit, as in "3 days" or "90 seconds". */
+  public static String roughly(Duration time) {
+    if (time.toDays() >= 2) {
+      return time.toDays() + " days";
+    } else if (time.toHours() >= 2) {
+      return time.toHours() + " hours";
+    }
+    return time.toMinutes() >= 2 ? time.toMinutes() + " minutes" : time.toSeconds() + " seconds";
+  }
 
   public static Duration parse(String text) {
     Matcher parts = FORM.matcher(text.strip());

@@ -1,11 +1,10 @@
 package org.muster.core.roster;
-import java.util.List;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.muster.core.identity.Signatures;
@@ -42,21 +41,25 @@ public final class CharterRules {
   }
 
   static void checkStewards(List<Steward> stewards, int signaturesNeeded) {
-require(stewards.size() <= MAX_STEWARDS, "a pact has at most %d stewards", MAX_STEWARDS);
-require(signaturesNeeded >= 1 && signaturesNeeded <= stewards.size(),
-"the number of signatures needed must be from 1 to %d, the number of stewards", stewards.size());
-Set<ByteString> keys = new HashSet<>();
-for (Steward steward : stewards) {
-checkName("steward's name", steward.getName());
-require(Signatures.isPublicKey(steward.getPublicKey()), "a steward's key is malformed");
-require(keys.add(steward.getPublicKey()), "two stewards have the same key");
-}
-}
+    require(stewards.size() <= MAX_STEWARDS, "a pact has at most %d stewards", MAX_STEWARDS);
+    require(
+        signaturesNeeded >= 1 && signaturesNeeded <= stewards.size(),
+        "the number of signatures needed must be from 1 to %d, the number of stewards",
+        stewards.size());
+    Set<ByteString> keys = new HashSet<>();
+    for (Steward steward : stewards) {
+      checkName("steward's name", steward.getName());
+      require(Signatures.isPublicKey(steward.getPublicKey()), "a steward's key is malformed");
+      require(keys.add(steward.getPublicKey()), "two stewards have the same key");
+    }
+  }
 
-public static void check(SiteDetails details) {
+  public static void check(SiteDetails details) {
     checkName("site's name", details.getSite());
     checkName("region", details.getRegion());
-    require(KIND.matcher(details.getKind()).matches(), "a site's kind must be one short word in lower case, such as university, hospital, isp or cert");
+    require(
+        KIND.matcher(details.getKind()).matches(),
+        "a site's kind must be one short word in lower case, such as university, hospital, isp or cert");
     require(Signatures.isPublicKey(details.getPublicKey()), "the site's key is malformed");
     checkLink(details.getAddress(), details.getLinkMegabits());
   }

@@ -1,5 +1,4 @@
 package org.muster.core.roster;
-import java.util.function.Predicate;
 
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +7,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -64,28 +64,35 @@ public final class Directory implements Supplier<Roster> {
    *
    * @return false if it is forged or malformed, or is news that only former stewards have signed
    */
-public boolean introduced(ByteString introduction) {
-return learnIf(introduction, records -> !get().isNewsFromFormerStewards(records));
-}
+  public boolean introduced(ByteString introduction) {
+    return learnIf(introduction, records -> !get().isNewsFromFormerStewards(records));
+  }
 
-/**
- * Takes in the introduction of a contact, which may have been admitted by any of the pact's stewards, past or present. A newcomer has to trust its contacts anyway.
- *
- * @return false if it is forged or malformed
- */
-public boolean introducedByContact(ByteString introduction) {
-return learnIf(introduction, _ -> true);
-}
+  /**
+   * Takes in the introduction of a contact, which may have been admitted by any of the pact's
+   * stewards, past or present. A newcomer has to trust its contacts anyway.
+   *
+   * @return false if it is forged or malformed
+   */
+  public boolean introducedByContact(ByteString introduction) {
+    return learnIf(introduction, _ -> true);
+  }
 
-private boolean learnIf(ByteString introduction, Predicate<SiteRecords> acceptable) {
-if (introduction.isEmpty()) { return true; }
-try {
-SiteRecords records = SiteRecords.parseFrom(introduction);
-if (!acceptable.test(records)) { return false; }
-learn(List.of(records));
-return true;
-} catch (InvalidProtocolBufferException | InvalidRecordException rejected) { return false; }
-}
+  private boolean learnIf(ByteString introduction, Predicate<SiteRecords> acceptable) {
+    if (introduction.isEmpty()) {
+      return true;
+    }
+    try {
+      SiteRecords records = SiteRecords.parseFrom(introduction);
+      if (!acceptable.test(records)) {
+        return false;
+      }
+      learn(List.of(records));
+      return true;
+    } catch (InvalidProtocolBufferException | InvalidRecordException rejected) {
+      return false;
+    }
+  }
 
   private void update(UnaryOperator<Roster> change) {
     long before = roster.getAndUpdate(change).digest();

@@ -1,15 +1,15 @@
 package org.muster.core.roster;
-import com.google.common.collect.ImmutableList;
-import java.util.List;
 
 import static org.muster.core.roster.CharterRules.require;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.RosterEntry.Entry;
@@ -21,7 +21,7 @@ import org.muster.core.roster.Statement.KindCase;
  */
 final class RecordValidator {
   private static final int MAX_RECORDS_BYTES = 60_000;
-private static final int REMEMBERED_CHAINS = 64;
+  private static final int REMEMBERED_CHAINS = 64;
 
   private final Stewards founding;
   private final ByteString pact;
@@ -30,9 +30,10 @@ private static final int REMEMBERED_CHAINS = 64;
       CacheBuilder.newBuilder().weakValues().build();
 
   /** Thousands of records carry the same amendments, whose signatures are checked only once. */
-private final Cache<List<SignedRecord>, Stewards> checkedChains = CacheBuilder.newBuilder().maximumSize(REMEMBERED_CHAINS).build();
+  private final Cache<List<SignedRecord>, Stewards> checkedChains =
+      CacheBuilder.newBuilder().maximumSize(REMEMBERED_CHAINS).build();
 
-RecordValidator(Charter charter) {
+  RecordValidator(Charter charter) {
     CharterRules.check(charter);
     this.founding = Stewards.of(charter);
     this.pact = Records.pactOf(charter);
@@ -79,14 +80,17 @@ RecordValidator(Charter charter) {
             admission,
             entries.get(KindCase.MOVE),
             entries.get(KindCase.RESIGNATION),
-            entries.get(KindCase.EXPULSION), entries.get(KindCase.AMENDMENT));
+            entries.get(KindCase.EXPULSION),
+            entries.get(KindCase.AMENDMENT));
     accepted.put(records, entry);
     return entry;
   }
 
   private Map<KindCase, Entry> entries(SiteRecords records) {
     boolean aboutStewards = records.getSite().equals(Stewards.ROSTER_NAME);
-if (!aboutStewards) { CharterRules.checkName("site's name", records.getSite()); }
+    if (!aboutStewards) {
+      CharterRules.checkName("site's name", records.getSite());
+    }
     require(records.getRecordsCount() > 0, "there is no record");
     require(records.getSerializedSize() <= MAX_RECORDS_BYTES, "the records are too large");
     Map<KindCase, Entry> entries = new EnumMap<>(KindCase.class);
@@ -95,7 +99,7 @@ if (!aboutStewards) { CharterRules.checkName("site's name", records.getSite()); 
       require(statement.getPact().equals(pact), "the record belongs to another pact");
       require(statement.getSite().equals(records.getSite()), "the record is about another site");
       require(statement.hasAmendment() == aboutStewards, "the record is filed under a wrong name");
-Entry earlier = entries.put(statement.getKindCase(), new Entry(record, statement));
+      Entry earlier = entries.put(statement.getKindCase(), new Entry(record, statement));
       require(earlier == null, "there are two records of one kind");
     }
     return entries;
@@ -125,23 +129,27 @@ Entry earlier = entries.put(statement.getKindCase(), new Entry(record, statement
 
   private void checkSignatures(Entry entry, @Nullable SiteDetails details) {
     Statement statement = entry.statement();
-if (!statement.hasExpulsion() && !statement.hasAmendment()) {
+    if (!statement.hasExpulsion() && !statement.hasAmendment()) {
       require(
           details != null && Records.isSignedBy(entry.signed(), details.getPublicKey()),
           "the record is not signed with the site's key");
     }
     if (statement.hasAmendment()) {
-stewardsAppointedBy(entry.signed());
-} else if (Records.needsStewards(statement)) {
-stewardsAfter(entry.signed().getAmendmentsList()).requireSignatures(entry.signed());
-}
-}
+      stewardsAppointedBy(entry.signed());
+    } else if (Records.needsStewards(statement)) {
+      stewardsAfter(entry.signed().getAmendmentsList()).requireSignatures(entry.signed());
+    }
+  }
 
-Stewards stewardsAppointedBy(SignedRecord amendment) {
-return stewardsAfter(ImmutableList.<SignedRecord>builder().addAll(amendment.getAmendmentsList()).add(amendment).build());
-}
+  Stewards stewardsAppointedBy(SignedRecord amendment) {
+    return stewardsAfter(
+        ImmutableList.<SignedRecord>builder()
+            .addAll(amendment.getAmendmentsList())
+            .add(amendment)
+            .build());
+  }
 
-Stewards stewardsAfter(List<SignedRecord> amendments) {
-return checkedChains.asMap().computeIfAbsent(amendments, founding::after);
-}
+  Stewards stewardsAfter(List<SignedRecord> amendments) {
+    return checkedChains.asMap().computeIfAbsent(amendments, founding::after);
+  }
 }

@@ -61,9 +61,9 @@ public final class Records {
   }
 
   /** Whether stewards sign statements of this kind. The others are signed by their site alone. */
-public static boolean needsStewards(Statement statement) {
-return statement.hasAdmission() || statement.hasExpulsion() || statement.hasAmendment();
-}
+  public static boolean needsStewards(Statement statement) {
+    return statement.hasAdmission() || statement.hasExpulsion() || statement.hasAmendment();
+  }
 
   public static Statement statementOf(SignedRecord record) {
     if (record.getStatement().size() > MAX_STATEMENT_BYTES) {

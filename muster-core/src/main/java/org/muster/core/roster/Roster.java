@@ -70,22 +70,29 @@ public final class Roster {
   }
 
   /** The stewards who are in office now. */
-public Stewards stewards() {
-return recordsOf(Stewards.ROSTER_NAME)
-  .map(amendment -> lineage.validator().stewardsAppointedBy(amendment.getRecords(0)))
-  .orElseGet(() -> lineage.validator().stewardsAfter(List.of()));
-}
+  public Stewards stewards() {
+    return recordsOf(Stewards.ROSTER_NAME)
+        .map(amendment -> lineage.validator().stewardsAppointedBy(amendment.getRecords(0)))
+        .orElseGet(() -> lineage.validator().stewardsAfter(List.of()));
+  }
 
-/**
- * Whether the records hold news that only former stewards have signed. Such records stay valid, since most of the roster may date from their time. But
- * a peer takes them only from other members, and never from a client or a stranger.
- */
-public boolean isNewsFromFormerStewards(SiteRecords records) {
-List<ByteString> known = recordsOf(records.getSite()).stream().flatMap(own -> own.getRecordsList().stream()).map(SignedRecord::getStatement).toList();
-return records.getRecordsList().stream()
-  .filter(record -> Records.needsStewards(Records.statementOf(record)))
-  .anyMatch(record -> !known.contains(record.getStatement()) && !stewards().precedeSignersOf(record));
-}
+  /**
+   * Whether the records hold news that only former stewards have signed. Such records stay valid,
+   * since most of the roster may date from their time. But a peer takes them only from other
+   * members, and never from a client or a stranger.
+   */
+  public boolean isNewsFromFormerStewards(SiteRecords records) {
+    List<ByteString> known =
+        recordsOf(records.getSite()).stream()
+            .flatMap(own -> own.getRecordsList().stream())
+            .map(SignedRecord::getStatement)
+            .toList();
+    return records.getRecordsList().stream()
+        .filter(record -> Records.needsStewards(Records.statementOf(record)))
+        .anyMatch(
+            record ->
+                !known.contains(record.getStatement()) && !stewards().precedeSignersOf(record));
+  }
 
   /**
    * Returns the present members, in unsigned order of ID. Sites that resigned or were expelled are

@@ -22,8 +22,15 @@ import org.jspecify.annotations.Nullable;
 final class RosterEntry {
   /** A record and what it says. */
   record Entry(SignedRecord signed, Statement statement) {
-/** Returns the generation of an admission, the sequence of a move or the number of an amendment, and 0 for records that have no order. */
-long rank() { return statement.getAdmission().getGeneration() + statement.getMove().getSequence() + statement.getAmendment().getNumber(); }
+    /**
+     * Returns the generation of an admission, the sequence of a move or the number of an amendment,
+     * and 0 for records that have no order.
+     */
+    long rank() {
+      return statement.getAdmission().getGeneration()
+          + statement.getMove().getSequence()
+          + statement.getAmendment().getNumber();
+    }
   }
 
   private static final Comparator<@Nullable Entry> PRECEDENCE =
@@ -56,8 +63,10 @@ long rank() { return statement.getAdmission().getGeneration() + statement.getMov
   private final @Nullable Entry resignation;
   private final @Nullable Entry expulsion;
 
-/** Only the entry named {@link Stewards#ROSTER_NAME} has an amendment, and it has nothing else. */
-private final @Nullable Entry amendment;
+  /**
+   * Only the entry named {@link Stewards#ROSTER_NAME} has an amendment, and it has nothing else.
+   */
+  private final @Nullable Entry amendment;
 
   RosterEntry(
       String site,
@@ -65,14 +74,16 @@ private final @Nullable Entry amendment;
       @Nullable Entry admission,
       @Nullable Entry move,
       @Nullable Entry resignation,
-      @Nullable Entry expulsion, @Nullable Entry amendment) {
+      @Nullable Entry expulsion,
+      @Nullable Entry amendment) {
     this.site = site;
     this.id = Member.idOf(site);
     this.details = details;
     this.admission = admission;
     this.move = move;
     this.resignation = resignation;
-    this.expulsion = expulsion; this.amendment = amendment;
+    this.expulsion = expulsion;
+    this.amendment = amendment;
     boolean departed = resignation != null || expulsion != null;
     this.member = details == null || departed ? null : member(details);
     this.fingerprint = entries().findAny().isPresent() ? hashOfStatements() : 0;
@@ -101,7 +112,8 @@ private final @Nullable Entry amendment;
             newer.admission,
             higher(newer.move, rival.move),
             higher(newer.resignation, rival.resignation),
-            higher(expulsion, other.expulsion), higher(amendment, other.amendment));
+            higher(expulsion, other.expulsion),
+            higher(amendment, other.amendment));
     if (merged.fingerprint == fingerprint) {
       return this;
     }

@@ -1,10 +1,11 @@
 package org.muster.core.roster;
-import com.google.protobuf.ByteString;
-import com.google.common.hash.Hashing;
-import com.google.common.collect.ImmutableList;
-import java.util.List;
 
 import static org.muster.core.roster.CharterRules.require;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import java.util.List;
 
 /**
  * The stewards who were in office at one time: those of the charter, or those of an amendment.
@@ -34,7 +35,10 @@ public final class Stewards {
   /** The stewards whom the charter names. */
   public static Stewards of(Charter charter) {
     return new Stewards(
-        Records.pactOf(charter), charter.getStewardsList(), charter.getSignaturesNeeded(), List.of());
+        Records.pactOf(charter),
+        charter.getStewardsList(),
+        charter.getSignaturesNeeded(),
+        List.of());
   }
 
   /**
@@ -50,8 +54,6 @@ public final class Stewards {
     }
     return stewards;
   }
-
-  
 
   public List<Steward> members() {
     return members;
@@ -98,7 +100,10 @@ public final class Stewards {
     int count = amendments.size();
     return count == 0
         || (record.getAmendmentsCount() >= count
-            && record.getAmendments(count - 1).getStatement().equals(amendments.getLast().getStatement()));
+            && record
+                .getAmendments(count - 1)
+                .getStatement()
+                .equals(amendments.getLast().getStatement()));
   }
 
   void requireSignatures(SignedRecord record) {
@@ -136,6 +141,8 @@ public final class Stewards {
     return amendments.isEmpty()
         ? ByteString.EMPTY
         : ByteString.copyFrom(
-            Hashing.sha256().hashBytes(amendments.getLast().getStatement().toByteArray()).asBytes());
+            Hashing.sha256()
+                .hashBytes(amendments.getLast().getStatement().toByteArray())
+                .asBytes());
   }
 }

@@ -24,6 +24,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.muster.peer.api.Caller;
 import org.muster.peer.api.Caller.Right;
+import org.muster.peer.configuration.Ownership;
 import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.runtime.files.FileDisk;
 
@@ -109,6 +110,8 @@ public record TokenFile(Path path) {
       String text = entries.stream().map(Entry::line).collect(joining("", HEADING, ""));
       new FileDisk(requireNonNull(path.toAbsolutePath().getParent()))
           .write(path.getFileName().toString(), ByteString.copyFromUtf8(text));
+      Ownership.inherit(path);
+      Ownership.inherit(lockFile);
       return true;
     }
   }

@@ -76,6 +76,7 @@ public final class AuditFiles {
   private @Nullable FairShares shares;
   private @Nullable Path open;
   private boolean mayBeTorn;
+  private volatile boolean fillingTooFast;
 
   private AuditFiles(Path folder) {
     this.folder = folder;
@@ -159,7 +160,16 @@ public final class AuditFiles {
       known.trim(keptBytes, now);
       known.forceWithin(keptBytes);
     }
+    fillingTooFast = known.isFillingTooFast(keptBytes, now);
     return known.crowdedOut(keptBytes);
+  }
+
+  /**
+   * Whether, at the last append, the log was nearly full of entries less than a month old. It does
+   * not block.
+   */
+  public boolean isFillingTooFast() {
+    return fillingTooFast;
   }
 
   /** Closes every open file, and measures the closed ones if that has not been done yet. */

@@ -34,6 +34,9 @@ final class FairShares {
    */
   private static final double FULL = 0.9;
 
+  private static final double NEARLY_FULL = 0.8;
+  private static final Duration USEFUL_HISTORY = Duration.ofDays(30);
+
   /** A file takes whole blocks of the disk. */
   private static final int BLOCK_BYTES = 4096;
 
@@ -106,6 +109,19 @@ final class FairShares {
         .filter(share -> isLarge(share.getValue(), keptBytes))
         .map(Map.Entry::getKey)
         .collect(toUnmodifiableSet());
+  }
+
+  /**
+   * Whether the log is nearly full, although its largest share does not yet reach a month back. A
+   * log that holds more than that merely turns over.
+   */
+  boolean isFillingTooFast(long keptBytes, Instant now) {
+    return totalBytes >= NEARLY_FULL * keptBytes
+        && shares.values().stream()
+            .max(Comparator.comparingLong(Share::bytes))
+            .map(largest -> largest.files.peekFirst())
+            .map(oldest -> oldest.hour().isAfter(now.minus(USEFUL_HISTORY)))
+            .orElse(true);
   }
 
   private boolean isLarge(Share share, long keptBytes) {

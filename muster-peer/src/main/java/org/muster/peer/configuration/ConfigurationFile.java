@@ -54,11 +54,16 @@ public final class ConfigurationFile {
   }
 
   public static SiteConfiguration read(Path file) throws IOException {
+    return parse(Files.readString(file), file);
+  }
+
+  /** Parses a configuration as if it were the content of that file. */
+  public static SiteConfiguration parse(String text, Path file) throws IOException {
     try {
       SiteConfiguration configuration =
           TOML.readerFor(SiteConfiguration.class)
               .withAttribute(FOLDER, file.toAbsolutePath().getParent())
-              .readValue(Files.readString(file));
+              .readValue(text);
       checkComplete(configuration, file + ": set ");
       return configuration;
     } catch (JacksonException mistake) {

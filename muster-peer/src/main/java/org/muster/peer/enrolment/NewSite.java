@@ -14,6 +14,8 @@ import org.muster.core.schema.IpNetwork;
 import org.muster.peer.access.Tokens;
 import org.muster.peer.configuration.ConfigurationFile;
 import org.muster.peer.configuration.LogRetention;
+import org.muster.peer.configuration.LogSource;
+import org.muster.peer.configuration.Ownership;
 import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.peer.configuration.SiteConfiguration.Api;
 import org.muster.peer.configuration.SiteConfiguration.Identity;
@@ -38,6 +40,11 @@ public record NewSite(
 
   /** Writes the files, and returns the site's details with its new key. */
   public SiteDetails writeInto(Path folder) throws IOException {
+    return writeInto(folder, List.of());
+  }
+
+  /** Does the same, for a site that has log sources from the start. */
+  public SiteDetails writeInto(Path folder, List<LogSource> sources) throws IOException {
     SigningKey key = SigningKey.generate();
     SiteDetails complete = details.toBuilder().setPublicKey(key.publicKey()).build();
     CharterRules.check(complete);
@@ -46,12 +53,16 @@ public record NewSite(
       throw new FileAlreadyExistsException(configurationFile.toString());
     }
     key.write(folder.resolve("site.key"));
-    ConfigurationFile.write(configurationFile, configuration(writeToken(folder.resolve("token"))));
+    ConfigurationFile.write(
+        configurationFile, configuration(writeToken(folder.resolve("token")), sources));
     PublicFiles.write(SiteFolder.detailsBeside(configurationFile, details.getSite()), complete);
+    for (String name : List.of("site.key", "token", "muster.toml", details.getSite() + ".site")) {
+      Ownership.inherit(folder.resolve(name));
+    }
     return complete;
   }
 
-  private SiteConfiguration configuration(String token) {
+  private SiteConfiguration configuration(String token, List<LogSource> sources) {
     return new SiteConfiguration(
         details.getSite(),
         stateFolder,
@@ -64,7 +75,7 @@ public record NewSite(
         // These sections are empty rather than absent, so that the file shows what can be set.
         SiteConfiguration.Rules.STANDARD,
         new LogRetention(null, null, null),
-        null);
+        sources);
   }
 
   private static String writeToken(Path file) throws IOException {

@@ -1,8 +1,4 @@
 package org.muster.peer.enrolment;
-import com.google.protobuf.ByteString;
-import java.util.List;
-import org.muster.core.roster.RecordSet;
-import com.google.protobuf.UnknownFieldSet;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -10,15 +6,19 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnknownFieldSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Predicate;
 import org.muster.core.identity.Signatures;
 import org.muster.core.roster.Charter;
+import org.muster.core.roster.RecordSet;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteDetails;
 import org.muster.core.roster.SiteRecords;
@@ -57,19 +57,28 @@ public final class PublicFiles {
   }
 
   /** Reads a file that holds one site's records, or the expulsions of several sites. */
-public static List<SiteRecords> allRecords(Path file) throws IOException {
-try { return parseRecords(ByteString.copyFrom(Files.readAllBytes(file))); }
-catch (InvalidProtocolBufferException malformed) { throw new IOException(file + " is not a record, or is damaged.", malformed); }
-}
+  public static List<SiteRecords> allRecords(Path file) throws IOException {
+    try {
+      return parseRecords(ByteString.copyFrom(Files.readAllBytes(file)));
+    } catch (InvalidProtocolBufferException malformed) {
+      throw new IOException(file + " is not a record, or is damaged.", malformed);
+    }
+  }
 
-/** Parses the bytes of a file that {@link #allRecords} reads. */
-public static List<SiteRecords> parseRecords(ByteString bytes) throws InvalidProtocolBufferException {
-// Only one site's records have a second field.
-boolean isOneSite = UnknownFieldSet.parseFrom(bytes).hasField(SiteRecords.RECORDS_FIELD_NUMBER);
-List<SiteRecords> sites = isOneSite ? List.of(SiteRecords.parseFrom(bytes)) : RecordSet.parseFrom(bytes).getSitesList();
-if (sites.isEmpty() || sites.stream().anyMatch(site -> site.getRecordsCount() == 0)) { throw new InvalidProtocolBufferException("there is no record"); }
-return sites;
-}
+  /** Parses the bytes of a file that {@link #allRecords} reads. */
+  public static List<SiteRecords> parseRecords(ByteString bytes)
+      throws InvalidProtocolBufferException {
+    // Only one site's records have a second field.
+    boolean isOneSite = UnknownFieldSet.parseFrom(bytes).hasField(SiteRecords.RECORDS_FIELD_NUMBER);
+    List<SiteRecords> sites =
+        isOneSite
+            ? List.of(SiteRecords.parseFrom(bytes))
+            : RecordSet.parseFrom(bytes).getSitesList();
+    if (sites.isEmpty() || sites.stream().anyMatch(site -> site.getRecordsCount() == 0)) {
+      throw new InvalidProtocolBufferException("there is no record");
+    }
+    return sites;
+  }
 
   /** Writes a file atomically, so that a crash leaves either the old content or the new. */
   public static void write(Path file, MessageLite content) throws IOException {

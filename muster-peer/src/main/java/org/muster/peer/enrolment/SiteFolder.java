@@ -17,6 +17,7 @@ import org.muster.core.roster.SiteDetails;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.roster.Statement;
 import org.muster.peer.configuration.ConfigurationFile;
+import org.muster.peer.configuration.Ownership;
 import org.muster.peer.configuration.SiteConfiguration;
 
 /**
@@ -63,7 +64,8 @@ public final class SiteFolder {
     records = new Records(roster.charter());
   }
 
-  static Path detailsBeside(Path configurationFile, String site) {
+  /** The file in which `site init` has put the site's public details. */
+  public static Path detailsBeside(Path configurationFile, String site) {
     return configurationFile.resolveSibling(site + ".site");
   }
 
@@ -78,6 +80,7 @@ public final class SiteFolder {
   public SignedRecord request(boolean newKey) throws IOException {
     if (newKey && !Files.exists(nextKeyFile)) {
       SigningKey.generate().write(nextKeyFile);
+      Ownership.inherit(nextKeyFile);
     }
     SigningKey key = SigningKey.read(newKey ? nextKeyFile : keyFile);
     SiteDetails.Builder details =
@@ -105,7 +108,7 @@ public final class SiteFolder {
     if (!holdsKeyOf(keyFile, member)) {
       throw new IOException("That admission is for another key than " + keyFile + ".");
     }
-    PublicFiles.write(recordsFile, admitted.recordsOf(site).orElseThrow());
+    keep(admitted.recordsOf(site).orElseThrow());
     return member;
   }
 
@@ -122,8 +125,7 @@ public final class SiteFolder {
             .setAddress(address)
             .setLinkMegabits(megabits == 0 ? member.linkMegabits() : megabits)
             .build();
-    PublicFiles.write(
-        recordsFile, withAdmission(records.move(site, move, SigningKey.read(keyFile))));
+    keep(withAdmission(records.move(site, move, SigningKey.read(keyFile))));
   }
 
   /** Makes the site's resignation, which takes effect when a peer publishes it. */
@@ -131,6 +133,11 @@ public final class SiteFolder {
     memberOf(roster);
     return withAdmission(
         records.resignation(site, roster.generationOf(site), SigningKey.read(keyFile)));
+  }
+
+  private void keep(SiteRecords own) throws IOException {
+    PublicFiles.write(recordsFile, own);
+    Ownership.inherit(recordsFile);
   }
 
   private boolean isFounder() {

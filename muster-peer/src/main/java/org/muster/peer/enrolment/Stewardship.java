@@ -1,18 +1,19 @@
 package org.muster.peer.enrolment;
-import java.util.ArrayList;
-import org.muster.core.roster.Charter;
-import org.muster.core.roster.CharterRules;
+
+import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.io.IOException;
-import org.muster.core.roster.InvalidRecordException;
-import java.util.List;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.muster.core.identity.SigningKey;
+import org.muster.core.roster.Charter;
+import org.muster.core.roster.CharterRules;
+import org.muster.core.roster.InvalidRecordException;
 import org.muster.core.roster.RecordSet;
 import org.muster.core.roster.Records;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SignedRecord;
-import org.muster.core.identity.SigningKey;
 import org.muster.core.roster.SiteDetails;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.roster.Statement;
@@ -31,13 +32,18 @@ public record Stewardship(Charter charter, Stewards stewards, SigningKey key) {
   public static Stewardship open(Path charterFile, Path keyFile) throws IOException {
     Roster roster = amended(charterFile);
     SigningKey key = SigningKey.read(keyFile);
-    if (roster.stewards().members().stream().noneMatch(steward -> steward.getPublicKey().equals(key.publicKey()))) {
-      throw new IOException("%s is not the key of a present steward, according to %s and the amendments beside it.".formatted(keyFile, charterFile));
+    if (roster.stewards().members().stream()
+        .noneMatch(steward -> steward.getPublicKey().equals(key.publicKey()))) {
+      throw new IOException(
+          "%s is not the key of a present steward, according to %s and the amendments beside it."
+              .formatted(keyFile, charterFile));
     }
     return new Stewardship(roster.charter(), roster.stewards(), key);
   }
 
-  /** The roster that the charter founds, with every amendment beside it that has enough signatures. */
+  /**
+   * The roster that the charter founds, with every amendment beside it that has enough signatures.
+   */
   public static Roster amended(Path charterFile) throws IOException {
     Roster roster = PublicFiles.charter(charterFile);
     Path folder = charterFile.toAbsolutePath().resolveSibling(".");
@@ -59,7 +65,8 @@ public record Stewardship(Charter charter, Stewards stewards, SigningKey key) {
       SignedRecord record = site.getRecords(0);
       Statement statement = Records.statementOf(record);
       if (site.getRecordsCount() > 1 || !Records.needsStewards(statement)) {
-        throw new IOException("Stewards sign only requests, expulsions and amendments, and this is none of those.");
+        throw new IOException(
+            "Stewards sign only requests, expulsions and amendments, and this is none of those.");
       }
       if (!statement.getPact().equals(Records.pactOf(charter))) {
         throw new IOException(file + " was made for another charter than yours.");
@@ -78,7 +85,8 @@ public record Stewardship(Charter charter, Stewards stewards, SigningKey key) {
 
   public List<SignedRecord> expel(List<String> sites, String reason, Path file) throws IOException {
     Records records = new Records(charter);
-    return signInto(file, sites.stream().distinct().map(site -> records.expulsion(site, reason)).toList());
+    return signInto(
+        file, sites.stream().distinct().map(site -> records.expulsion(site, reason)).toList());
   }
 
   /** The name for the file of the next amendment. */
@@ -87,7 +95,9 @@ public record Stewardship(Charter charter, Stewards stewards, SigningKey key) {
   }
 
   /** To replace a steward's key, remove the steward and add the new file. */
-  public List<SignedRecord> amend(List<Steward> added, List<String> removed, int signaturesNeeded, Path file) throws IOException {
+  public List<SignedRecord> amend(
+      List<Steward> added, List<String> removed, int signaturesNeeded, Path file)
+      throws IOException {
     List<Steward> successors = new ArrayList<>(stewards.members());
     for (String name : removed) {
       if (!successors.removeIf(steward -> steward.getName().equals(name))) {
@@ -99,13 +109,18 @@ public record Stewardship(Charter charter, Stewards stewards, SigningKey key) {
   }
 
   private List<SignedRecord> signInto(Path file, List<SignedRecord> records) throws IOException {
-    List<SignedRecord> signed = records.stream().map(record -> Records.sign(withAmendments(record), key)).toList();
+    List<SignedRecord> signed =
+        records.stream().map(record -> Records.sign(withAmendments(record), key)).toList();
     List<SiteRecords> sites = signed.stream().map(Records::alone).toList();
-    PublicFiles.write(file, sites.size() == 1 ? sites.getFirst() : RecordSet.newBuilder().addAllSites(sites).build());
+    PublicFiles.write(
+        file,
+        sites.size() == 1 ? sites.getFirst() : RecordSet.newBuilder().addAllSites(sites).build());
     return signed;
   }
 
-  /** Attaches the amendments that show who is in office. An amendment keeps those that it follows. */
+  /**
+   * Attaches the amendments that show who is in office. An amendment keeps those that it follows.
+   */
   private SignedRecord withAmendments(SignedRecord record) {
     return stewards.precedeSignersOf(record) || Records.statementOf(record).hasAmendment()
         ? record

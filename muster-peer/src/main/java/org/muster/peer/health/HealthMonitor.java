@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.muster.core.roster.Member;
 import org.muster.ingest.sources.SourceStatus;
 import org.muster.protocol.ProtocolStack;
@@ -36,6 +37,7 @@ public final class HealthMonitor {
   private final NettyTransport transport;
   private final SiteStore store;
   private final List<SourceStatus> sources;
+  private final Supplier<SizeLimits> limits;
   private final File stateFolder;
   private final PortCheck portCheck;
   private Set<Problem.Kind> logged = EnumSet.noneOf(Problem.Kind.class);
@@ -47,7 +49,9 @@ public final class HealthMonitor {
       NettyTransport transport,
       SiteStore store,
       List<SourceStatus> sources,
+      Supplier<SizeLimits> limits,
       Path stateFolder) {
+    this.limits = limits;
     this.loop = loop;
     this.sources = sources;
     this.stack = stack;
@@ -133,7 +137,8 @@ public final class HealthMonitor {
         stateFolder.getTotalSpace(),
         sources.stream()
             .flatMap(source -> source.trouble().map(why -> source.name() + ": " + why).stream())
-            .toList());
+            .toList(),
+        limits.get());
   }
 
   private void logChanges() {

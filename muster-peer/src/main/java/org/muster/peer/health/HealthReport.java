@@ -1,4 +1,5 @@
 package org.muster.peer.health;
+
 import static org.muster.client.display.Durations.roughly;
 
 import java.time.Duration;
@@ -25,6 +26,11 @@ record HealthReport(
   private static final long LEAST_FREE_BYTES = 1L << 30;
   private static final double LEAST_FREE_SHARE = 0.05;
   private static final double NEAR_LIMIT_SHARE = 0.8;
+
+  /**
+   * Retention cuts full logs back to about 80% of their limit, and the warning should outlast that.
+   */
+  private static final double LOGS_NEAR_LIMIT_SHARE = 0.75;
 
   /**
    * A typical size of answer. A peer that has no room for one of this size declines many answers.
@@ -76,7 +82,8 @@ record HealthReport(
       Optional<Duration> newestRecordAge,
       long freeBytes,
       long totalBytes,
-      List<String> failingSources) {}
+      List<String> failingSources,
+      SizeLimits limits) {}
 
   /**
    * Returns how far this clock is ahead of the linked sites'. It uses their median, so a few wrong
@@ -104,6 +111,7 @@ record HealthReport(
                   + " folder, or accept the loss with `muster site accept-loss`."));
     }
     addStorageProblems(problems);
+    addLimitProblems(problems);
     addAnswerProblems(problems);
     if (failedCallbacks > 0) {
       problems.add(
@@ -207,6 +215,22 @@ record HealthReport(
     }
   }
 
+  private void addLimitProblems(List<Problem> problems) {
+    if (storage.limits().logsShare() >= LOGS_NEAR_LIMIT_SHARE) {
+      problems.add(
+          new Problem(
+              Kind.LOGS_NEARLY_FULL,
+              "The logs take %d%% of retention.gigabytes. At the limit, records are dropped before their days are over. Raise it, or keep fewer days."
+                  .formatted(Math.round(100 * storage.limits().logsShare()))));
+    }
+    if (storage.limits().auditNearlyFull()) {
+      problems.add(
+          new Problem(
+              Kind.AUDIT_NEARLY_FULL,
+              "The audit log has filled 80% of its room in less than 30 days. At the limit, the busiest askers' oldest entries are dropped, and their questions may be declined. Raise policy.audit_megabytes."));
+    }
+  }
+
   private void addAnswerProblems(List<Problem> problems) {
     if (answers.bytes() >= NEAR_LIMIT_SHARE * (answers.bytes() + answers.roomBytes())
         || answers.largestCopyBytes() < ORDINARY_ANSWER_BYTES) {
@@ -237,6 +261,4 @@ record HealthReport(
                   + " but this peer cannot serve them. Upgrade it."));
     }
   }
-
-  
 }

@@ -1,8 +1,4 @@
 package org.muster.peer.process;
-import org.muster.protocol.membership.Census;
-import java.util.stream.Collectors;
-import org.muster.runtime.transport.LinkReport;
-import org.muster.core.runtime.Release;
 
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
@@ -15,8 +11,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import org.muster.core.runtime.Disk;
+import org.muster.core.runtime.Release;
 import org.muster.engine.LocalEngine;
 import org.muster.engine.SiteProfile;
 import org.muster.peer.access.Callers;
@@ -30,10 +28,12 @@ import org.muster.peer.api.Routes;
 import org.muster.peer.api.SiteCalls;
 import org.muster.peer.api.SourceCalls;
 import org.muster.peer.api.TableCalls;
+import org.muster.peer.audit.AuditFiles;
 import org.muster.peer.configuration.LogRetention;
 import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.peer.health.HealthCalls;
 import org.muster.peer.health.HealthMonitor;
+import org.muster.peer.health.SizeLimits;
 import org.muster.peer.http.HttpServer;
 import org.muster.peer.metrics.PeerMetrics;
 import org.muster.peer.policy.Bookkeeper;
@@ -46,10 +46,12 @@ import org.muster.protocol.answers.AnswerLimits;
 import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.transfer.Limits;
 import org.muster.protocol.dataflow.trust.Appointments;
+import org.muster.protocol.membership.Census;
 import org.muster.runtime.files.FannedDisk;
 import org.muster.runtime.files.FileDisk;
 import org.muster.runtime.loop.NettyLoop;
 import org.muster.runtime.transport.Credentials;
+import org.muster.runtime.transport.LinkReport;
 import org.muster.runtime.transport.LinkSettings;
 import org.muster.runtime.transport.NettyTransport;
 import org.muster.store.SiteStore;
@@ -86,7 +88,8 @@ final class Peer implements Closeable {
           new SiteProfile(
               configuration.site(), identity.kind(), identity.region(), identity.pseudonyms());
       engine = new LocalEngine(loop, commons.workers, store, profile);
-      Bookkeeper books = SiteRules.openBooks(configuration, loop);
+      AuditFiles audit = AuditFiles.under(configuration.stateDir());
+      Bookkeeper books = SiteRules.openBooks(configuration, loop, audit);
       closer.register(books::close);
       logs = closer.register(new PeerLogs(configuration, store, commons));
       WarmUp.run(commons.planner, loop, engine);
@@ -102,7 +105,13 @@ final class Peer implements Closeable {
           Objects.requireNonNullElse(configuration.links().contacts(), List.of());
       HealthMonitor monitor =
           new HealthMonitor(
-              loop, stack, transport, store, logs.statuses(), configuration.stateDir());
+              loop,
+              stack,
+              transport,
+              store,
+              logs.statuses(),
+              () -> new SizeLimits(logs.shareOfSizeLimit(), audit.isFillingTooFast()),
+              configuration.stateDir());
       loop.execute(() -> stack.start(contacts));
       loop.execute(monitor::start);
       logs.keepTidy(monitor::confirmedTime);
@@ -213,13 +222,19 @@ final class Peer implements Closeable {
   }
 
   private Census startCensus(ProtocolStack stack, NettyTransport transport) throws IOException {
-Census census = new Census(stack.overlay(), disk("census"), Release.VERSION,
-() -> transport.links().stream().collect(Collectors.toMap(LinkReport::site, LinkReport::release)));
-loop.execute(census::start);
-return census;
-}
+    Census census =
+        new Census(
+            stack.overlay(),
+            disk("census"),
+            Release.VERSION,
+            () ->
+                transport.links().stream()
+                    .collect(Collectors.toMap(LinkReport::site, LinkReport::release)));
+    loop.execute(census::start);
+    return census;
+  }
 
-private void serveSql(Callers callers, Questions logged) throws IOException {
+  private void serveSql(Callers callers, Questions logged) throws IOException {
     if (configuration.sql() instanceof SiteConfiguration.Sql(HostAndPort listen)) {
       Optional<SSLContext> tls = ClientTls.forPlainSockets(listen, configuration.api());
       closer.register(

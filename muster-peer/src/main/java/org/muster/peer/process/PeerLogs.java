@@ -74,6 +74,10 @@ final class PeerLogs implements Closeable {
     closer.register(() -> regularly.cancel(false));
   }
 
+  double shareOfSizeLimit() {
+    return retention.shareOfLimit();
+  }
+
   List<SourceStatus> statuses() {
     return sources.statuses();
   }

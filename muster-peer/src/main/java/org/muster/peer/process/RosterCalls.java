@@ -1,9 +1,4 @@
 package org.muster.peer.process;
-import com.google.protobuf.ByteString;
-import org.muster.protocol.membership.Census;
-import org.muster.peer.enrolment.PublicFiles;
-import org.muster.protocol.membership.Sighting;
-import org.muster.core.roster.Stewards;
 
 import static org.muster.peer.api.Replies.JSON;
 import static org.muster.peer.api.Replies.whenDone;
@@ -12,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.util.Comparator;
@@ -23,12 +19,16 @@ import org.muster.core.identity.Signatures;
 import org.muster.core.roster.InvalidRecordException;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.SiteRecords;
+import org.muster.core.roster.Stewards;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Routes;
 import org.muster.peer.api.Routes.Call;
+import org.muster.peer.enrolment.PublicFiles;
 import org.muster.peer.http.HttpException;
 import org.muster.protocol.ProtocolStack;
+import org.muster.protocol.membership.Census;
 import org.muster.protocol.membership.Membership;
+import org.muster.protocol.membership.Sighting;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.runtime.transport.LinkReport;
 import org.muster.runtime.transport.NettyTransport;
@@ -36,37 +36,48 @@ import org.muster.runtime.transport.NettyTransport;
 /** Shows the roster with this peer's view of each member, and takes in signed records. */
 final class RosterCalls {
   /** Enough for the expulsion of a thousand sites. */
-private static final long MAX_RECORDS_BYTES = 4 << 20;
+  private static final long MAX_RECORDS_BYTES = 4 << 20;
 
-private record Line(Member member, String link, Optional<LinkReport> report, Optional<Sighting> sighting) {}
+  private record Line(
+      Member member, String link, Optional<LinkReport> report, Optional<Sighting> sighting) {}
 
   private final Overlay overlay;
   private final Membership membership;
-  private final NettyTransport transport; private final Census census;
+  private final NettyTransport transport;
+  private final Census census;
 
-  private RosterCalls(ProtocolStack stack, NettyTransport transport, Census census) { this.census = census;
+  private RosterCalls(ProtocolStack stack, NettyTransport transport, Census census) {
+    this.census = census;
     this.overlay = stack.overlay();
     this.membership = stack.membership();
     this.transport = transport;
   }
 
-  static void addTo(Routes routes, ProtocolStack stack, NettyTransport transport, Census census) { RosterCalls calls = new RosterCalls(stack, transport, census);
+  static void addTo(Routes routes, ProtocolStack stack, NettyTransport transport, Census census) {
+    RosterCalls calls = new RosterCalls(stack, transport, census);
     routes.add("GET /v1/roster", calls::show);
     routes.add("POST /v1/roster", Right.ADMINISTER, MAX_RECORDS_BYTES, calls::publish);
   }
 
   private void show(Call call) {
-CompletableFuture<List<Line>> lines = new CompletableFuture<>();
-overlay.loop().execute(() -> census.take(sightings -> lines.complete(lines(sightings))));
-whenDone(call.exchange(), lines.thenApplyAsync(this::json, call.exchange().thread()), call.exchange()::reply);
-}
+    CompletableFuture<List<Line>> lines = new CompletableFuture<>();
+    overlay.loop().execute(() -> census.take(sightings -> lines.complete(lines(sightings))));
+    whenDone(
+        call.exchange(),
+        lines.thenApplyAsync(this::json, call.exchange().thread()),
+        call.exchange()::reply);
+  }
 
   private List<Line> lines(Map<String, Sighting> sightings) {
     Map<String, LinkReport> links = Maps.uniqueIndex(transport.links(), LinkReport::site);
     return overlay.roster().members().stream()
         .map(
             member ->
-                new Line(member, link(member.site()), Optional.ofNullable(links.get(member.site())), Optional.ofNullable(sightings.get(member.site()))))
+                new Line(
+                    member,
+                    link(member.site()),
+                    Optional.ofNullable(links.get(member.site())),
+                    Optional.ofNullable(sightings.get(member.site()))))
         .toList();
   }
 
@@ -83,9 +94,11 @@ whenDone(call.exchange(), lines.thenApplyAsync(this::json, call.exchange().threa
     return overlay.detector().isLinked(site) ? "up" : "none";
   }
 
-  private JsonNode json(List<Line> lines) { ObjectNode reply = withStewards();
+  private JsonNode json(List<Line> lines) {
+    ObjectNode reply = withStewards();
     ArrayNode members = reply.putArray("members");
-    for (Line line : lines.stream().sorted(Comparator.comparing(one -> one.member().site())).toList()) {
+    for (Line line :
+        lines.stream().sorted(Comparator.comparing(one -> one.member().site())).toList()) {
       Member member = line.member();
       ObjectNode entry =
           members
@@ -97,60 +110,76 @@ whenDone(call.exchange(), lines.thenApplyAsync(this::json, call.exchange().threa
               .put("key", Signatures.fingerprint(member.publicKey()))
               .put("link", line.link());
       line.report().ifPresent(link -> entry.put("clock_ahead_ms", link.clockAheadMillis()));
-line.sighting().ifPresent(seen -> entry.put("version", seen.getRelease()).put("silent_ms", seen.getSilentMillis()));
+      line.sighting()
+          .ifPresent(
+              seen ->
+                  entry.put("version", seen.getRelease()).put("silent_ms", seen.getSilentMillis()));
     }
     return reply;
   }
 
   private ObjectNode withStewards() {
-ObjectNode reply = JSON.createObjectNode();
-ArrayNode stewards = reply.putArray("stewards");
-overlay.roster().stewards().members().forEach(steward -> stewards.add(steward.getName()));
-return reply;
-}
+    ObjectNode reply = JSON.createObjectNode();
+    ArrayNode stewards = reply.putArray("stewards");
+    overlay.roster().stewards().members().forEach(steward -> stewards.add(steward.getName()));
+    return reply;
+  }
 
-private List<SiteRecords> examine(ByteString body) throws HttpException {
-try {
-List<SiteRecords> records = PublicFiles.parseRecords(body);
-overlay.roster().with(records);
-if (records.stream().anyMatch(overlay.roster()::isNewsFromFormerStewards)) {
-throw refusal("it was signed under former stewards. The present ones must sign it, with their latest amendment beside the charter");
-}
-if (records.size() > 1 && records.stream().anyMatch(one -> one.getSite().equals(overlay.self()))) {
-throw refusal("it concerns this site among others, so publish it at another member");
-}
-return records;
-} catch (InvalidProtocolBufferException | InvalidRecordException invalid) {
-throw refusal(String.valueOf(invalid.getMessage()));
-}
-}
+  private List<SiteRecords> examine(ByteString body) throws HttpException {
+    try {
+      List<SiteRecords> records = PublicFiles.parseRecords(body);
+      overlay.roster().with(records);
+      if (records.stream().anyMatch(overlay.roster()::isNewsFromFormerStewards)) {
+        throw refusal(
+            "it was signed under former stewards. The present ones must sign it, with their latest amendment beside the charter");
+      }
+      if (records.size() > 1
+          && records.stream().anyMatch(one -> one.getSite().equals(overlay.self()))) {
+        throw refusal("it concerns this site among others, so publish it at another member");
+      }
+      return records;
+    } catch (InvalidProtocolBufferException | InvalidRecordException invalid) {
+      throw refusal(String.valueOf(invalid.getMessage()));
+    }
+  }
 
-private static HttpException refusal(String reason) {
-return new HttpException(400, "invalid_record", "It was refused: " + reason + ".");
-}
+  private static HttpException refusal(String reason) {
+    return new HttpException(400, "invalid_record", "It was refused: " + reason + ".");
+  }
 
-private JsonNode effectOf(List<SiteRecords> records) {
-ObjectNode reply = withStewards().put("members", overlay.roster().members().size());
-ArrayNode sites = reply.putArray("sites");
-for (SiteRecords one : records) {
-if (!one.getSite().equals(Stewards.ROSTER_NAME)) {
-sites.addObject().put("site", one.getSite()).put("member", overlay.roster().find(one.getSite()).isPresent());
-}
-}
-return reply;
-}
+  private JsonNode effectOf(List<SiteRecords> records) {
+    ObjectNode reply = withStewards().put("members", overlay.roster().members().size());
+    ArrayNode sites = reply.putArray("sites");
+    for (SiteRecords one : records) {
+      if (!one.getSite().equals(Stewards.ROSTER_NAME)) {
+        sites
+            .addObject()
+            .put("site", one.getSite())
+            .put("member", overlay.roster().find(one.getSite()).isPresent());
+      }
+    }
+    return reply;
+  }
 
-private void publish(Call call) throws HttpException, IOException {
-List<SiteRecords> records = examine(ByteString.readFrom(call.exchange().body()));
-CompletableFuture<Boolean> stored = new CompletableFuture<>();
-    overlay.loop().execute(() -> { if (records.size() == 1) { membership.publish(records.getFirst(), stored::complete); } else { membership.publishAll(records, stored::complete); } });
+  private void publish(Call call) throws HttpException, IOException {
+    List<SiteRecords> records = examine(ByteString.readFrom(call.exchange().body()));
+    CompletableFuture<Boolean> stored = new CompletableFuture<>();
+    overlay
+        .loop()
+        .execute(
+            () -> {
+              if (records.size() == 1) {
+                membership.publish(records.getFirst(), stored::complete);
+              } else {
+                membership.publishAll(records, stored::complete);
+              }
+            });
     whenDone(
         call.exchange(),
         stored,
         confirmed -> {
           if (confirmed) {
-            call.exchange()
-                .reply(effectOf(records));
+            call.exchange().reply(effectOf(records));
           } else {
             call.exchange()
                 .reply(

@@ -56,8 +56,8 @@ final class SiteRules {
     return new StoreLimits(megabytes, usual.threads(), usual.reservedDiskBytes());
   }
 
-  static Bookkeeper openBooks(SiteConfiguration site, Loop loop) throws IOException {
-    AuditFiles files = AuditFiles.under(site.stateDir());
+  static Bookkeeper openBooks(SiteConfiguration site, Loop loop, AuditFiles files)
+      throws IOException {
     return new Bookkeeper(
         loop, new FileDisk(files.folder()), files, auditBytes(site), policy(site));
   }

@@ -90,6 +90,21 @@ class HealthReportTest {
   }
 
   @Test
+  void logsAndAnAuditLogThatNearTheirLimitsAreReported() {
+    storage =
+        new Storage(
+            Optional.of(Duration.ZERO),
+            50 * GIGABYTE,
+            100 * GIGABYTE,
+            List.of(),
+            new SizeLimits(0.79, true));
+    assertThat(problems())
+        .extracting(Problem::kind)
+        .containsExactly(Kind.LOGS_NEARLY_FULL, Kind.AUDIT_NEARLY_FULL);
+    assertThat(problems().getFirst().message()).contains("79%");
+  }
+
+  @Test
   void aFailedCallbackIsReported() {
     assertThat(new HealthReport("a", standing, network, storage, answers, 2).problems())
         .extracting(Problem::kind)
@@ -106,6 +121,10 @@ class HealthReportTest {
 
   private static Storage storage(Duration newestRecordAge, long freeGigabytes) {
     return new Storage(
-        Optional.of(newestRecordAge), freeGigabytes * GIGABYTE, 100 * GIGABYTE, List.of());
+        Optional.of(newestRecordAge),
+        freeGigabytes * GIGABYTE,
+        100 * GIGABYTE,
+        List.of(),
+        new SizeLimits(0.5, false));
   }
 }

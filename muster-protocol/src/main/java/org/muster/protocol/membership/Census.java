@@ -1,24 +1,25 @@
 package org.muster.protocol.membership;
+
 import com.google.protobuf.ByteString;
-import org.muster.protocol.overlay.Cells;
-import java.util.Comparator;
-import java.util.function.Consumer;
-import org.muster.core.runtime.Disk;
-import java.util.HashSet;
+import com.google.protobuf.Empty;
 import java.io.IOException;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.muster.core.runtime.Loop;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.muster.core.roster.Member;
+import org.muster.core.runtime.Disk;
+import org.muster.core.runtime.Loop;
+import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
 import org.muster.protocol.overlay.RenewalPolicy;
-import java.util.function.Supplier;
-import java.util.TreeMap;
-import com.google.protobuf.Empty;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells operators which release each member runs, and for how long it has been silent. No query
@@ -51,13 +52,16 @@ public final class Census {
    *
    * @param linkedReleases gives the release of each site to which this peer has a link
    */
-  public Census(Overlay overlay, Disk disk, String ownRelease, Supplier<Map<String, String>> linkedReleases) throws IOException {
+  public Census(
+      Overlay overlay, Disk disk, String ownRelease, Supplier<Map<String, String>> linkedReleases)
+      throws IOException {
     this.overlay = overlay;
     this.loop = overlay.loop();
     this.files = new CheckedFiles(disk, overlay.self());
     this.ownRelease = ownRelease;
     this.linkedReleases = linkedReleases;
-    for (Sighting note : Sightings.parseFrom(files.read(FILE).orElse(ByteString.EMPTY)).getSitesList()) {
+    for (Sighting note :
+        Sightings.parseFrom(files.read(FILE).orElse(ByteString.EMPTY)).getSitesList()) {
       notes.put(note.getSite(), note);
     }
   }
@@ -70,8 +74,9 @@ public final class Census {
   }
 
   /**
-   * Asks other members what they have seen, and gives one sighting for each site that any of them watches. A site counts as
-   * silent for as long as the most patient observer has missed it, but never for longer than since any observer saw it.
+   * Asks other members what they have seen, and gives one sighting for each site that any of them
+   * watches. A site counts as silent for as long as the most patient observer has missed it, but
+   * never for longer than since any observer saw it.
    */
   public void take(Consumer<Map<String, Sighting>> done) {
     new Survey(done).start();
@@ -82,7 +87,8 @@ public final class Census {
     // A stale note could get a site expelled, so the end of a long silence is saved at once.
     if (look(LOOK_EVERY_MILLIS) || loop.now() - savedAt >= SAVE_EVERY_MILLIS) {
       savedAt = loop.now();
-      ByteString content = Sightings.newBuilder().addAllSites(notes.values()).build().toByteString();
+      ByteString content =
+          Sightings.newBuilder().addAllSites(notes.values()).build().toByteString();
       loop.offload(() -> save(content), _ -> {});
     }
   }
@@ -97,10 +103,13 @@ public final class Census {
     Map<String, String> releases = linkedReleases.get();
     boolean anyIsBack = false;
     for (String site : neighbours) {
-      Sighting.Builder note = notes.getOrDefault(site, Sighting.getDefaultInstance()).toBuilder().setSite(site);
+      Sighting.Builder note =
+          notes.getOrDefault(site, Sighting.getDefaultInstance()).toBuilder().setSite(site);
       if (overlay.detector().isReachable(site)) {
         anyIsBack |= note.getSilentMillis() >= SAVE_EVERY_MILLIS;
-        note.clearSilentMillis().setLastSeenMillis(loop.wallClock()).setRelease(releases.getOrDefault(site, note.getRelease()));
+        note.clearSilentMillis()
+            .setLastSeenMillis(loop.wallClock())
+            .setRelease(releases.getOrDefault(site, note.getRelease()));
       } else {
         note.setSilentMillis(note.getSilentMillis() + elapsedMillis);
       }
@@ -123,7 +132,11 @@ public final class Census {
     look(0);
     return Sightings.newBuilder()
         .addAllSites(notes.values())
-        .addSites(Sighting.newBuilder().setSite(overlay.self()).setRelease(ownRelease).setLastSeenMillis(loop.wallClock()))
+        .addSites(
+            Sighting.newBuilder()
+                .setSite(overlay.self())
+                .setRelease(ownRelease)
+                .setLastSeenMillis(loop.wallClock()))
         .build();
   }
 
@@ -153,7 +166,9 @@ public final class Census {
       return cell.stream()
           .map(Member::site)
           .filter(site -> !site.equals(overlay.self()) && !overlay.detector().suspects(site))
-          .sorted(Comparator.comparing((String site) -> !overlay.detector().isLinked(site)).thenComparingLong(overlay.roster()::generationOf))
+          .sorted(
+              Comparator.comparing((String site) -> !overlay.detector().isLinked(site))
+                  .thenComparingLong(overlay.roster()::generationOf))
           .limit(TRIES_IN_EACH_CELL)
           .toList()
           .iterator();
@@ -162,8 +177,14 @@ public final class Census {
     private void askNext(Iterator<String> candidates) {
       if (candidates.hasNext()) {
         awaited++;
-        Runnable failed = () -> { askNext(candidates); add(Sightings.getDefaultInstance()); };
-        Attempt.call(overlay, candidates.next(), NOTES, Empty.getDefaultInstance(), this::add, failed).within(REPLY_WITHIN_MILLIS, () -> {});
+        Runnable failed =
+            () -> {
+              askNext(candidates);
+              add(Sightings.getDefaultInstance());
+            };
+        Attempt.call(
+                overlay, candidates.next(), NOTES, Empty.getDefaultInstance(), this::add, failed)
+            .within(REPLY_WITHIN_MILLIS, () -> {});
       }
     }
 
@@ -186,7 +207,9 @@ public final class Census {
 
     private Sighting capped(Sighting sighting) {
       long sinceSeen = Math.max(0, loop.wallClock() - sighting.getLastSeenMillis());
-      return sighting.toBuilder().setSilentMillis(Math.min(sighting.getSilentMillis(), sinceSeen)).build();
+      return sighting.toBuilder()
+          .setSilentMillis(Math.min(sighting.getSilentMillis(), sinceSeen))
+          .build();
     }
   }
 }

@@ -147,15 +147,20 @@ public final class Membership {
       return;
     }
     publishAll(List.of(records), done);
-}
+  }
 
-/** Spreads records about other sites in one roll call, and says whether a majority of those who are members afterwards has stored them. */
-public void publishAll(List<SiteRecords> records, Consumer<Boolean> done) {
-directory.learn(records);
-files.flush(_ -> spread(records, 1, done));
-}
+  /**
+   * Spreads records about other sites in one roll call, and says whether a majority of those who
+   * are members afterwards has stored them.
+   */
+  public void publishAll(List<SiteRecords> records, Consumer<Boolean> done) {
+    directory.learn(records);
+    files.flush(_ -> spread(records, 1, done));
+  }
 
-  private void spread(List<SiteRecords> records, int attempt, Consumer<Boolean> done) { rollCalls.request(records,
+  private void spread(List<SiteRecords> records, int attempt, Consumer<Boolean> done) {
+    rollCalls.request(
+        records,
         tally -> {
           boolean reached = tally.filter(Quorum::isReached).isPresent();
           if (reached || attempt == PUBLISHING_ATTEMPTS) {

@@ -69,6 +69,12 @@ final class Contact {
   long wantedAt;
   long suspectedAt;
 
+  /**
+   * When the site was first suspected since it was last heard. A healed partition does not reset
+   * it.
+   */
+  long missedAt = NEVER;
+
   /** When the site was first heard, or last came back from a real absence. */
   long arrivedAt;
 

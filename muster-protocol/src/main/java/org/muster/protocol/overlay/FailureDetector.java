@@ -61,6 +61,12 @@ public final class FailureDetector {
 
   private static final long FORGET_MILLIS = 60_000;
 
+  /** A restart, a reboot or a change of route is over sooner than this. */
+  private static final long LONG_SILENCE_MILLIS = 300_000;
+
+  /** A dial is given this long before {@link #lookAfresh} replaces it. */
+  public static final long FRESH_LOOK_MILLIS = 2_000;
+
   /** Hears when the opinion of a site changes. */
   interface Listener {
     void suspected(String site);
@@ -136,6 +142,14 @@ public final class FailureDetector {
   /** Whether there has been a sign of life from the site after that moment. */
   public boolean hasHeardSince(String site, long moment) {
     return test(site, contact -> contact.heardAt > moment);
+  }
+
+  /** Whether the site is suspected, and has not been heard for five minutes. */
+  public boolean isLongSilent(String site) {
+    return test(
+        site,
+        contact ->
+            contact.state.isSuspected() && loop.now() - contact.missedAt >= LONG_SILENCE_MILLIS);
   }
 
   /** A linked neighbour, drawn at random. */
@@ -228,6 +242,19 @@ public final class FailureDetector {
       contact.onlookers.add(limit::cancel);
     }
     return contact.onlookers.add(over);
+  }
+
+  /**
+   * Asks a site for a sign of life. A suspected one is dialled afresh, however long it has been
+   * silent.
+   */
+  public void lookAfresh(String site) {
+    Contact contact = want(site);
+    if (!contact.state.isSuspected()) {
+      check(site, -1);
+    } else if (loop.now() - contact.triedAt >= FRESH_LOOK_MILLIS) {
+      redial(contact);
+    }
   }
 
   /** Tries a suspected site now, rather than at its next retry, which may be seconds away. */
@@ -377,6 +404,7 @@ public final class FailureDetector {
       contact.arrivedAt = loop.now();
     }
     contact.heardAt = loop.now();
+    contact.missedAt = Contact.NEVER;
     enter(contact, State.TRUSTED);
     if (wasCutOff) {
       // The other end may never have missed this peer, and may still miss others.
@@ -417,6 +445,9 @@ public final class FailureDetector {
   private void suspect(Contact contact, State state) {
     enter(contact, state);
     contact.suspectedAt = loop.now();
+    if (contact.missedAt == Contact.NEVER) {
+      contact.missedAt = loop.now();
+    }
     contact.route = Route.direct(contact.site);
     // TCP may have been backing off ever since the link was last known to work in both directions.
     if (contact.link == Link.NONE) {

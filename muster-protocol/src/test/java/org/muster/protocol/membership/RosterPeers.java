@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -99,6 +100,7 @@ final class RosterPeers {
     private final List<String> contacts;
     Directory directory;
     Membership membership;
+    Census census;
 
     Replica(Host host, List<SiteRecords> configured, Replica... contacts) {
       this.contacts = Stream.of(contacts).map(Replica::address).toList();
@@ -145,6 +147,7 @@ final class RosterPeers {
               site(), host.loop(), host.transport(), fresh, ModelNotary.of(fresh.get(), site()));
       try {
         membership = Membership.open(overlay, fresh, host.disk());
+        census = new Census(overlay, host.disk(), "1.0.0", Map::of);
       } catch (IOException e) {
         throw new UncheckedIOException(requireNonNull(e.getMessage()), e);
       }

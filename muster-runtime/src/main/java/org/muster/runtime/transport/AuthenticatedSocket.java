@@ -13,4 +13,9 @@ import org.muster.core.roster.Member;
  * @param release the version of Muster that the other end says that it runs
  */
 record AuthenticatedSocket(
-    Channel channel, Member member, boolean dialled, long startedAt, long clockOriginMillis, String release) {}
+    Channel channel,
+    Member member,
+    boolean dialled,
+    long startedAt,
+    long clockOriginMillis,
+    String release) {}

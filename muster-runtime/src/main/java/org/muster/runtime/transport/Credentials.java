@@ -30,18 +30,22 @@ public record Credentials(Notary notary, Directory directory) {
   }
 
   /**
- * Returns the member that sent this hello with this TLS certificate, or empty if the sender is not a member.
- *
- * @param isContact whether this peer dialled the sender by its address alone
- */
-Optional<Member> identify(Hello hello, ByteString certificate, boolean isContact) {
+   * Returns the member that sent this hello with this TLS certificate, or empty if the sender is
+   * not a member.
+   *
+   * @param isContact whether this peer dialled the sender by its address alone
+   */
+  Optional<Member> identify(Hello hello, ByteString certificate, boolean isContact) {
     Optional<Member> member = check(hello, certificate);
     if (member.isPresent()) {
       return member;
     }
     // The sender's admission or new key may be too recent for gossip to have brought it here.
-    boolean accepted = isContact ? directory.introducedByContact(hello.getRecords()) : directory.introduced(hello.getRecords());
-return accepted ? check(hello, certificate) : Optional.empty();
+    boolean accepted =
+        isContact
+            ? directory.introducedByContact(hello.getRecords())
+            : directory.introduced(hello.getRecords());
+    return accepted ? check(hello, certificate) : Optional.empty();
   }
 
   /**

@@ -92,7 +92,13 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
       long clockOrigin = hello.getClockMillis() - handshaker.loop().now();
       context.pipeline().remove(this);
       done.accept(
-          new AuthenticatedSocket(channel, member.get(), dialled != null, startedAt, clockOrigin, printable(hello.getRelease())));
+          new AuthenticatedSocket(
+              channel,
+              member.get(),
+              dialled != null,
+              startedAt,
+              clockOrigin,
+              printable(hello.getRelease())));
     }
   }
 
@@ -114,7 +120,8 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
       return refuse(channel, dialled.site() + " was dialled, but " + printable(site) + " answered");
     }
     ByteString certificate = Tls.certificateOfOtherEnd(channel);
-    Optional<Member> member = credentials.identify(hello, certificate, dialled != null && dialled.site() == null);
+    Optional<Member> member =
+        credentials.identify(hello, certificate, dialled != null && dialled.site() == null);
     if (member.isPresent()) {
       return member;
     }

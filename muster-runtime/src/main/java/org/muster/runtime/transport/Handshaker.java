@@ -1,11 +1,11 @@
 package org.muster.runtime.transport;
-import org.muster.core.runtime.Release;
 
 import com.google.protobuf.ByteString;
 import io.netty.channel.Channel;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Loop;
+import org.muster.core.runtime.Release;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +47,8 @@ final class Handshaker {
     return WireVersions.CURRENT
         .newHello()
         .setSite(credentials.site())
-        .setProof(proof).setRelease(Release.VERSION)
+        .setProof(proof)
+        .setRelease(Release.VERSION)
         .setRecords(credentials.directory().introduction())
         .setClockMillis(loop.wallClock())
         .build();

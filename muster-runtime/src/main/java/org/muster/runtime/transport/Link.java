@@ -66,7 +66,10 @@ final class Link {
     long ownOrigin = clock.wallClock() - clock.now();
     return Optional.ofNullable(writer)
         .map(Connection::authenticated)
-        .map(authenticated -> new LinkReport(site, authenticated.clockOriginMillis() - ownOrigin, authenticated.release()));
+        .map(
+            authenticated ->
+                new LinkReport(
+                    site, authenticated.clockOriginMillis() - ownOrigin, authenticated.release()));
   }
 
   boolean needsDial() {

@@ -329,6 +329,7 @@ public final class Aggregator implements BlockStore.Listener {
     lastReport =
         report
             .addAllMissing(missing)
+            .addAllLongSilent(sites.longSilent())
             .addAllOtherMembers(sites.otherMembers())
             .addAllEfforts(efforts)
             .build();

@@ -125,6 +125,13 @@ final class ContributionTracker implements Cancellable {
     return in(State.AWAITED).map(site -> site.name).toList();
   }
 
+  List<String> longSilent() {
+    return in(State.UNREACHABLE)
+        .map(site -> site.name)
+        .filter(job.context().overlay().detector()::isLongSilent)
+        .toList();
+  }
+
   /** How many sites' rows have come, whether or not they have been taken. */
   int contributed() {
     return (int) (in(State.ARRIVED).count() + in(State.TAKEN).count());

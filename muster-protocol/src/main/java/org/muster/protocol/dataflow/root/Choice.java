@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.muster.core.query.CoveredSite;
@@ -95,6 +96,14 @@ record Choice(List<Offer> offers, Manifest manifest) {
   /** Whether it would not do even if every site that has not said no were to contribute. */
   boolean isHopeless(Terms terms) {
     return objection(terms, Choice::mayYetContribute).isPresent();
+  }
+
+  /**
+   * Whether it would not do even if every site but these, that has not said no, were to contribute.
+   */
+  boolean isHopelessWithout(Set<String> sites, Terms terms) {
+    return objection(terms, site -> mayYetContribute(site) && !sites.contains(site.getSite()))
+        .isPresent();
   }
 
   /** Whether every missing site has said no. */

@@ -128,6 +128,16 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
         && silenced.stream().noneMatch(job.context().overlay().detector()::isLinkedDirectly);
   }
 
+  /**
+   * Whether the group's aggregator, or this peer if there is none, has not heard the member for
+   * minutes.
+   */
+  boolean isLongSilent(String site) {
+    return best()
+        .map(attempt -> attempt.report.getLongSilentList().contains(site))
+        .orElseGet(() -> job.context().overlay().detector().isLongSilent(site));
+  }
+
   /** Why a member of this group is missing, for as long as no report says so. */
   Reason reasonFor(String site) {
     if (outdated.contains(site)) {

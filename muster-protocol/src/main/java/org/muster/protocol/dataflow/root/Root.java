@@ -15,6 +15,7 @@ import org.muster.core.query.Manifest;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
+import org.muster.core.roster.Member;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.dataflow.engine.Archive;
 import org.muster.protocol.dataflow.role.Context;
@@ -78,6 +79,7 @@ final class Root implements Cancellable {
   private final List<GroupTracker> groups = new ArrayList<>();
   private final Speculation forAggregators;
   private final Speculation forReducers;
+  private final VanishedSites vanished;
   private State state = State.SAMPLING;
   private Assignment assignment = Assignment.getDefaultInstance();
   private @Nullable Shuffle shuffle;
@@ -95,6 +97,7 @@ final class Root implements Cancellable {
     this.mandate = new Mandate(job, request, timetable, this::fail);
     this.mayResign = request.getMayResign();
     this.forAggregators = new Speculation(job, timetable.replyBy());
+    this.vanished = new VanishedSites(job);
     this.forReducers = new Speculation(job, timetable.replyBy());
   }
 
@@ -170,6 +173,10 @@ final class Root implements Cancellable {
       healingUntil = Math.min(job.now() + HEALING_MILLIS, timetable.chooseBy());
       if (job.hasReached(timetable.coverBy()) || choice.isHopeless(query.getTerms())) {
         finish(choice.refusal(objection.get()));
+      } else {
+        vanished
+            .whyHopeless(choice, site -> groupOf(Member.idOf(site)).isLongSilent(site))
+            .ifPresent(why -> finish(choice.refusal(objection.get() + " " + why)));
       }
     } else if (job.hasReached(healingUntil) || choice.isWidestPossible()) {
       Layout wanted = layoutFor(choice.offers());
@@ -231,12 +238,14 @@ final class Root implements Cancellable {
     return Choice.of(
         context.overlay().roster(),
         offers(),
-        member ->
-            groups.stream()
-                .filter(group -> Groups.contains(group.group(), member.id()))
-                .findFirst()
-                .orElseThrow()
-                .reasonFor(member.site()));
+        member -> groupOf(member.id()).reasonFor(member.site()));
+  }
+
+  private GroupTracker groupOf(long id) {
+    return groups.stream()
+        .filter(group -> Groups.contains(group.group(), id))
+        .findFirst()
+        .orElseThrow();
   }
 
   private boolean isCutOff() {

@@ -1,0 +1,36 @@
+package org.muster.peer.backup;
+
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.muster.peer.access.TokenFile;
+import org.muster.peer.configuration.SiteConfiguration;
+import org.muster.peer.enrolment.SiteFolder;
+
+/** Names the parts of a backup, which is a zip archive. */
+final class Layout {
+  static final String CONFIGURATION = "site/muster.toml";
+  static final String CHARTER = "site/charter";
+  static final String STATE = "state/";
+  static final String LOGS = "logs";
+
+  private Layout() {}
+
+  /**
+   * The files outside the state folder that belong to a site, by their names in a backup. Some may
+   * not exist.
+   */
+  static Map<String, Path> siteFiles(Path configurationFile, SiteConfiguration site) {
+    Map<String, Path> files = new TreeMap<>();
+    files.put(CONFIGURATION, configurationFile);
+    files.put(CHARTER, site.identity().charter());
+    files.put("site/key", site.identity().key());
+    files.put("site/details", SiteFolder.detailsBeside(configurationFile, site.site()));
+    files.put("site/token", configurationFile.resolveSibling("token"));
+    files.put("site/tokens", TokenFile.of(site).path());
+    Optional.ofNullable(site.identity().admission())
+        .ifPresent(file -> files.put("site/admission", file));
+    return files;
+  }
+}

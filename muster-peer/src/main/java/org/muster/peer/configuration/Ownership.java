@@ -1,0 +1,29 @@
+package org.muster.peer.configuration;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
+
+/** Lets an administrator run commands as root, on the files of a peer that runs as another user. */
+public final class Ownership {
+  private Ownership() {}
+
+  /**
+   * When root has made the file, gives it to the owner of its folder. Otherwise it does nothing.
+   */
+  public static void inherit(Path file) throws IOException {
+    if ("root".equals(System.getProperty("user.name"))) {
+      PosixFileAttributes folder =
+          Files.readAttributes(
+              file.toAbsolutePath().resolveSibling("."), PosixFileAttributes.class);
+      PosixFileAttributeView view =
+          Files.getFileAttributeView(file, PosixFileAttributeView.class, NOFOLLOW_LINKS);
+      view.setOwner(folder.owner());
+      view.setGroup(folder.group());
+    }
+  }
+}

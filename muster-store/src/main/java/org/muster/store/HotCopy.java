@@ -1,0 +1,63 @@
+package org.muster.store;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/**
+ * Copies a store's files while another process goes on writing to them. The copy is what a power
+ * cut at the start of the copying would have left, and opens like any store after a crash.
+ *
+ * <p>Between two checkpoints, DuckDB only appends to its write-ahead log and fills unused blocks.
+ * So the copier holds a file lock that makes the store put off its checkpoints, and copies the log
+ * first and the database second. The lock ends with the copier's process, however that ends.
+ */
+public final class HotCopy {
+  /** Every checkpoint changes one of DuckDB's three headers, of 4 kB each. */
+  private static final int HEADER_BYTES = 3 << 12;
+
+  /** Receives the files. */
+  public interface Target {
+    void add(String name, InputStream content) throws IOException;
+  }
+
+  private HotCopy() {}
+
+  /**
+   * Copies the store in this folder, whether or not it is open. It fails rather than give a copy
+   * that is not consistent.
+   */
+  public static void take(Path folder, Target target) throws IOException {
+    Path database = folder.resolve(StoreFolder.DATABASE);
+    try (FileChannel channel =
+            FileChannel.open(folder.resolve(StoreFolder.CHECKPOINT_LOCK), WRITE);
+        var _ = channel.lock()) {
+      byte[] headers = headersOf(database);
+      try (InputStream log = Files.newInputStream(folder.resolve(StoreFolder.WRITE_AHEAD_LOG))) {
+        target.add(StoreFolder.WRITE_AHEAD_LOG, log);
+      } catch (NoSuchFileException justCheckpointed) {
+        // The database holds everything.
+      }
+      try (InputStream content = Files.newInputStream(database)) {
+        target.add(StoreFolder.DATABASE, content);
+      }
+      // A store that closes makes a checkpoint whatever the lock says.
+      if (!Arrays.equals(headers, headersOf(database))) {
+        throw new IOException(
+            "The peer stopped or started while its logs were being copied. Try again.");
+      }
+    }
+  }
+
+  private static byte[] headersOf(Path database) throws IOException {
+    try (InputStream content = Files.newInputStream(database)) {
+      return content.readNBytes(HEADER_BYTES);
+    }
+  }
+}
