@@ -13,6 +13,7 @@ test_packages=(
   openssl:openssl
   'postgresql:/usr/lib/postgresql/*/bin/initdb'  # the reference for SQL's meaning, and psql
   procps:ps
+  prometheus:promtool  # scrapes a peer, and checks the alert rules
   python3:python3  # for checks/
   softflowd:softflowd  # a real NetFlow exporter
   tmux:tmux            # a real terminal for the shell

@@ -1,14 +1,17 @@
 package org.muster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -20,7 +23,8 @@ class ReleaseIT {
 
   @BeforeAll
   static void unpack() throws IOException, InterruptedException {
-    String script = "tar -xzf \"$(scripts/release \"$0\")\" -C \"$0\" --strip-components=1";
+    String script =
+        "tar -xzf \"$(scripts/release --tarball \"$0\")\" -C \"$0\" --strip-components=1";
     assertThat(new ProcessBuilder("bash", "-ec", script, folder.toString()).start().waitFor())
         .isZero();
   }
@@ -38,6 +42,31 @@ class ReleaseIT {
     assertThat(entries).contains("org/muster/cli/Main.class");
     assertThat(entries.stream().filter(name -> name.matches("org/muster/(lab|testkit)/.*")))
         .isEmpty();
+  }
+
+  @Test
+  void theProgramRunsOnItsOwnJavaAndKnowsItsVersion() throws IOException, InterruptedException {
+    assertThat(run(Map.of("MUSTER_JAVA_OPTIONS", "-XshowSettings:properties"), "--version"))
+        .isZero();
+
+    assertThat(folder.resolve("output"))
+        .content()
+        .contains("java.home = " + folder.toRealPath().resolve("runtime"))
+        .containsPattern("(?m)^Muster \\d+\\.\\d+\\.\\d+(-dev.*)?$");
+  }
+
+  @Test
+  void theManualAndTheCompletionKnowTheCommands() throws IOException {
+    try (InputStream manual =
+        new GZIPInputStream(Files.newInputStream(folder.resolve("share/man/man1/muster.1.gz")))) {
+      assertThat(manual)
+          .asString(UTF_8)
+          .contains(".SS muster steward amend", ".SS muster backup", "silent\\-for");
+    }
+    assertThat(folder.resolve("share/bash-completion/completions/muster"))
+        .content()
+        .contains("--silent-for")
+        .doesNotContain("chaos");
   }
 
   @Test

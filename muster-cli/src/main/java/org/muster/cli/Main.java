@@ -79,7 +79,8 @@ public final class Main {
           SiteCommand.class,
           StewardCommand.class,
           PactCommand.class,
-          AutoComplete.GenerateCompletion.class);
+          AutoComplete.GenerateCompletion.class,
+          ManualCommand.class);
 
   static final class Version implements CommandLine.IVersionProvider {
     @Override
@@ -118,7 +119,10 @@ public final class Main {
   private static List<Class<?>> commandsFor(List<Class<?>> all, String[] arguments) {
     List<Class<?>> named =
         all.stream()
-            .filter(command -> command != AutoComplete.GenerateCompletion.class)
+            .filter(
+                command ->
+                    command != AutoComplete.GenerateCompletion.class
+                        && command != ManualCommand.class)
             .filter(
                 command ->
                     arguments.length > 0

@@ -83,6 +83,7 @@ class RetentionTest {
         retention.apply(DAY);
         assertThat(running.covered().hasRetainedFromMillis()).isFalse();
       }
+      assertThat(retention.shareOfLimit()).isEqualTo(1);
       Head once = store.head();
       try (Snapshot running = store.pin();
           Statement statement = running.connection().createStatement()) {

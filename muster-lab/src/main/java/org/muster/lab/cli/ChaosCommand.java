@@ -22,6 +22,7 @@ import org.muster.lab.chaos.FoundersDrill;
 import org.muster.lab.chaos.OverloadDrill;
 import org.muster.lab.chaos.SkewDrill;
 import org.muster.lab.chaos.SoakDrill;
+import org.muster.lab.chaos.UpgradeDrill;
 import org.muster.lab.chaos.VersionsDrill;
 import org.muster.lab.fleet.Fleet;
 import org.muster.lab.fleet.LocalFleet;
@@ -31,6 +32,7 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -59,7 +61,8 @@ public final class ChaosCommand implements Callable<Integer> {
     BLACKOUT(20, 1, 0.01),
     FOUNDERS(24, 1, 0.01),
     SOAK(12, 1, 0.01),
-    OVERLOAD(12, 1, 0.2);
+    OVERLOAD(12, 1, 0.2),
+    UPGRADE(10, 1, 0.01);
 
     private final int sites;
     private final int sitesPerProcess;
@@ -85,7 +88,8 @@ public final class ChaosCommand implements Callable<Integer> {
         "blackout: every peer killed at once.",
         "founders: sites join and restart while every founder is dead.",
         "soak: a steady load with churn, while no peer may grow. Give it --seconds 3600.",
-        "overload: three times the load that it can serve."
+        "overload: three times the load that it can serve.",
+        "upgrade: each site moves to --next-build, and then back."
       })
   private Name name;
 
@@ -112,6 +116,12 @@ public final class ChaosCommand implements Callable<Integer> {
       defaultValue = "target/chaos",
       description = "Where the history and the logs go (target/chaos).")
   private Path folder;
+
+  @Option(
+      names = "--next-build",
+      paramLabel = "FOLDER",
+      description = "For upgrade: another build's folder, with its muster-lab.jar.")
+  private @Nullable Path nextBuild;
 
   @Mixin private FleetOptions pact;
 
@@ -145,9 +155,13 @@ public final class ChaosCommand implements Callable<Integer> {
     Drill drill = chosen();
     List<String> javaOptions = new ArrayList<>(drill.javaOptions());
     javaOptions.addAll(pact.javaOptions());
-    PactDesign design = fleet.design(null, javaOptions).withOlderEvery(VersionsDrill.OLDER_EVERY);
+    // The other drills only pretend that some sites run another version.
+    boolean pretends = name != Name.UPGRADE;
+    PactDesign design =
+        fleet.design(null, javaOptions).withOlderEvery(pretends ? VersionsDrill.OLDER_EVERY : 0);
     try (LocalFleet local = new LocalFleet(fleet, design, Optional.of(folder.resolve("logs")))) {
-      return chaos.drill(local, List.of(new VersionsDrill(design), drill));
+      return chaos.drill(
+          local, pretends ? List.of(new VersionsDrill(design), drill) : List.of(drill));
     }
   }
 
@@ -161,6 +175,13 @@ public final class ChaosCommand implements Callable<Integer> {
       case BLACKOUT -> new BlackoutDrill(length, analysts);
       case FOUNDERS -> new FoundersDrill(length, analysts);
       case SOAK -> new SoakDrill(requireNonNullElse(churnPercent, 40.0), length, folder);
+      case UPGRADE -> {
+        if (nextBuild == null) {
+          throw new ParameterException(
+              spec.commandLine(), "Give --next-build, or run checks/upgrade.");
+        }
+        yield new UpgradeDrill(nextBuild, analysts);
+      }
       case OVERLOAD -> new OverloadDrill(length, spec.commandLine().getErr());
     };
   }

@@ -180,6 +180,26 @@ public final class Share {
     start(process);
   }
 
+  /**
+   * Stops a process gracefully, and starts it on another build, as an operator who upgrades does.
+   *
+   * @param build a folder with {@code muster-lab.jar}; empty for the build on which the process
+   *     began
+   */
+  public synchronized void switchBuild(int process, Optional<Path> build) throws IOException {
+    SiteProcess.stopAll(handle(process).stream().toList());
+    written.remove(process);
+    if (build.isPresent()) {
+      SiteProcess first = files(process);
+      List<String> command = new ArrayList<>(first.command());
+      command.set(
+          command.indexOf("-jar") + 1,
+          build.get().resolve("muster-lab.jar").toAbsolutePath().toString());
+      written.put(process, new SiteProcess(command, first.pidFile(), first.logFile()));
+    }
+    start(process);
+  }
+
   synchronized void kill(int process) throws IOException {
     Process child = started.remove(process);
     if (child != null) {

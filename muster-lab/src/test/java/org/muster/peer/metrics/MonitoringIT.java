@@ -10,9 +10,15 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.muster.lab.testpact.Launcher;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.PactSite;
 import org.muster.lab.testpact.RunningPact;
@@ -85,6 +91,67 @@ class MonitoringIT {
                 assertThat(page)
                     .containsPattern(
                         "# HELP %1$s .+\n# TYPE %1$s (counter|gauge|histogram)".formatted(name)));
+  }
+
+  @Test
+  void theAlertRulesPassTheirTestsAndThePagePassesTheLinter() throws Exception {
+    String script =
+        """
+    promtool check rules packaging/prometheus/alerts.yml
+    promtool test rules packaging/prometheus/alerts-test.yml
+    curl -fsS "$0/metrics" | promtool check metrics""";
+
+    Launcher.Result run =
+        Launcher.run(
+            Map.of(),
+            List.of("bash", "-eo", "pipefail", "-c", script, pact.site(0).url().toString()));
+
+    assertThat(run.exit()).as(run.out() + run.err()).isZero();
+  }
+
+  @Test
+  void aRealPrometheusScrapesThePeerAndRaisesAnAlert(@TempDir Path folder) throws Exception {
+    Path rules = Path.of("packaging/prometheus/alerts.yml").toAbsolutePath();
+    Path settings =
+        Files.writeString(
+            folder.resolve("prometheus.yml"),
+            """
+    global: {scrape_interval: 500ms, evaluation_interval: 500ms}
+    rule_files: ["%s"]
+    scrape_configs: [{job_name: muster, static_configs: [{targets: ["%s"]}]}]
+    """
+                .formatted(rules, pact.site(0).url().getAuthority()));
+    String address = "127.201.%d.1:9090".formatted(ThreadLocalRandom.current().nextInt(256));
+    Process prometheus =
+        new ProcessBuilder(
+                "prometheus",
+                "--config.file=" + settings,
+                "--storage.tsdb.path=" + folder.resolve("data"),
+                "--web.listen-address=" + address)
+            .redirectErrorStream(true)
+            .redirectOutput(folder.resolve("log").toFile())
+            .start();
+    try {
+      // This site holds no logs.
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptions()
+          .untilAsserted(
+              () ->
+                  assertThat(get("http://" + address + "/api/v1/alerts"))
+                      .contains("MusterSiteAtRisk", "reports no_logs"));
+
+      assertThat(get("http://" + address + "/api/v1/query?query=muster_members"))
+          .contains("\"3\"]");
+      assertThat(get("http://" + address + "/api/v1/rules")).doesNotContain("\"health\":\"err\"");
+    } finally {
+      prometheus.destroyForcibly().waitFor();
+    }
+  }
+
+  private static String get(String url) throws IOException, InterruptedException {
+    return HTTP.send(HttpRequest.newBuilder(URI.create(url)).build(), BodyHandlers.ofString())
+        .body();
   }
 
   private static String ask(PactSite site, String sql) throws IOException, InterruptedException {

@@ -64,6 +64,27 @@ class AuditFilesTest {
   }
 
   @Test
+  void aLogThatFillsWithinAMonthIsReportedBeforeAnyoneIsTurnedAway() throws IOException {
+    append("isp", "other");
+    for (int entry = 0; entry < 2_000 && !files.isFillingTooFast(); entry++) {
+      now = now.plus(Duration.ofMinutes(1));
+      append("flooder", noise());
+    }
+    assertThat(files.isFillingTooFast()).isTrue();
+    assertThat(bytesOnDisk()).isGreaterThan(KEPT_BYTES / 2);
+    assertThat(crowdedOut).isEmpty();
+  }
+
+  @Test
+  void aFullLogThatReachesBackForMonthsIsNotReported() throws IOException {
+    for (int day = 0; day < 300; day++) {
+      now = now.plus(Duration.ofDays(1));
+      append("isp", noise());
+      assertThat(files.isFillingTooFast()).isFalse();
+    }
+  }
+
+  @Test
   void closedHoursAreCompressedAndAreReadInOrder() throws IOException {
     List<String> written = new ArrayList<>();
     for (int second = 0; second <= 3_600; second += 2) {

@@ -65,7 +65,7 @@ public final class FailureDetector {
   private static final long LONG_SILENCE_MILLIS = 300_000;
 
   /** A dial is given this long before {@link #lookAfresh} replaces it. */
-  public static final long FRESH_LOOK_MILLIS = 2_000;
+  public static final long FRESH_LOOK_MILLIS = 1_000;
 
   /** Hears when the opinion of a site changes. */
   interface Listener {
