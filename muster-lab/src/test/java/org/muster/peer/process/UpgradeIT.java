@@ -118,7 +118,7 @@ class UpgradeIT {
     }
   }
 
-  /** Its command becomes {@code muster peer}, from {@code muster cluster peer}. */
+  /** Runs the site as {@code muster peer}, which has none of the hooks of {@code test-peer}. */
   private static PactSite onThisRelease(PactSite site) {
     return new PactSite(
         site.site(),
