@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,7 +26,7 @@ class BackupTest {
 
   @TempDir Path root;
   private Path archive;
-  private String snapshot;
+  private ByteString snapshot;
 
   @BeforeEach
   void backUp() throws IOException {
