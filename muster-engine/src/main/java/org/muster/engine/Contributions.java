@@ -16,6 +16,7 @@ import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;
 import org.muster.core.query.Snapshots;
 import org.muster.engine.duckdb.AddedFunctions;
+import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.run.Computation;
@@ -32,9 +33,11 @@ final class Contributions {
   private final SiteStore store;
   private final SiteProfile profile;
   private final Memory memory;
+  private final ScanThreads scanThreads;
   private final Set<Connection> equipped = Collections.newSetFromMap(new WeakHashMap<>());
 
-  Contributions(SiteStore store, SiteProfile profile, Memory memory) {
+  Contributions(SiteStore store, SiteProfile profile, Memory memory, ScanThreads scanThreads) {
+    this.scanThreads = scanThreads;
     this.store = store;
     this.profile = profile;
     this.memory = memory;
@@ -83,7 +86,8 @@ final class Contributions {
                 pseudonyms,
                 store,
                 snapshot,
-                kept));
+                kept,
+                scanThreads));
     return Contribution.Rows.newBuilder()
         .setSnapshot(snapshot.covered().toBuilder().setMasked(pseudonyms.masks()))
         .setBundle(bundle)

@@ -26,6 +26,7 @@ import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.engine.duckdb.AddedFunctions;
 import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;
 import org.muster.engine.rows.packing.Batches;
 import org.muster.engine.rows.packing.Spools;
@@ -197,7 +198,8 @@ public final class ExchangeBenchmark {
                   Pseudonyms.NONE,
                   store,
                   snapshot,
-                  memory);
+                  memory,
+                  new ScanThreads(1));
           for (SyntheticQuestion question : QUESTIONS) {
             new Computation(plan(question, hour), own, Spools.TEMPORARY)
                 .contribute(site)

@@ -11,17 +11,14 @@ import org.muster.core.plan.Scan;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
 import org.muster.core.schema.Schema;
-import org.muster.engine.duckdb.Execution;
-import org.muster.engine.duckdb.sql.HomeSite;
 import org.muster.engine.memory.TableCopy;
-import org.muster.engine.memory.TimeWindow;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.Masking;
 import org.muster.store.HeldBatch;
-import org.muster.store.Snapshot;
+import org.muster.store.Period;
 
 /**
  * Reads one table of a site's snapshot, for the copy in memory. The rows are masked here, once, so
@@ -32,8 +29,7 @@ record SnapshotReader(SiteData site, Table table) implements TableCopy.Reader {
 
   @Override
   public void readSpan(long fromMicros, long untilMicros, RowSink sink) throws SQLException {
-    String until = untilMicros == Long.MAX_VALUE ? "true" : "ts < " + timestamp(untilMicros);
-    read(until + since(fromMicros), sink);
+    read(new Period(fromMicros, untilMicros), 0, sink);
   }
 
   /** A statement costs milliseconds however few rows it gives, and more as the history grows. */
@@ -41,7 +37,7 @@ record SnapshotReader(SiteData site, Table table) implements TableCopy.Reader {
   public void readBatchesAfter(long sequence, long fromMicros, RowSink sink) throws SQLException {
     Optional<List<HeldBatch>> held = site.snapshot().batchesAfter(table, sequence);
     if (held.isEmpty()) {
-      read("batch > " + sequence + since(fromMicros), sink);
+      read(new Period(fromMicros, Long.MAX_VALUE), sequence, sink);
       return;
     }
     long retainedFromMillis = site.snapshot().head().retainedFromMillis();
@@ -80,22 +76,17 @@ record SnapshotReader(SiteData site, Table table) implements TableCopy.Reader {
     }
   }
 
-  private void read(String condition, RowSink sink) throws SQLException {
-    Snapshot snapshot = site.snapshot();
-    String rows = "(SELECT * FROM %s WHERE %s)".formatted(snapshot.relation(table), condition);
+  private void read(Period period, long afterBatch, RowSink sink) throws SQLException {
     List<Type> types = types();
     Scan.Builder scan = Scan.newBuilder().setTable(table);
     IntStream.rangeClosed(1, types.size()).forEach(scan::addColumns);
     List<Target> targets =
         List.of(new Target(Relation.newBuilder().setScan(scan).build(), types, masked(sink)));
-    Inputs none = new Inputs();
-    String sql =
-        none.statement(
-            List.of(),
-            targets,
-            new HomeSite(site.kind(), site.region(), Pseudonyms.NONE, _ -> rows));
-    Execution execution = none.execution(site.name(), targets);
-    snapshot.read(connection -> execution.run(connection, sql));
+    site.snapshot()
+        .read(
+            reader ->
+                new StoreStatement(reader, new Inputs(), period, afterBatch)
+                    .run(site, Pseudonyms.NONE, List.of(), targets));
   }
 
   private RowSink masked(RowSink sink) {
@@ -104,13 +95,5 @@ record SnapshotReader(SiteData site, Table table) implements TableCopy.Reader {
 
   private List<Type> types() {
     return Schema.ingestedColumns(table).stream().map(Column::getType).toList();
-  }
-
-  private static String since(long micros) {
-    return micros == TimeWindow.ALWAYS ? "" : " AND ts >= " + timestamp(micros);
-  }
-
-  private static String timestamp(long micros) {
-    return "make_timestamp(CAST(" + micros + " AS BIGINT))";
   }
 }

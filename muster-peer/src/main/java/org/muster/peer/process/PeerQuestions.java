@@ -16,11 +16,13 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
+import org.muster.client.Question;
 import org.muster.client.display.DeclineText;
-import org.muster.core.plan.Plan;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
@@ -28,7 +30,7 @@ import org.muster.core.query.Progress;
 import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
-import org.muster.engine.Lanes;
+import org.muster.engine.lanes.Lanes;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Verdict;
 import org.muster.peer.policy.AnnouncedRows;
@@ -40,6 +42,8 @@ import org.muster.sql.InvalidQueryException;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.sql.explain.TooExpensive;
+import org.muster.sql.passes.Pass;
+import org.muster.sql.passes.PassPlanner;
 
 /** Takes a client's question through the planner, onto the loop, and back. */
 @SuppressWarnings("UndefinedEquals") // A future is equal only to itself, which is what is meant.
@@ -59,6 +63,7 @@ final class PeerQuestions implements Questions {
   private final ProtocolStack stack;
   private final Commons commons;
   private final Supplier<SiteStatistics> statistics;
+  private final DoubleSupplier disclosureLeft;
   private final boolean announcesRows;
   private final Set<CompletableFuture<Verdict>> open = ConcurrentHashMap.newKeySet();
   private volatile boolean leaving;
@@ -66,6 +71,8 @@ final class PeerQuestions implements Questions {
   /**
    * Takes the questions of one peer.
    *
+   * @param disclosureLeft the share of its budget for disclosure that this site has left as an
+   *     asker, by its own books. It is read on the loop
    * @param announcesRows whether to tell the sites how long an answer should be, which is needless
    *     in a pact without limits. See {@link AnnouncedRows}
    */
@@ -74,7 +81,9 @@ final class PeerQuestions implements Questions {
       ProtocolStack stack,
       Commons commons,
       Supplier<SiteStatistics> statistics,
+      DoubleSupplier disclosureLeft,
       boolean announcesRows) {
+    this.disclosureLeft = disclosureLeft;
     this.statistics = statistics;
     this.announcesRows = announcesRows;
     this.loop = loop;
@@ -123,13 +132,12 @@ final class PeerQuestions implements Questions {
     return refusal.toBuilder().setMessage(String.join(" ", sentences)).build();
   }
 
-  private final class Inquiry implements Lanes.Work {
+  private final class Inquiry {
     private final Question question;
     private final @Nullable Consumer<Progress> watcher;
     private final long deadline;
     private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
     private volatile boolean isPut;
-    private volatile int members;
 
     // Touched only on the loop.
     private Cancellable timer = Cancellable.NOTHING;
@@ -184,42 +192,75 @@ final class PeerQuestions implements Questions {
     }
 
     private void startPlanning() {
+      PassPlanner passes = PassPlanner.suiting(disclosureLeft.getAsDouble(), stack.seesQueues());
+      plan(
+          estimator -> commons.planner.firstPass(question.sql(), asOf(), estimator, passes),
+          Outcome.getDefaultInstance());
+    }
+
+    private Instant asOf() {
+      return Instant.ofEpochMilli(question.asOfMillis());
+    }
+
+    private void plan(Function<CostEstimator, Pass> planner, Outcome previous) {
       if (!verdict.isDone()) {
-        members = stack.overlay().roster().members().size();
-        planning = commons.planningThreads.submit(0, 0, this);
+        int members = Math.max(1, stack.overlay().roster().members().size());
+        planning = commons.planningThreads.submit(0, 0, new Planning(members, planner, previous));
       }
     }
 
-    @Override
-    public void shed() {
+    /** Plans one pass, off the loop, and turns the question away if that could not finish. */
+    private final class Planning implements Lanes.Work {
+      private final int members;
+      private final Function<CostEstimator, Pass> planner;
+      private final Outcome previous;
+
+      Planning(int members, Function<CostEstimator, Pass> planner, Outcome previous) {
+        this.members = members;
+        this.planner = planner;
+        this.previous = previous;
+      }
+
+      @Override
+      public void shed() {
+        tooManyWaiting();
+      }
+
+      @Override
+      public void run() {
+        try {
+          CostEstimator estimator = new CostEstimator(statistics.get(), members);
+          Pass pass = planner.apply(estimator);
+          Duration allowed = Duration.ofMillis(question.terms().getDeadlineMillis());
+          Optional<TooExpensive> objection =
+              TooExpensive.check(pass.plan(), asOf(), estimator, allowed);
+          if (objection.isEmpty()) {
+            int announced =
+                announcesRows && !(pass instanceof Pass.Scout)
+                    ? AnnouncedRows.guess(pass.plan())
+                    : 0;
+            loop.execute(() -> put(pass, announced));
+          } else if (previous.hasRefusal() || previous.hasOverloaded()) {
+            // With a hint it could have been answered, so the pact's state is the real reason.
+            conclude(previous);
+          } else {
+            verdict.complete(new Verdict.TurnedAway(objection.get()));
+          }
+        } catch (InvalidQueryException problem) {
+          verdict.complete(new Verdict.Invalid(problem));
+        } catch (CancellationException stopped) {
+          throw stopped;
+        } catch (RuntimeException | StackOverflowError bug) {
+          verdict.completeExceptionally(bug);
+        }
+      }
+    }
+
+    private void tooManyWaiting() {
       overloaded("Too many questions are waiting at this peer. Ask again soon, or ask another.");
     }
 
-    /** Plans the question, and turns it away if it could not finish. */
-    @Override
-    public void run() {
-      try {
-        Instant asOf = Instant.ofEpochMilli(question.asOfMillis());
-        CostEstimator estimator = new CostEstimator(statistics.get(), Math.max(1, members));
-        Plan plan = commons.planner.plan(question.sql(), asOf, estimator);
-        Duration allowed = Duration.ofMillis(question.terms().getDeadlineMillis());
-        Optional<TooExpensive> objection = TooExpensive.check(plan, asOf, estimator, allowed);
-        if (objection.isPresent()) {
-          verdict.complete(new Verdict.TurnedAway(objection.get()));
-          return;
-        }
-        int announced = announcesRows ? AnnouncedRows.guess(plan) : 0;
-        loop.execute(() -> put(plan, announced));
-      } catch (InvalidQueryException problem) {
-        verdict.complete(new Verdict.Invalid(problem));
-      } catch (CancellationException stopped) {
-        throw stopped;
-      } catch (RuntimeException | StackOverflowError bug) {
-        verdict.completeExceptionally(bug);
-      }
-    }
-
-    private void put(Plan plan, int announced) {
+    private void put(Pass pass, int announced) {
       if (verdict.isDone()) {
         return;
       }
@@ -227,10 +268,15 @@ final class PeerQuestions implements Questions {
       Terms terms = question.terms().toBuilder().setAnnouncedRows(announced).build();
       var planned =
           new PlannedQuestion(
-              question.sql(), plan, question.asOfMillis(), terms, question.analyst());
+              question.sql(),
+              pass.plan(),
+              question.asOfMillis(),
+              terms,
+              question.analyst(),
+              pass instanceof Pass.Scout);
       // Negative if planning ran over, so that its grace and the dataflow's do not add up.
-      Asking asking =
-          stack.ask(planned, deadline - loop.now(), outcome -> concludeOrCorrect(plan, outcome));
+      long millis = PassRules.millisFor(pass, deadline - loop.now());
+      Asking asking = stack.ask(planned, millis, outcome -> afterPass(pass, outcome));
       query = asking;
       if (watcher != null) {
         watch(asking, watcher);
@@ -248,14 +294,15 @@ final class PeerQuestions implements Questions {
           });
     }
 
-    /** Asks again if the answer was longer than announced, and otherwise ends the question. */
-    private void concludeOrCorrect(Plan plan, Outcome outcome) {
+    /** Asks again if the answer was longer than announced, goes on to the next pass, or ends. */
+    private void afterPass(Pass pass, Outcome outcome) {
+      timer.cancel();
       OptionalInt rows = AnnouncedRows.correction(outcome.getFailure());
       if (rows.isPresent() && ++corrections <= MOST_CORRECTIONS) {
-        timer.cancel();
-        put(plan, corrections < MOST_CORRECTIONS ? rows.getAsInt() : 0);
+        put(pass, corrections < MOST_CORRECTIONS ? rows.getAsInt() : 0);
       } else {
-        conclude(outcome);
+        PassRules.after(pass, outcome)
+            .ifPresentOrElse(next -> plan(_ -> next.get(), outcome), () -> conclude(outcome));
       }
     }
 
@@ -285,7 +332,7 @@ final class PeerQuestions implements Questions {
               }
             });
       } catch (RejectedExecutionException full) {
-        shed();
+        tooManyWaiting();
       }
     }
 

@@ -113,6 +113,10 @@ public final class Dataflow {
   }
 
   /** Gives an outcome within half a second of the remaining time, unless it is cancelled. */
+  public boolean seesQueues() {
+    return context.admission().seesQueues();
+  }
+
   public Asking ask(PlannedQuestion question, long remainingMillis, Consumer<Outcome> done) {
     Asking asking = new Asking(context, answerCheck, archive, question, remainingMillis, done);
     asking.start();

@@ -148,6 +148,8 @@ public final class Terms {
               MASKLEN,
               HOST,
               SITE_NAME,
+              BUCKET,
+              IN_BUCKETS,
               BIT_AND,
               BIT_OR,
               SIGNIFICANT_DIGITS,

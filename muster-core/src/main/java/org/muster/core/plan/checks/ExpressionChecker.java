@@ -5,6 +5,7 @@ import static org.muster.core.plan.checks.InvalidPlanException.unless;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.muster.core.plan.BucketSet;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Literal;
@@ -157,6 +158,22 @@ record ExpressionChecker(List<Kind> input, boolean atSite) {
     unless(
         atSite || call.getOperator() != Call.Operator.SITE_NAME,
         "only the first stage runs at a site");
+    if (call.getOperator() == Call.Operator.BUCKET
+        || call.getOperator() == Call.Operator.IN_BUCKETS) {
+      unless(call.getArguments(0).getLiteral().getInteger() > 0, "no fixed number of buckets");
+    }
+    if (call.getOperator() == Call.Operator.IN_BUCKETS) {
+      checkBucketSet(call.getArguments(1).getLiteral());
+    }
+  }
+
+  private static void checkBucketSet(Literal listed) {
+    unless(listed.hasText(), "buckets that are not listed");
+    try {
+      var _ = BucketSet.parse(listed.getText());
+    } catch (NumberFormatException e) {
+      throw new InvalidPlanException("a malformed set of buckets");
+    }
   }
 
   private static InvalidPlanException mismatch(Enum<?> function, List<Kind> takes, Kind gives) {

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
 import org.muster.core.runtime.Interruption;
@@ -146,9 +145,13 @@ public final class Interpreter {
     return Kernels.find(call, Expressions.typesOf(call.getCall().getArgumentsList(), columns));
   }
 
-  /** The arguments that are evaluated for each page. The list of an IN is built into its kernel. */
+  /** The arguments that are evaluated for each page. Lists are built into their kernels. */
   private static List<Expression> operands(Expression expression) {
     List<Expression> all = expression.getCall().getArgumentsList();
-    return expression.getCall().getOperator() == Call.Operator.IN ? all.subList(0, 1) : all;
+    return switch (expression.getCall().getOperator()) {
+      case IN -> all.subList(0, 1);
+      case IN_BUCKETS -> all.subList(2, all.size());
+      default -> all;
+    };
   }
 }

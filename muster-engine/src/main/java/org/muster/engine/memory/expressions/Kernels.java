@@ -11,6 +11,7 @@ import static org.muster.core.plan.Type.Kind.INTERVAL;
 import static org.muster.core.plan.Type.Kind.TEXT;
 import static org.muster.core.plan.Type.Kind.TIMESTAMP;
 
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -19,12 +20,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.muster.core.plan.BucketSet;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Literal;
 import org.muster.core.plan.Type;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.operators.KeyTable;
+import org.muster.engine.rows.ordering.KeyHashes;
 
 /** The table of the operators and types that the interpreter has a kernel for. */
 final class Kernels {
@@ -98,7 +101,22 @@ final class Kernels {
       // The family is an address's first field, which is the one that a cast copies.
       case FAMILY -> strict(measuresAddress(), () -> Arithmetic.cast(kind));
       case MASKLEN -> strict(measuresAddress(), () -> Addresses::maskLength);
+      case IN_BUCKETS -> when(count > 2 && kind == BOOLEAN, this::inBuckets);
       default -> Optional.empty();
+    };
+  }
+
+  /** The interpreter evaluates only the key. The buckets are built into the kernel. */
+  private Kernel inBuckets() {
+    int buckets = (int) constant(0);
+    BucketSet listed = BucketSet.parse(call.getArguments(1).getLiteral().getText());
+    return (key, result, size) -> {
+      long[] values = result.getFirst().values();
+      Arrays.fill(values, 0, size, 0);
+      key.forEach(column -> column.forEach(field -> KeyHashes.include(values, field)));
+      for (int row = 0; row < size; row++) {
+        values[row] = listed.contains(KeyHashes.bucket(values[row], buckets)) ? 1 : 0;
+      }
     };
   }
 
