@@ -47,6 +47,7 @@ final class Database implements AutoCloseable {
 
   private final AtomicInteger readings = new AtomicInteger();
   private long createdAtMillis;
+  private boolean checkpointsAllowed = true;
 
   private Database(Path file, StoreLimits limits) throws SQLException {
     this.limits = limits;
@@ -77,7 +78,7 @@ final class Database implements AutoCloseable {
         database.upgrade(format);
       }
       database.execute(
-          "SET enable_external_access = false; SET allowed_configs = ['memory_limit'];"
+          "SET enable_external_access = false; SET allowed_configs = ['memory_limit', 'checkpoint_threshold'];"
               + " SET lock_configuration = true");
       return database;
     } catch (SQLException | StoreException e) {
@@ -151,6 +152,16 @@ final class Database implements AutoCloseable {
     return createdAtMillis;
   }
 
+  /**
+   * Turns checkpoints off or on again, both DuckDB's automatic ones and those that are asked for.
+   */
+  void allowCheckpoints(boolean allowed) throws SQLException {
+    if (allowed != checkpointsAllowed) {
+      execute(allowed ? "RESET checkpoint_threshold" : "SET checkpoint_threshold = '1000TB'");
+      checkpointsAllowed = allowed;
+    }
+  }
+
   DuckDBConnection writer() {
     return writer;
   }
@@ -203,12 +214,13 @@ final class Database implements AutoCloseable {
   /**
    * Writes the log into the file, and frees the room of deleted rows.
    *
-   * @return false if other transactions are open, so that it has to be tried again later
+   * @return false if other transactions are open or a backup is under way, so that it has to be
+   *     tried again later
    */
   boolean checkpoint() throws SQLException {
     gate.writeLock().lock();
     try {
-      if (readings.get() > 0) {
+      if (!checkpointsAllowed || readings.get() > 0) {
         return false;
       }
       execute("CHECKPOINT");
