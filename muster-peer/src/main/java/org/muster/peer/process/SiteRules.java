@@ -65,8 +65,8 @@ final class SiteRules {
         .orElseThrow();
   }
 
-  static Bookkeeper openBooks(SiteConfiguration site, Loop loop) throws IOException {
-    AuditFiles files = AuditFiles.under(site.stateDir());
+  static Bookkeeper openBooks(SiteConfiguration site, Loop loop, AuditFiles files)
+      throws IOException {
     return new Bookkeeper(
         loop, new FileDisk(files.folder()), files, auditBytes(site), policy(site));
   }

@@ -1,11 +1,11 @@
 package org.muster.engine.rows.operators;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
+import org.muster.engine.rows.Bits;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.RowSink;
@@ -23,7 +23,7 @@ public final class NetworkSet implements RowSink {
   private static final int MAX_NETWORKS = 2_000_000;
 
   private static final int NEARBY = 8;
-  private static final int PREFIX_SHIFT = 16;
+
   private static final int LEAST_PENDING = 100_000;
 
   // Each half of an address has its top bit flipped, so that it compares as a signed number.
@@ -34,8 +34,12 @@ public final class NetworkSet implements RowSink {
   /** As if every network were IPv6. */
   private long[] lengths = {};
 
-  /** The /16s that hold any part of a network. This rules out most addresses without a search. */
-  private final BitSet version4Prefixes = new BitSet();
+  /**
+   * For each block of IPv4 addresses and one more, the first network that starts in it or later.
+   */
+  private int[] firstOfBlock = {};
+
+  private int blockShift;
 
   private Rows pending =
       Rows.empty(List.of(Field.UTINYINT, Field.UBIGINT, Field.UBIGINT, Field.UTINYINT));
@@ -114,12 +118,21 @@ public final class NetworkSet implements RowSink {
     highs = outermost.vector(1).values();
     lows = outermost.vector(2).values();
     lengths = outermost.vector(3).values();
-    for (int i = 0; i < kept; i++) {
-      if (families[i] == 4) {
-        long start = lows[i] & 0xFFFFFFFFL;
-        long last = start | ((1L << (128 - lengths[i])) - 1);
-        version4Prefixes.set((int) (start >>> PREFIX_SHIFT), (int) (last >>> PREFIX_SHIFT) + 1);
+    indexBlocks();
+  }
+
+  /** There are about as many blocks as networks, so a search in one takes a step or two. */
+  private void indexBlocks() {
+    int blockBits = Math.min(Bits.length(families.length), 16);
+    blockShift = Integer.SIZE - blockBits;
+    firstOfBlock = new int[(1 << blockBits) + 1];
+    for (int block = 0, network = 0; block < firstOfBlock.length; block++) {
+      long before = (((long) block << blockShift) ^ Long.MIN_VALUE);
+      while (network < families.length
+          && (families[network] < 4 || (families[network] == 4 && lows[network] < before))) {
+        network++;
       }
+      firstOfBlock[block] = network;
     }
   }
 
@@ -133,9 +146,7 @@ public final class NetworkSet implements RowSink {
     int candidate = -1;
     for (int row = 0; row < held.size(); row++) {
       long family = addressFamilies[row];
-      if (family == 4 && !version4Prefixes.get((int) addressLows[row] >>> PREFIX_SHIFT)) {
-        continue;
-      }
+
       long high = addressHighs[row] ^ Long.MIN_VALUE;
       long low = addressLows[row] ^ Long.MIN_VALUE;
       candidate = lastAtOrBefore(family, high, low, candidate);
@@ -146,7 +157,7 @@ public final class NetworkSet implements RowSink {
   }
 
   public long bytes() {
-    return 4L * Long.BYTES * families.length + version4Prefixes.size() / Byte.SIZE;
+    return 4L * Long.BYTES * families.length + (long) Integer.BYTES * firstOfBlock.length;
   }
 
   private static long[] joined(long[] known, Vector more, Vector into) {
@@ -157,12 +168,17 @@ public final class NetworkSet implements RowSink {
   }
 
   /**
-   * Addresses usually come in order, so the networks just after the last answer are tried first.
+   * An IPv4 address is sought in its block. Others usually come in order, so the networks just
+   * after the last answer are tried first.
    */
   private int lastAtOrBefore(long family, long high, long low, int last) {
     int from = 0;
     int to = families.length;
-    if (last < 0 || isAtOrBefore(last, family, high, low)) {
+    long block = (low ^ Long.MIN_VALUE) >>> blockShift;
+    if (family == 4 && block >= 0 && block < firstOfBlock.length - 1) {
+      from = firstOfBlock[(int) block];
+      to = firstOfBlock[(int) block + 1];
+    } else if (last < 0 || isAtOrBefore(last, family, high, low)) {
       from = last + 1;
       for (int end = Math.min(to, from + NEARBY); from < end; from++) {
         if (!isAtOrBefore(from, family, high, low)) {
