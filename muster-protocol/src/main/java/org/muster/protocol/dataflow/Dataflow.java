@@ -11,8 +11,8 @@ import org.muster.core.query.Outcome;
 import org.muster.core.query.Query;
 import org.muster.core.query.Receipt;
 import org.muster.protocol.dataflow.admission.Admission;
-import org.muster.protocol.dataflow.admission.Backlogs;
-import org.muster.protocol.dataflow.admission.Sparing;
+
+
 import org.muster.protocol.dataflow.aggregator.Aggregator;
 import org.muster.protocol.dataflow.asking.Asking;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
@@ -41,7 +41,7 @@ import org.muster.protocol.overlay.RosterSync;
 /** One peer's part in all queries. It takes up whichever role it is called to. */
 public final class Dataflow {
   private final Context context;
-  private final Backlogs backlogs;
+  
   private final AnswerCheck answerCheck;
   private final Archive archive;
   private final Roots roots;
@@ -57,12 +57,12 @@ public final class Dataflow {
       AnswerCheck answerCheck,
       RosterSync rosterSync,
       BooleanSupplier knowsItsCell) {
-    Backlogs backlogs = new Backlogs(overlay, engine);
+    Admission admission = new Admission(overlay); admission.watch(engine::backlogMillis);
     Stragglers stragglers = new Stragglers(overlay);
     Dht dht =
         new Dht(
-            overlay, new Dht.Reputation(stragglers::isMute, new Sparing(backlogs)::isBehindOthers));
-    this.backlogs = backlogs;
+            overlay, new Dht.Reputation(stragglers::isMute, admission::isBehindOthers));
+    
     this.context =
         new Context(
             overlay,
@@ -74,7 +74,7 @@ public final class Dataflow {
             new Appointments(overlay),
             new FailureReports(overlay),
             rosterSync,
-            new Admission(overlay, backlogs),
+            admission,
             stragglers,
             new Counters());
     this.answerCheck = answerCheck;
@@ -89,13 +89,12 @@ public final class Dataflow {
     dht.subscribe(Procedures.CONTRIBUTE, contributor::contribute);
     dht.subscribe(Procedures.REDUCE, (item, root) -> Reducer.take(context, reducers, item, root));
     dht.subscribe(Procedures.PROGRESS, roots::progress);
-    dht.subscribe(Procedures.BUSY, backlogs::heard);
-    dht.subscribe(Procedures.ENDED, context.admission()::heardOfEnd);
+    
   }
 
   /** For a queue outside the dataflow that queries wait in. */
   public void countBacklog(LongSupplier millis) {
-    backlogs.countAlso(millis);
+    context.admission().watch(millis);
   }
 
   /** The log is given the sites' signatures behind each seal that this peer makes. */

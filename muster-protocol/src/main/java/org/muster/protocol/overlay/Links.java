@@ -1,4 +1,6 @@
 package org.muster.protocol.overlay;
+import java.util.function.BiConsumer;
+import org.muster.core.transport.LoadReport;
 
 import java.util.List;
 import java.util.function.Supplier;
@@ -24,6 +26,8 @@ public final class Links {
   private final Inbound inbound = new Inbound();
   private final Router router;
   private final FailureDetector detector;
+private Supplier<LoadReport> ownLoad = LoadReport::getDefaultInstance;
+private BiConsumer<String, LoadReport> onLoad = (_, _) -> {};
 
   Links(
       String self,
@@ -38,7 +42,7 @@ public final class Links {
     this.listener = listener;
     this.router = new Router(self, loop, transport, inbound, proofs);
     this.detector =
-        new FailureDetector(self, loop, transport, router::sendUrgently, neighbours, listener);
+        new FailureDetector(self, loop, transport, (route, frame) -> sendBy(route, frame, Transport.URGENT, Router.IGNORE), neighbours, listener);
   }
 
   /** About how long rows that are sent now would wait for this site's line. */
@@ -46,7 +50,10 @@ public final class Links {
     return transport.backlogMillis();
   }
 
-  void start() {
+  /** Adds this peer's load to frames that it sends anyway, and passes on the load that others add. */
+public void shareLoad(Supplier<LoadReport> own, BiConsumer<String, LoadReport> heard) { ownLoad = own; onLoad = heard; }
+
+void start() {
     transport.start(inbound);
   }
 
@@ -55,13 +62,18 @@ public final class Links {
   }
 
   void send(String site, Frame frame, long order) {
-    router.send(detector.routeTo(site), frame, order, Router.IGNORE);
+    var _ = sendBy(detector.routeTo(site), frame, order, Router.IGNORE);
   }
 
   /** Replies go back the way the request came, which is known to work in one direction at least. */
   Cancellable sendBy(Route route, Frame frame, long order, Runnable left) {
-    return router.send(route, frame, order, left);
-  }
+    return router.send(route, order == Transport.URGENT ? withLoad(frame) : frame, order, left); }
+
+private Frame withLoad(Frame frame) {
+if (!frame.hasRequest() && !frame.hasProbe() && !frame.hasProbeReply()) { return frame; }
+LoadReport load = ownLoad.get();
+return load.getSerializedSize() == 0 ? frame : frame.toBuilder().setLoad(load).build();
+}
 
   /** Passes on a frame that its origin has signed, unless the destination is suspected. */
   void relay(String origin, Frame.Relayed relayed) {
@@ -102,6 +114,7 @@ public final class Links {
     }
 
     private void deliver(Route route, Frame frame) {
+if (frame.hasLoad() && !route.site().equals(self)) { onLoad.accept(route.site(), frame.getLoad()); }
       detector.received(route, frame);
       listener.received(route, frame);
     }

@@ -56,10 +56,7 @@ final class Router {
     }
   }
 
-  /** Sends a small frame ahead of all queues. */
-  void sendUrgently(Route route, Frame frame) {
-    send(route, frame, Transport.URGENT, IGNORE);
-  }
+  
 
   /** Passes on a frame for which this peer is the relay. */
   void forward(String origin, Frame.Relayed relayed) {

@@ -7,13 +7,15 @@ import org.muster.core.roster.Member;
 import org.muster.core.transport.Frame;
 import org.muster.core.transport.OriginProof;
 import org.muster.core.transport.Transport;
-import org.muster.protocol.dataflow.wire.Backlog;
-import org.muster.protocol.dataflow.wire.Procedures;
+import org.muster.core.transport.LoadReport;
+
 import org.muster.protocol.overlay.Overlay;
 
 /** False reports of overload, which would have roots turn queries away. */
 record Rumours(Overlay overlay, Transport transport) {
-  private static final Backlog TEN_MINUTES = Backlog.newBuilder().setMillis(600_000).build();
+  /** Ten minutes of work, in a queue that grows fast and whose queries all miss their deadlines. */
+private static final Frame FLOODED = Frame.newBuilder().setProbe(Frame.Probe.newBuilder().setSentAt(Long.MIN_VALUE))
+.setLoad(LoadReport.newBuilder().setBacklogMillis(600_000).setOpen(100_000).addAllGrowth(List.of(20_000, 20_000, 20_000)).setEnded(100).setLate(100).setWaitMillis(2_000_000).setDeadlineMillis(2_000_000)).build();
 
   /** Returns how many it sent. */
   int spread(Set<Misconduct> misconduct) {
@@ -21,7 +23,7 @@ record Rumours(Overlay overlay, Transport transport) {
     int sent = 0;
     for (String site : others) {
       if (misconduct.contains(Misconduct.FALSE_OVERLOAD)) {
-        overlay.calls().notice(site, Procedures.BUSY, TEN_MINUTES);
+        transport.send(site, FLOODED, Transport.URGENT, () -> {});
         sent++;
       }
       if (misconduct.contains(Misconduct.IMPERSONATION)) {
@@ -40,12 +42,7 @@ record Rumours(Overlay overlay, Transport transport) {
   }
 
   private void sendAs(String origin, String site) {
-    var request =
-        Frame.Request.newBuilder()
-            .setProcedure(Procedures.BUSY.name())
-            .setBody(TEN_MINUTES.toByteString());
-    ByteString frame = Frame.newBuilder().setRequest(request).build().toByteString();
-    var proof =
+    ByteString frame = FLOODED.toByteString(); var proof =
         OriginProof.newBuilder()
             .setRun(overlay.loop().random().nextLong())
             .setSignature(overlay.notary().sign("relayed frame", frame));

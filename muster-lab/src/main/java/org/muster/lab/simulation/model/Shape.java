@@ -1,4 +1,5 @@
 package org.muster.lab.simulation.model;
+import com.google.protobuf.ByteString;
 
 import static org.muster.core.plan.Exchange.Distribution.BROADCAST;
 import static org.muster.core.plan.Exchange.Distribution.GATHER;
@@ -95,7 +96,10 @@ public enum Shape {
   /** Fails at every site whose sequence is odd, as a division by zero might. */
   DIVISION_BY_ZERO(0, 2, List.of(fromSites(GATHER, 8, new Volume(1, 0, 0), 1)), List.of(once(0)));
 
-  private final int percent;
+  /** The position of {@code src_ip} among the columns of {@code flows}. */
+private static final int SOURCE_ADDRESS = 3;
+
+private final int percent;
   private final double scanMillis;
   private final ImmutableList<ModelExchange> flows;
   private final ImmutableList<ModelExchange.Reader> readers;
@@ -139,7 +143,7 @@ public enum Shape {
       Exchange.Builder exchange =
           plan.addExchangesBuilder().setStage(flow.stage()).setDistribution(flow.distribution());
       exchange.addTypesBuilder();
-      exchange.getSourceBuilder().getValuesBuilder().addTypesBuilder();
+      if (flow.stage() == 0) { exchange.setSource(scan(this == LOOKUP || this == HOT_JOIN)); } else { exchange.getSourceBuilder().getValuesBuilder().addTypesBuilder(); }
     }
     if (this == CHANGED_OPERATOR) {
       plan.getStagesBuilder(0).addShared(reversal());
@@ -157,7 +161,22 @@ public enum Shape {
     return plan.build();
   }
 
-  /** Shows a root that a value at a single site could make the plan fail. */
+  /** Shows a root whether the sites read their flows for one address or for all. */
+private static Relation scan(boolean forOneAddress) {
+Type address = Type.newBuilder().setKind(Type.Kind.INET).build();
+Relation.Builder flows = Relation.newBuilder();
+flows.getScanBuilder().addColumns(SOURCE_ADDRESS);
+Project.Builder project = Project.newBuilder().setInput(flows);
+if (forOneAddress) {
+Call.Builder test = project.getInputBuilder().getFilterBuilder().setInput(flows).getConditionBuilder().setType(Type.getDefaultInstance()).getCallBuilder().setOperator(Call.Operator.EQUAL);
+test.addArgumentsBuilder().setType(address).setColumn(0);
+test.addArgumentsBuilder().setType(address).getLiteralBuilder().getNetworkBuilder().setAddress(ByteString.fromHex("cb007107")).setBits(32);
+}
+project.addExpressionsBuilder().setType(Type.getDefaultInstance()).getLiteralBuilder().setBoolean(true);
+return Relation.newBuilder().setProject(project).build();
+}
+
+/** Shows a root that a value at a single site could make the plan fail. */
   private static Relation division() {
     Type number = Type.newBuilder().setKind(Type.Kind.BIGINT).build();
     Expression column = Expression.newBuilder().setType(number).setColumn(0).build();

@@ -1,159 +1,135 @@
 package org.muster.protocol.dataflow.admission;
+import org.muster.core.query.LookUps;
+import org.muster.core.query.Precedence;
+import org.muster.core.runtime.Scope;
 
-import com.google.protobuf.Empty;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
 import org.muster.core.query.Query;
-import org.muster.core.query.Terms;
-import org.muster.core.roster.Member;
-import org.muster.protocol.dataflow.wire.Ended;
-import org.muster.protocol.dataflow.wire.Procedures;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.transport.LoadReport;
+import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
-import org.muster.protocol.overlay.Responder;
 
 /**
- * Decides whether a new query could still finish in time.
+ * One peer's view of the pact's load, and its decisions on new queries.
  *
- * <p>Every site serves every query in one order, so a query taken on too late is not merely lost:
- * it uses up the time of those behind it. A root judges by the sites' {@link Backlogs}. A pact that
- * is small enough also counts its {@link Crowd}, so that the asking peer can turn a flood away by
- * itself.
+ * <p>Every site serves every query in one order, so a query that is taken on too late is not merely
+ * lost: it uses up the time of those behind it. The asking peer therefore applies the {@link
+ * FloodRule} before it spends anything on a question.
  */
 public final class Admission {
-  private static final double SHARE_OF_DEADLINE = 0.75;
+  /** A peer with this much work waiting is behind. */
+  private static final long BEHIND_MILLIS = 500;
 
-  /**
-   * A long queue spares a surge its 429s. In a flood most get one anyway, and a long queue only
-   * brings the rest so near their deadlines that any slowing loses them all.
-   */
-  private static final double SHARE_IN_A_FLOOD = 0.4;
+  private static final long REVIEW_GAP_MILLIS = 500;
 
-  /** A flood is when this many more queries have lately been turned away than taken on. */
-  private static final double FLOOD = 3;
+  /** The pact is busy if more than this share of the neighbours are behind. */
+  private static final double BUSY_SHARE = 0.1;
 
-  private static final double EXCESS_HALF_LIFE_MILLIS = 10_000;
+  private static final long BUSY_MEMORY_MILLIS = 3_000;
 
-  /**
-   * Of the sites that a query could do without. The rest is for the sample's error, and for churn.
-   */
-  private static final double SHARE_OF_SLACK = 1 / 3.0;
+  /** A peer stands out if at most this share of the neighbours are half as far behind. */
+  private static final double OUTLIER_SHARE = 1 / 6.0;
 
-  /** A client that accepts less coverage than this still does not ask for it. */
-  private static final double LEAST_COVERAGE = 0.8;
+  /** A shorter deadline counts as this, or a few hopeless questions could pass for a flood. */
+private static final long SHORTEST_DEADLINE_MILLIS = 10_000;
 
-  /**
-   * About 500 sites. In larger pacts links are the limit, and frames are too dear to count with.
-   */
-  private static final int MOST_COUNTED_BITS = 4;
+private final Overlay overlay;
+  private final List<LongSupplier> queues = new ArrayList<>();
+  private final OwnLoad own;
+  private final PactLoad pact;
+  private final FloodRule rule;
+  private long reviewedAt = Long.MIN_VALUE / 2;
 
-  private final Overlay overlay;
-  private final Backlogs backlogs;
-  private final Crowd crowd;
-  private long behindSince = Long.MAX_VALUE;
-  private double excessRefusals;
-  private long decidedAt = Long.MIN_VALUE / 2;
-
-  public Admission(Overlay overlay, Backlogs backlogs) {
+  public Admission(Overlay overlay) {
     this.overlay = overlay;
-    this.backlogs = backlogs;
-    this.crowd = new Crowd(overlay.loop());
+    this.own = new OwnLoad(overlay.loop(), this::backlogMillis);
+    this.pact = new PactLoad(overlay.loop(), own);
+    this.rule = new FloodRule(overlay.loop());
+    queues.add(overlay.links()::backlogMillis);
+    overlay.links().shareLoad(own::report, this::heard);
   }
 
-  /** This peer has been given many rows to merge. */
-  public void tookHeavyRole() {
-    backlogs.tookHeavyRole();
+  /** Adds a queue of this peer that queries wait in, such as the engine's. */
+  public void watch(LongSupplier backlogMillis) {
+    queues.add(backlogMillis);
   }
 
-  /** This site has been asked for its contribution. */
-  public void arrived(Query query) {
-    backlogs.reportOwn();
-    boolean behind = areTooManyBehind(Backlogs.BEHIND_MILLIS, query.getTerms());
-    behindSince = behind ? Math.min(behindSince, overlay.loop().now()) : Long.MAX_VALUE;
-    // Where no ends are told, the count is too high. It can then clear a load, but not convict it.
-    crowd.opened(query, behind && isCounted(query));
+  /**
+   * Counts a query that this peer aggregates, until the result is cancelled. A look-up goes past the
+   * queue and would make it seem shorter than it is, so it counts only once it is overdue.
+   */
+public Cancellable aggregating(Query query) {
+long deadline = deadlineOf(query);
+if (!LookUps.isLookUp(query.getPlan())) { return own.begin(deadline); }
+Scope counted = new Scope();
+counted.add(overlay.loop().schedule(Precedence.LOOK_UP_MILLIS, () -> counted.add(own.begin(deadline - Precedence.LOOK_UP_MILLIS))));
+return counted;
+}
+
+  /**
+   * Counts a query whose answer this peer is storing, until the result is cancelled. Its
+   * aggregators have been let go and only this cell hears of it, so it stands for one of each cell.
+   */
+  public Cancellable storing(Query query) {
+    return own.hold(Cells.of(overlay.roster()).count(), deadlineOf(query));
   }
 
-  /** For the root, since only it knows when the answer has been stored. */
-  public void tellOfEnd(Query query, boolean answered) {
-    if (isCounted(query)) {
-      Cells cells = new Cells(overlay.roster(), query.getCellBits());
-      Ended ended =
-          Ended.newBuilder().setKey(query.getKey()).setAnswered(answered).setPassOn(true).build();
-      for (int cell = 0; cell < cells.count(); cell++) {
-        cells
-            .owner(cells.slotOf(query.getKey()), cell, site -> !overlay.detector().suspects(site))
-            .ifPresent(owner -> overlay.calls().notice(owner.site(), Procedures.ENDED, ended));
-      }
-    }
-  }
-
-  public void heardOfEnd(Ended ended, Responder<Empty> sender) {
-    sender.reply(Empty.getDefaultInstance());
-    if (crowd.ended(ended.getKey(), ended.getAnswered()) && ended.getPassOn()) {
-      Ended passed = ended.toBuilder().clearPassOn().build();
-      Cells cells = Cells.of(overlay.roster());
-      for (Member member : cells.members(cells.cellOf(overlay.self()))) {
-        overlay.calls().notice(member.site(), Procedures.ENDED, passed);
-      }
-    }
-  }
-
-  /** For the asking peer, which can say no before it has spent anything on the question. */
+  /** For the asking peer: whether a question with this much time left is worth planning. */
   public boolean hasRoom(long remainingMillis) {
-    return crowd.hasRoom(remainingMillis);
+    review();
+    return !rule.isFlooded() || rule.admits(pact.views(), FloodRule.HELD_SHARE * remainingMillis);
   }
 
   /**
-   * For the asking peer: whether it has grounds of its own to believe that the pact is overloaded.
+   * For the root, in case the asking peer has not applied the rule. The root allows the query its
+   * whole time, because a refusal this late is slow, and the two peers' figures differ a little.
    */
-  public boolean seesQueues() {
-    return backlogs.ownMillis() >= Backlogs.BEHIND_MILLIS
-        || backlogs.count(report -> report.millis() >= Backlogs.BEHIND_MILLIS) > 1;
+  public boolean admits(long remainingMillis) {
+    return !rule.isFlooded() || rule.admits(pact.views(), remainingMillis);
   }
 
-  /** For the root. */
-  public boolean admits(Query query, long remainingMillis) {
-    double limit = limitMillis(remainingMillis);
-    boolean admitted =
-        deservesTheDoubt(limit)
-            || (backlogs.ownMillis() <= limit && !areTooManyBehind(limit, query.getTerms()));
-    excessRefusals = Math.max(0, excessRefusals + (admitted ? -1 : 1));
-    return admitted;
+  /** For the asking peer: whether it has grounds of its own to believe a root's refusal. */
+  public boolean isFlooded() {
+    return rule.isFlooded();
   }
 
-  /** Such a peer would be a poor root, but that is no reason to turn the query away. */
-  public boolean isItselfTooFarBehind(long remainingMillis) {
-    return backlogs.ownMillis() > limitMillis(remainingMillis);
+  /** Whether the site has much more work waiting than nearly all of this peer's neighbours. */
+  public boolean isBehindOthers(String site) {
+    long millis = pact.backlogMillisOf(site);
+    return !Boolean.getBoolean("nosparing") && millis >= Long.getLong("spare", BEHIND_MILLIS)
+        && pact.countBehindBy(millis / 2) <= OUTLIER_SHARE * overlay.neighbours().size();
   }
 
-  /**
-   * Backlogs are estimates, and several times too high on cold peers or early in a burst. The usual
-   * crowd is judged by them only once the sites have really been behind for so long.
-   */
-  private boolean deservesTheDoubt(double limitMillis) {
-    long now = overlay.loop().now();
-    return !crowd.isOverUsual() && now - Math.min(behindSince, now) < limitMillis;
+  private void heard(String site, LoadReport report) {
+    Cells cells = Cells.of(overlay.roster());
+    // The linked peers of other cells mostly aggregate the same few queries as this peer.
+    boolean isMate = cells.cellOf(site) == cells.cellOf(overlay.self());
+    pact.heard(site, report, isMate ? 1 : 1.0 / cells.count());
+    review();
   }
 
-  private double limitMillis(long remainingMillis) {
-    long now = overlay.loop().now();
-    excessRefusals *= StrictMath.pow(0.5, (now - decidedAt) / EXCESS_HALF_LIFE_MILLIS);
-    decidedAt = now;
-    return Math.max(0, remainingMillis)
-        * (excessRefusals >= FLOOD ? SHARE_IN_A_FLOOD : SHARE_OF_DEADLINE);
+  private void review() {
+    if (overlay.loop().now() - reviewedAt < REVIEW_GAP_MILLIS) {
+      return;
+    }
+    reviewedAt = overlay.loop().now();
+    long behind = pact.countBehindBy(BEHIND_MILLIS);
+    if (behind > Math.max(1, BUSY_SHARE * overlay.neighbours().size())) {
+      overlay.calls().relaxFor(BUSY_MEMORY_MILLIS);
+    }
+    // Queries also pile up behind a partition, and there a refusal tells the analyst more.
+    if (rule.isFlooded() || behind > 1 || own.report().getBacklogMillis() >= BEHIND_MILLIS) {
+      rule.review(pact.views());
+    }
   }
 
-  private boolean areTooManyBehind(double millis, Terms terms) {
-    long now = overlay.loop().now();
-    long behind = backlogs.count(report -> report.millis() - (now - report.heardAt()) > millis);
-    double slack = 1 - Math.max(LEAST_COVERAGE, terms.getMinCoverage());
-    int members = overlay.roster().members().size();
-    // One member's word is never enough to turn away a query that could do without that member.
-    long dispensable = (members - 1.0) / members >= terms.getMinCoverage() ? 1 : 0;
-    return behind
-        > Math.max(dispensable, Math.round(SHARE_OF_SLACK * slack * (backlogs.sampleSize() + 1)));
-  }
+  private static long deadlineOf(Query query) { return Math.clamp(query.getTerms().getDeadlineMillis(), SHORTEST_DEADLINE_MILLIS, Timetable.LONGEST_MILLIS); }
 
-  private static boolean isCounted(Query query) {
-    return query.getCellBits() <= MOST_COUNTED_BITS;
+private long backlogMillis() {
+    return queues.stream().mapToLong(LongSupplier::getAsLong).max().orElseThrow();
   }
 }

@@ -62,8 +62,7 @@ public final class Aggregator implements BlockStore.Listener {
   /** How much longer than the others a straggler may take; or half as long again, if more. */
   private static final long GRACE_MILLIS = 600;
 
-  /** From this many rows on, the role is real work, and counts in the peer's reports of load. */
-  private static final long HEAVY_ROWS = 64_000;
+  
 
   private final Context context;
   private final Job job;
@@ -129,7 +128,7 @@ public final class Aggregator implements BlockStore.Listener {
     Query placed = Precedence.assign(query.get(), request.getPrecedence());
     Aggregator aggregator = new Aggregator(context, placed, request, root);
     context.counters().add(Counter.CELLS_COLLECTED, 1);
-    root.onUpdate(aggregator::instructed);
+    if (!request.getCountedElsewhere()) { aggregator.job.own(context.admission().aggregating(placed)); } root.onUpdate(aggregator::instructed);
     aggregator.instructed(request);
     held.start(aggregator.job, root);
   }
@@ -254,9 +253,7 @@ public final class Aggregator implements BlockStore.Listener {
       submissions.add(new Submission(site.site(), site.kind(), site.region(), rows));
     }
     context.counters().raise(Counter.WIDEST_FAN_IN, sites.contributed() - 1);
-    if (Efforts.rowsOf(Lists.transform(submissions, Submission::rows)) >= HEAVY_ROWS) {
-      context.admission().tookHeavyRole();
-    }
+    
     var _ =
         job.<Merged>compute(
             done -> context.engine().merge(job.query(), submissions, done),

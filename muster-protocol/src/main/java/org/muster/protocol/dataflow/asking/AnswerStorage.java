@@ -1,4 +1,5 @@
 package org.muster.protocol.dataflow.asking;
+import org.muster.protocol.dataflow.role.Context;
 
 import java.util.function.Consumer;
 import org.muster.core.query.Outcome;
@@ -19,7 +20,7 @@ final class AnswerStorage {
     this.done = done;
   }
 
-  Cancellable start(Loop loop, Archive archive, Query query, long giveUpAt) {
+  Cancellable start(Context context, Archive archive, Query query, long giveUpAt) { Loop loop = context.loop(); scope.add(context.admission().storing(query));
     scope.add(
         loop.schedule(
             Math.max(0, giveUpAt - loop.now()),

@@ -274,7 +274,7 @@ public final class Asking implements Cancellable {
       boolean believed =
           (lastResort == null && root.site().equals(context.self()))
               || unconfirmed.containsKey(outcome.getKindCase())
-              || (outcome.hasOverloaded() && context.admission().seesQueues());
+              || (outcome.hasOverloaded() && context.admission().isFlooded());
       Outcome attributed = attributed(outcome, root.site());
       unconfirmed.put(outcome.getKindCase(), attributed);
       if (believed || job.now() - startedAt > remainingMillis()) {
@@ -314,7 +314,7 @@ public final class Asking implements Cancellable {
   private void finish(Outcome outcome) {
     job.cancel();
     if (outcome.hasAnswer()) {
-      storage = new AnswerStorage(outcome, done).start(context.loop(), archive, query, giveUpAt);
+      storage = new AnswerStorage(outcome, done).start(context, archive, query, giveUpAt);
     } else {
       done.accept(outcome);
     }

@@ -1,4 +1,6 @@
 package org.muster.protocol.dataflow.root;
+import static java.util.Objects.requireNonNullElse;
+import org.jspecify.annotations.Nullable;
 
 import static java.util.Objects.requireNonNull;
 
@@ -44,7 +46,8 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   private final Set<String> silenced = new LinkedHashSet<>();
   private Assignment assignment = Assignment.getDefaultInstance();
 
-  private long appointedAt;
+  private @Nullable Holder firstHolder;
+private long appointedAt;
   private int splitBits;
 
   GroupTracker(Mandate mandate, Group group) {
@@ -188,13 +191,13 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
       attempts
           .values()
           .removeIf(old -> old.holder.state() == Holder.State.ENDED && !old.isUsable(assignment));
-      attempts.put(holder, new AggregatorAttempt(holder));
+      attempts.put(holder, new AggregatorAttempt(holder)); firstHolder = requireNonNullElse(firstHolder, holder);
       appointedAt = holder.since();
       job.context().counters().add(Counter.AGGREGATOR_FAILOVERS, put.appointed() > 1 ? 1 : 0);
     }
     return mandate
         .forAggregator(holder)
-        .setGroup(group)
+        .setGroup(group).setCountedElsewhere(!holder.equals(firstHolder) || !Groups.isFirstOfCell(group, job.query().getCellBits()))
         .setAssignment(assignment)
         .setFrozen(requireNonNull(attempts.get(holder)).frozen)
         .build();

@@ -83,16 +83,14 @@ public final class Roots {
       // After a lost disk its roster may lack most members, whom its refusal would not name.
       // The asking peer is the last resort, so it cannot pass its own query on.
       responder.reply(Root.RESIGNATION);
-    } else if (request.getMayResign()
-        && context.admission().isItselfTooFarBehind(request.getRemainingMillis())) {
-      responder.reply(Root.RESIGNATION);
+    
     } else if (!FairShare.hasRoom(MOST_ROOTS, size(), () -> rootsByKey.column(asker).size())
         || (!request.getResumed()
-            && !context.admission().admits(query, request.getRemainingMillis()))) {
+            && !context.admission().admits( request.getRemainingMillis()))) {
       context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);
       responder.reply(OVERLOADED);
     } else {
-      long place = Precedence.at(context.loop().wallClock(), request.getRemainingMillis());
+      long place = Precedence.at(context.loop().wallClock(), request.getRemainingMillis(), query.getPlan());
       start(Precedence.assign(query, place), request, responder);
     }
   }
@@ -113,7 +111,7 @@ public final class Roots {
                 responder.reply(outcome);
               } else {
                 // As a report it is sent again if it is lost, for as long as the asker wants it.
-                context.admission().tellOfEnd(query, outcome.hasAnswer());
+                
                 responder.report(outcome);
               }
             });
@@ -123,7 +121,7 @@ public final class Roots {
           rootsByKey.remove(key, query.getAskingSite());
           if (!root.hasEnded()) {
             root.cancel();
-            context.admission().tellOfEnd(query, false);
+            
           }
         });
     responder.report(Outcome.getDefaultInstance());

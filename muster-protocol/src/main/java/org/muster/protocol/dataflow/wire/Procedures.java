@@ -29,13 +29,9 @@ public final class Procedures {
       new Procedure<>(
           "progress", ProgressRequest.parser(), Progress.parser(), RenewalPolicy.PATIENT);
 
-  /** Only ever a notice. */
-  public static final Procedure<Backlog, Empty> BUSY =
-      new Procedure<>("busy", Backlog.parser(), Empty.parser(), RenewalPolicy.PATIENT);
+  
 
-  /** Only ever a notice. */
-  public static final Procedure<Ended, Empty> ENDED =
-      new Procedure<>("ended", Ended.parser(), Empty.parser(), RenewalPolicy.PATIENT);
+  
 
   private Procedures() {}
 }

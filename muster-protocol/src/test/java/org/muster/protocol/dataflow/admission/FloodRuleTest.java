@@ -10,25 +10,29 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.muster.core.query.Query;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
 import org.muster.testkit.world.World;
 
 /** The pact is one queue here, which ends its oldest queries at a set rate, some at a time. */
-class CrowdTest {
+class FloodRuleTest {
   private static final long DEADLINE_MILLIS = 20_000;
 
   /** From a decision to when the query is counted. */
   private static final long LAG_MILLIS = 300;
 
-  private record Waiting(long key, long since) {}
+  private record Waiting(long since, Cancellable counted) {}
 
   private final World world = new World(1);
-  private final Crowd crowd = new Crowd(world.addHost("site").loop());
+  private final Loop loop = world.addHost("site").loop();
+private final OwnLoad own = new OwnLoad(loop, () -> 0);
+private final PactLoad pact = new PactLoad(loop, own);
+private final FloodRule rule = new FloodRule(loop);
   private final Deque<Waiting> queue = new ArrayDeque<>();
   private final LongSummaryStatistics waits = new LongSummaryStatistics();
-  private boolean sitesAreBehind = true;
+  
   private boolean asksAgainWhenTurnedAway;
-  private long lastKey;
+  
   private int turnedAway;
 
   @ParameterizedTest
@@ -139,13 +143,7 @@ class CrowdTest {
     assertThat(turnedAway).isZero();
   }
 
-  @Test
-  void questionsThatPileUpBehindACutAreNoFlood() {
-    sitesAreBehind = false;
-    flood(10);
-    world.runFor(60_000);
-    assertThat(turnedAway).isZero();
-  }
+  
 
   private void flood(int perSecond) {
     for (int question = 0; question < 60 * perSecond; question++) {
@@ -154,22 +152,14 @@ class CrowdTest {
   }
 
   private void ask() {
-    if (!crowd.hasRoom(DEADLINE_MILLIS)) {
+    rule.review(pact.views()); if (!rule.admits(pact.views(), FloodRule.HELD_SHARE * DEADLINE_MILLIS)) {
       turnedAway++;
       if (asksAgainWhenTurnedAway) {
         world.schedule(1_000, this::ask);
       }
       return;
     }
-    Waiting waiting = new Waiting(++lastKey, world.now());
-    Query.Builder query = Query.newBuilder().setKey(waiting.key());
-    query.getTermsBuilder().setDeadlineMillis(DEADLINE_MILLIS);
-    world.schedule(
-        LAG_MILLIS,
-        () -> {
-          queue.add(waiting);
-          crowd.opened(query.build(), sitesAreBehind);
-        });
+    long since = world.now(); world.schedule(LAG_MILLIS, () -> queue.add(new Waiting(since, own.begin(DEADLINE_MILLIS))));
   }
 
   private void serve(int perSecond, int atATime, Runnable afterEach) {
@@ -185,7 +175,7 @@ class CrowdTest {
     for (int served = 0; served < most && !queue.isEmpty(); served++) {
       Waiting done = queue.remove();
       waits.accept(world.now() - done.since());
-      crowd.ended(done.key(), true);
+      done.counted().cancel(); rule.review(pact.views());
       afterEach.run();
     }
   }

@@ -1,0 +1,157 @@
+package org.muster.core.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.muster.core.plan.Call;
+import org.muster.core.plan.Expression;
+import org.muster.core.plan.Join;
+import org.muster.core.plan.Literal;
+import org.muster.core.plan.Plan;
+import org.muster.core.plan.Relation;
+import org.muster.core.plan.RelationTrees;
+import org.muster.core.plan.Table;
+import org.muster.core.plan.Type;
+
+/**
+ * Recognizes a look-up: a plan that reads the logs only for addresses or small networks that it
+ * names. Such a plan takes few rows from each site. It is safe to ask this of an unchecked plan.
+ */
+public final class LookUps {
+  /** A network is small if its addresses differ in no more bits than those of a /24 or a /48. */
+  private static final int LEAST_IPV4_BITS = 24;
+
+  private static final int LEAST_IPV6_BITS = 48;
+
+  /** What a relation at a site is made of, from the cheapest kind to the dearest. */
+  private enum Rows {
+    /** Values from the plan itself, among which there is no large network. */
+    LISTED,
+    /** Rows of the logs that belong to listed addresses, or rows of the small tables. */
+    FEW,
+    /** Rows of the logs for any address, with their address columns unchanged. */
+    LOGS,
+    /** Something that was computed from all the addresses in the logs. */
+    MANY
+  }
+
+  private final List<Rows> shared = new ArrayList<>();
+
+  private LookUps() {}
+
+  public static boolean isLookUp(Plan plan) {
+    if (plan.getStagesCount() == 0) {
+      return false;
+    }
+    LookUps atSites = new LookUps();
+    plan.getStages(0).getSharedList().forEach(each -> atSites.shared.add(atSites.rowsOf(each)));
+    return plan.getExchangesList().stream()
+        .filter(exchange -> exchange.getStage() == 0)
+        .allMatch(exchange -> atSites.rowsOf(exchange.getSource()).compareTo(Rows.FEW) <= 0);
+  }
+
+  private Rows rowsOf(Relation relation) {
+    List<Rows> inputs = RelationTrees.inputs(relation).stream().map(this::rowsOf).toList();
+    Rows dearest = inputs.stream().max(Rows::compareTo).orElse(Rows.MANY);
+    Rows computed = dearest.compareTo(Rows.FEW) <= 0 ? Rows.FEW : Rows.MANY;
+    return switch (relation.getKindCase()) {
+      case SCAN -> isLog(relation.getScan().getTable()) ? Rows.LOGS : Rows.FEW;
+      case SHARED ->
+          relation.getShared() >= 0 && relation.getShared() < shared.size()
+              ? shared.get(relation.getShared())
+              : Rows.MANY;
+      case VALUES ->
+          relation.getValues().getRowsList().stream()
+                  .allMatch(row -> row.getValuesList().stream().allMatch(LookUps::isSmall))
+              ? Rows.LISTED
+              : Rows.FEW;
+      case FILTER ->
+          dearest == Rows.LOGS && pins(relation.getFilter().getCondition()) ? Rows.FEW : dearest;
+      case PROJECT ->
+          relation.getProject().getExpressionsList().stream()
+                  .allMatch(output -> !isAddress(output) || isColumn(output))
+              ? dearest
+              : computed;
+      case JOIN -> keepsOnlyListed(relation.getJoin(), inputs) ? Rows.FEW : computed;
+      case UNION -> dearest;
+      case AGGREGATE, SORT, WINDOW -> dearest == Rows.LISTED ? Rows.LISTED : computed;
+      case RECEIVE, KIND_NOT_SET -> Rows.MANY;
+    };
+  }
+
+  /** Whether the join drops every row of the logs whose address matches none in a list. */
+  private static boolean keepsOnlyListed(Join join, List<Rows> inputs) {
+    boolean dropsUnmatchedLogs =
+        switch (join.getKind()) {
+          case INNER, SEMI -> inputs.contains(Rows.LOGS);
+          case LEFT -> inputs.getLast() == Rows.LOGS;
+          case RIGHT -> inputs.getFirst() == Rows.LOGS;
+          case FULL, ANTI, MARK, UNRECOGNIZED -> false;
+        };
+    return dropsUnmatchedLogs
+        && inputs.contains(Rows.LISTED)
+        && join.getConditionsList().stream().anyMatch(LookUps::matchesColumns);
+  }
+
+  private static boolean matchesColumns(Expression condition) {
+    List<Expression> arguments = condition.getCall().getArgumentsList();
+    return isMatch(condition.getCall())
+        && arguments.stream().allMatch(argument -> isAddress(argument) && isColumn(argument))
+        && arguments.stream().distinct().count() == 2;
+  }
+
+  /** Whether the condition holds only for rows in which some address is one that it names. */
+  private static boolean pins(Expression condition) {
+    Call call = condition.getCall();
+    List<Expression> arguments = call.getArgumentsList();
+    if (call.getOperator() == Call.Operator.AND) {
+      return arguments.stream().anyMatch(LookUps::pins);
+    }
+    if (call.getOperator() == Call.Operator.OR) {
+      return arguments.stream().allMatch(LookUps::pins);
+    }
+    List<Expression> others =
+        arguments.stream().filter(argument -> !isSmallNetwork(argument)).toList();
+    return isMatch(call)
+        && arguments.size() > 1
+        && others.size() == 1
+        && isAddress(others.getFirst())
+        && isColumn(others.getFirst());
+  }
+
+  private static boolean isMatch(Call call) {
+    return switch (call.getOperator()) {
+      case EQUAL, IN, IP_IN -> true;
+      default -> false;
+    };
+  }
+
+  /** An address column as it is, or cast, or cut to a small subnet. */
+private static boolean isColumn(Expression expression) {
+List<Expression> arguments = expression.getCall().getArgumentsList();
+boolean keepsAddressesApart = switch (expression.getCall().getOperator()) {
+case CAST -> arguments.size() == 1;
+case SUBNET -> arguments.size() == 3 && arguments.get(1).getLiteral().getInteger() >= LEAST_IPV4_BITS;
+default -> false;
+};
+return expression.hasColumn() || (keepsAddressesApart && isAddress(arguments.getFirst()) && isColumn(arguments.getFirst()));
+}
+
+  private static boolean isSmallNetwork(Expression expression) {
+    return expression.getLiteral().hasNetwork() && isSmall(expression.getLiteral());
+  }
+
+  private static boolean isSmall(Literal value) {
+    boolean isIpv4 = value.getNetwork().getAddress().size() == Integer.BYTES;
+    return !value.hasNetwork()
+        || value.getNetwork().getBits() >= (isIpv4 ? LEAST_IPV4_BITS : LEAST_IPV6_BITS);
+  }
+
+  private static boolean isAddress(Expression expression) {
+    Type.Kind kind = expression.getType().getKind();
+    return kind == Type.Kind.INET || kind == Type.Kind.CIDR;
+  }
+
+  private static boolean isLog(Table table) {
+    return table != Table.BLOCKLIST && table != Table.SITES;
+  }
+}

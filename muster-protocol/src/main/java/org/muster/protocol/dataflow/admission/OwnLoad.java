@@ -1,0 +1,104 @@
+package org.muster.protocol.dataflow.admission;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.LongSupplier;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
+import org.muster.core.transport.LoadReport;
+
+/** Counts the queries that are open at this peer, and those that have ended here lately. */
+final class OwnLoad {
+  /** A report covers this many steps. A burst of questions must fit within two of them. */
+  static final int STEPS = 3;
+
+  static final long STEP_MILLIS = 1_500;
+  static final long WINDOW_MILLIS = STEPS * STEP_MILLIS;
+
+  /** A query that has used this share of its deadline has missed it, or very nearly. */
+  static final double LATE_SHARE = 0.9;
+
+  /** Many frames carry a report, so one is used for this long. */
+  private static final long REUSE_MILLIS = 100;
+
+  private record Change(long at, int queries) {}
+
+  private record End(long at, long waitMillis, long deadlineMillis) {}
+
+  private final Loop loop;
+  private final LongSupplier backlogMillis;
+  private final Deque<Change> changes = new ArrayDeque<>();
+  private final Deque<End> ends = new ArrayDeque<>();
+  private int open; private long openDeadlinesMillis;
+  private LoadReport report = LoadReport.getDefaultInstance();
+  private long reportedAt = Long.MIN_VALUE / 2;
+
+  OwnLoad(Loop loop, LongSupplier backlogMillis) {
+    this.loop = loop;
+    this.backlogMillis = backlogMillis;
+  }
+
+  /** Counts a query as open until the result is cancelled, and then as having ended. */
+  Cancellable begin(long deadlineMillis) {
+    long since = loop.now();
+    Cancellable held = hold(1, deadlineMillis);
+    return () -> {
+      held.cancel();
+      ends.add(new End(loop.now(), loop.now() - since, deadlineMillis));
+    };
+  }
+
+  /** Counts so many queries as open until the result is cancelled, which must happen once. */
+  Cancellable hold(int queries, long deadlineMillis) { change(queries, deadlineMillis); return () -> change(-queries, deadlineMillis);
+  }
+
+  LoadReport report() {
+    if (loop.now() - reportedAt >= REUSE_MILLIS) {
+      reportedAt = loop.now();
+      report = measure();
+    }
+    return report;
+  }
+
+  private void change(int queries, long deadlineMillis) { openDeadlinesMillis += queries * deadlineMillis;
+    forgetThePast();
+    open += queries;
+    changes.add(new Change(loop.now(), queries));
+  }
+
+  private LoadReport measure() {
+    forgetThePast();
+    LoadReport.Builder measured =
+        LoadReport.newBuilder().setBacklogMillis(backlogMillis.getAsLong()).setOpen(open).setDeadlineMillis(openDeadlinesMillis);
+    if (!changes.isEmpty()) {
+      int[] growth = new int[STEPS];
+      changes.forEach(change -> growth[stepOf(change.at())] += change.queries());
+      for (int queries : growth) {
+        measured.addGrowth(queries);
+      }
+    }
+    for (End end : ends) {
+      measured
+          .setEnded(measured.getEnded() + 1)
+          .setEndedLately(measured.getEndedLately() + (stepOf(end.at()) == 0 ? 1 : 0)).setLate(measured.getLate() + (end.waitMillis() > LATE_SHARE * end.deadlineMillis() ? 1 : 0))
+          .setWaitMillis(measured.getWaitMillis() + end.waitMillis())
+          .setDeadlineMillis(measured.getDeadlineMillis() + end.deadlineMillis());
+    }
+    return measured.build();
+  }
+
+  /** The newest step has number 0. */
+  private int stepOf(long moment) {
+    return (int) Math.min(STEPS - 1, (loop.now() - moment) / STEP_MILLIS);
+  }
+
+  private void forgetThePast() {
+    long oldest = loop.now() - WINDOW_MILLIS;
+    while (!changes.isEmpty() && changes.getFirst().at() <= oldest) {
+      changes.removeFirst();
+    }
+    while (!ends.isEmpty() && ends.getFirst().at() <= oldest) {
+      ends.removeFirst();
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package org.muster.protocol.dataflow.admission;
+
+import static org.muster.protocol.dataflow.admission.OwnLoad.STEPS;
+import static org.muster.protocol.dataflow.admission.OwnLoad.WINDOW_MILLIS;
+
+import java.util.Arrays;
+import org.muster.core.transport.LoadReport;
+
+/**
+ * The sum of some peers' reports, seen as one queue of queries. Its figures are ratios, so they
+ * hold for any sample of the peers, and for a pact of any size.
+ */
+final class Queue {
+  /** Fewer ends than this say little, so their means are scaled down in proportion. */
+  private static final double ENOUGH_ENDS = 20;
+
+  /** A queue that grows by less than this share in a step has merely fluctuated. */
+  private static final double LEAST_GROWTH = 0.03;
+
+  /** A false sum beyond this would swamp the others' digits, and could not be taken out again. */
+private static final long LARGEST_SUM = 1L << 36;
+
+private final double[] growth = new double[STEPS];
+  private double open;
+  private double ended; private double counted;
+  private double endedLately; private double late;
+  private double waitMillis;
+  private double deadlineMillis;
+
+  /** Adds a report of this age. A negative weight takes it out again. */
+  Queue add(LoadReport report, long ageMillis, double weight) {
+    // A peer that is given no new query sends nothing, so its queue is taken to drain meanwhile.
+    double drained = (double) report.getEnded() * ageMillis / WINDOW_MILLIS;
+    open += weight * Math.max(0, report.getOpen() - drained);
+    counted += weight * ((double) report.getOpen() + report.getEnded()); ended += weight * report.getEnded();
+    endedLately += weight * report.getEndedLately(); late += weight * report.getLate();
+    waitMillis += weight * Math.clamp(report.getWaitMillis(), 0, LARGEST_SUM);
+    deadlineMillis += weight * Math.clamp(report.getDeadlineMillis(), 0, LARGEST_SUM);
+    for (int step = 0; step < Math.min(STEPS, report.getGrowthCount()); step++) {
+      growth[step] += weight * report.getGrowth(step);
+    }
+    return this;
+  }
+
+Queue copy() {
+    Queue copy = new Queue();
+    System.arraycopy(growth, 0, copy.growth, 0, STEPS);
+    copy.open = open;
+    copy.ended = ended; copy.counted = counted;
+    copy.endedLately = endedLately; copy.late = late;
+    copy.waitMillis = waitMillis;
+    copy.deadlineMillis = deadlineMillis;
+    return copy;
+  }
+
+  /** How long a new query would take, by Little's law: those open, over the rate of ends. */
+  double expectedMillis() {
+    return open * WINDOW_MILLIS / Math.max(1, ended);
+  }
+
+  /** The same by the newest step's rate, if that is higher, as it is while peers warm up. */
+double hopefulMillis() { return Math.min(expectedMillis(), open * OwnLoad.STEP_MILLIS / Math.max(1, endedLately)); }
+
+/** How long the queries that have ended took, on average. */
+  double measuredMillis() {
+    return waitMillis / Math.max(ENOUGH_ENDS, ended);
+  }
+
+  /** The mean deadline of the queries, or infinity if there are none. */
+double deadlineMillis() { return counted < 0.5 ? Double.POSITIVE_INFINITY : deadlineMillis / counted; }
+
+  /** The share of the queries that have ended which used all or nearly all of their time. */
+  double lateShare() {
+    return late / Math.max(ENOUGH_ENDS, ended);
+  }
+
+  /**
+   * By what share the queue would grow in one more window, at the pace of its slowest step. This is
+   * zero for a fixed number of analysts, however suddenly they began.
+   */
+  double steadyGrowth() {
+    double perStep = Arrays.stream(growth).min().orElseThrow() / Math.max(1, open);
+    return perStep < LEAST_GROWTH ? 0 : STEPS * perStep;
+  }
+}
