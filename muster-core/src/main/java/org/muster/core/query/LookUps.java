@@ -126,15 +126,21 @@ public final class LookUps {
   }
 
   /** An address column as it is, or cast, or cut to a small subnet. */
-private static boolean isColumn(Expression expression) {
-List<Expression> arguments = expression.getCall().getArgumentsList();
-boolean keepsAddressesApart = switch (expression.getCall().getOperator()) {
-case CAST -> arguments.size() == 1;
-case SUBNET -> arguments.size() == 3 && arguments.get(1).getLiteral().getInteger() >= LEAST_IPV4_BITS;
-default -> false;
-};
-return expression.hasColumn() || (keepsAddressesApart && isAddress(arguments.getFirst()) && isColumn(arguments.getFirst()));
-}
+  private static boolean isColumn(Expression expression) {
+    List<Expression> arguments = expression.getCall().getArgumentsList();
+    boolean keepsAddressesApart =
+        switch (expression.getCall().getOperator()) {
+          case CAST -> arguments.size() == 1;
+          case SUBNET ->
+              arguments.size() == 3
+                  && arguments.get(1).getLiteral().getInteger() >= LEAST_IPV4_BITS;
+          default -> false;
+        };
+    return expression.hasColumn()
+        || (keepsAddressesApart
+            && isAddress(arguments.getFirst())
+            && isColumn(arguments.getFirst()));
+  }
 
   private static boolean isSmallNetwork(Expression expression) {
     return expression.getLiteral().hasNetwork() && isSmall(expression.getLiteral());

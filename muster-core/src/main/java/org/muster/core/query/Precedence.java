@@ -1,13 +1,14 @@
 package org.muster.core.query;
+
 import org.muster.core.plan.Plan;
 
 /**
- * A query's place in every queue of the pact: the earliest deadline goes first, and a look-up counts
- * as having a short one.
+ * A query's place in every queue of the pact: the earliest deadline goes first, and a look-up
+ * counts as having a short one.
  *
  * <p>The root sets it, from its own clock and the time after which it will really give the query
- * up. It tells a look-up by the plan ({@link LookUps}). So an asker can get an earlier place only by
- * accepting an equally early refusal, or by asking for few rows.
+ * up. It tells a look-up by the plan ({@link LookUps}). So an asker can get an earlier place only
+ * by accepting an equally early refusal, or by asking for few rows.
  *
  * <p>A client whose peer has died asks another in the time that is left, and so gets its old place
  * back. By the time of asking it would start again at the end, and in a surge be too late.
@@ -17,9 +18,9 @@ public final class Precedence {
   private static final long LONGEST_DEADLINE_MILLIS = 20_000;
 
   /** A look-up goes ahead of all queries but those that have less than this left. */
-public static final long LOOK_UP_MILLIS = 3_000;
+  public static final long LOOK_UP_MILLIS = 3_000;
 
-private Precedence() {}
+  private Precedence() {}
 
   /**
    * Lower goes first. It is the same at every peer, whatever their clocks say. A query that no root
@@ -32,7 +33,9 @@ private Precedence() {}
   }
 
   /** The place of a query that has so much time left at this time of day. */
-  public static long at(long wallClockMillis, long remainingMillis, Plan plan) { long longest = LookUps.isLookUp(plan) && !Boolean.getBoolean("nolookup") ? LOOK_UP_MILLIS : LONGEST_DEADLINE_MILLIS; return wallClockMillis + Math.clamp(remainingMillis, 0, longest);
+  public static long at(long wallClockMillis, long remainingMillis, Plan plan) {
+    long longest = LookUps.isLookUp(plan) ? LOOK_UP_MILLIS : LONGEST_DEADLINE_MILLIS;
+    return wallClockMillis + Math.clamp(remainingMillis, 0, longest);
   }
 
   public static Query assign(Query query, long precedence) {

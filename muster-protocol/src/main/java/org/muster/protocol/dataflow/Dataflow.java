@@ -11,8 +11,6 @@ import org.muster.core.query.Outcome;
 import org.muster.core.query.Query;
 import org.muster.core.query.Receipt;
 import org.muster.protocol.dataflow.admission.Admission;
-
-
 import org.muster.protocol.dataflow.aggregator.Aggregator;
 import org.muster.protocol.dataflow.asking.Asking;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
@@ -41,7 +39,7 @@ import org.muster.protocol.overlay.RosterSync;
 /** One peer's part in all queries. It takes up whichever role it is called to. */
 public final class Dataflow {
   private final Context context;
-  
+
   private final AnswerCheck answerCheck;
   private final Archive archive;
   private final Roots roots;
@@ -57,12 +55,11 @@ public final class Dataflow {
       AnswerCheck answerCheck,
       RosterSync rosterSync,
       BooleanSupplier knowsItsCell) {
-    Admission admission = new Admission(overlay); admission.watch(engine::backlogMillis);
+    Admission admission = new Admission(overlay);
+    admission.watch(engine::backlogMillis);
     Stragglers stragglers = new Stragglers(overlay);
-    Dht dht =
-        new Dht(
-            overlay, new Dht.Reputation(stragglers::isMute, admission::isBehindOthers));
-    
+    Dht dht = new Dht(overlay, new Dht.Reputation(stragglers::isMute, admission::isBehindOthers));
+
     this.context =
         new Context(
             overlay,
@@ -89,7 +86,6 @@ public final class Dataflow {
     dht.subscribe(Procedures.CONTRIBUTE, contributor::contribute);
     dht.subscribe(Procedures.REDUCE, (item, root) -> Reducer.take(context, reducers, item, root));
     dht.subscribe(Procedures.PROGRESS, roots::progress);
-    
   }
 
   /** For a queue outside the dataflow that queries wait in. */

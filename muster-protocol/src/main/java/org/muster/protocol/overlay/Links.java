@@ -1,12 +1,12 @@
 package org.muster.protocol.overlay;
-import java.util.function.BiConsumer;
-import org.muster.core.transport.LoadReport;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.transport.Frame;
+import org.muster.core.transport.LoadReport;
 import org.muster.core.transport.Transport;
 
 /**
@@ -26,8 +26,8 @@ public final class Links {
   private final Inbound inbound = new Inbound();
   private final Router router;
   private final FailureDetector detector;
-private Supplier<LoadReport> ownLoad = LoadReport::getDefaultInstance;
-private BiConsumer<String, LoadReport> onLoad = (_, _) -> {};
+  private Supplier<LoadReport> ownLoad = LoadReport::getDefaultInstance;
+  private BiConsumer<String, LoadReport> onLoad = (_, _) -> {};
 
   Links(
       String self,
@@ -42,7 +42,13 @@ private BiConsumer<String, LoadReport> onLoad = (_, _) -> {};
     this.listener = listener;
     this.router = new Router(self, loop, transport, inbound, proofs);
     this.detector =
-        new FailureDetector(self, loop, transport, (route, frame) -> sendBy(route, frame, Transport.URGENT, Router.IGNORE), neighbours, listener);
+        new FailureDetector(
+            self,
+            loop,
+            transport,
+            (route, frame) -> sendBy(route, frame, Transport.URGENT, Router.IGNORE),
+            neighbours,
+            listener);
   }
 
   /** About how long rows that are sent now would wait for this site's line. */
@@ -50,10 +56,15 @@ private BiConsumer<String, LoadReport> onLoad = (_, _) -> {};
     return transport.backlogMillis();
   }
 
-  /** Adds this peer's load to frames that it sends anyway, and passes on the load that others add. */
-public void shareLoad(Supplier<LoadReport> own, BiConsumer<String, LoadReport> heard) { ownLoad = own; onLoad = heard; }
+  /**
+   * Adds this peer's load to frames that it sends anyway, and passes on the load that others add.
+   */
+  public void shareLoad(Supplier<LoadReport> own, BiConsumer<String, LoadReport> heard) {
+    ownLoad = own;
+    onLoad = heard;
+  }
 
-void start() {
+  void start() {
     transport.start(inbound);
   }
 
@@ -67,13 +78,16 @@ void start() {
 
   /** Replies go back the way the request came, which is known to work in one direction at least. */
   Cancellable sendBy(Route route, Frame frame, long order, Runnable left) {
-    return router.send(route, order == Transport.URGENT ? withLoad(frame) : frame, order, left); }
+    return router.send(route, order == Transport.URGENT ? withLoad(frame) : frame, order, left);
+  }
 
-private Frame withLoad(Frame frame) {
-if (!frame.hasRequest() && !frame.hasProbe() && !frame.hasProbeReply()) { return frame; }
-LoadReport load = ownLoad.get();
-return load.getSerializedSize() == 0 ? frame : frame.toBuilder().setLoad(load).build();
-}
+  private Frame withLoad(Frame frame) {
+    if (!frame.hasRequest() && !frame.hasProbe() && !frame.hasProbeReply()) {
+      return frame;
+    }
+    LoadReport load = ownLoad.get();
+    return load.getSerializedSize() == 0 ? frame : frame.toBuilder().setLoad(load).build();
+  }
 
   /** Passes on a frame that its origin has signed, unless the destination is suspected. */
   void relay(String origin, Frame.Relayed relayed) {
@@ -114,7 +128,9 @@ return load.getSerializedSize() == 0 ? frame : frame.toBuilder().setLoad(load).b
     }
 
     private void deliver(Route route, Frame frame) {
-if (frame.hasLoad() && !route.site().equals(self)) { onLoad.accept(route.site(), frame.getLoad()); }
+      if (frame.hasLoad() && !route.site().equals(self)) {
+        onLoad.accept(route.site(), frame.getLoad());
+      }
       detector.received(route, frame);
       listener.received(route, frame);
     }

@@ -56,8 +56,6 @@ final class Router {
     }
   }
 
-  
-
   /** Passes on a frame for which this peer is the relay. */
   void forward(String origin, Frame.Relayed relayed) {
     Frame frame = Frame.newBuilder().setFromRelay(relayed.toBuilder().setSite(origin)).build();

@@ -5,17 +5,27 @@ import java.util.List;
 import java.util.Set;
 import org.muster.core.roster.Member;
 import org.muster.core.transport.Frame;
+import org.muster.core.transport.LoadReport;
 import org.muster.core.transport.OriginProof;
 import org.muster.core.transport.Transport;
-import org.muster.core.transport.LoadReport;
-
 import org.muster.protocol.overlay.Overlay;
 
 /** False reports of overload, which would have roots turn queries away. */
 record Rumours(Overlay overlay, Transport transport) {
   /** Ten minutes of work, in a queue that grows fast and whose queries all miss their deadlines. */
-private static final Frame FLOODED = Frame.newBuilder().setProbe(Frame.Probe.newBuilder().setSentAt(Long.MIN_VALUE))
-.setLoad(LoadReport.newBuilder().setBacklogMillis(600_000).setOpen(100_000).addAllGrowth(List.of(20_000, 20_000, 20_000)).setEnded(100).setLate(100).setWaitMillis(2_000_000).setDeadlineMillis(2_000_000)).build();
+  private static final Frame FLOODED =
+      Frame.newBuilder()
+          .setProbe(Frame.Probe.newBuilder().setSentAt(Long.MIN_VALUE))
+          .setLoad(
+              LoadReport.newBuilder()
+                  .setBacklogMillis(600_000)
+                  .setOpen(100_000)
+                  .addAllGrowth(List.of(20_000, 20_000, 20_000))
+                  .setEnded(100)
+                  .setLate(100)
+                  .setWaitMillis(2_000_000)
+                  .setDeadlineMillis(2_000_000))
+          .build();
 
   /** Returns how many it sent. */
   int spread(Set<Misconduct> misconduct) {
@@ -42,7 +52,8 @@ private static final Frame FLOODED = Frame.newBuilder().setProbe(Frame.Probe.new
   }
 
   private void sendAs(String origin, String site) {
-    ByteString frame = FLOODED.toByteString(); var proof =
+    ByteString frame = FLOODED.toByteString();
+    var proof =
         OriginProof.newBuilder()
             .setRun(overlay.loop().random().nextLong())
             .setSignature(overlay.notary().sign("relayed frame", frame));

@@ -1,5 +1,4 @@
 package org.muster.lab.simulation.model;
-import com.google.protobuf.ByteString;
 
 import static org.muster.core.plan.Exchange.Distribution.BROADCAST;
 import static org.muster.core.plan.Exchange.Distribution.GATHER;
@@ -10,6 +9,7 @@ import static org.muster.lab.simulation.model.ModelExchange.fromSites;
 import static org.muster.lab.simulation.model.ModelExchange.fromStage;
 
 import com.google.common.collect.ImmutableList;
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Locale;
 import org.muster.core.plan.Call;
@@ -97,9 +97,9 @@ public enum Shape {
   DIVISION_BY_ZERO(0, 2, List.of(fromSites(GATHER, 8, new Volume(1, 0, 0), 1)), List.of(once(0)));
 
   /** The position of {@code src_ip} among the columns of {@code flows}. */
-private static final int SOURCE_ADDRESS = 3;
+  private static final int SOURCE_ADDRESS = 3;
 
-private final int percent;
+  private final int percent;
   private final double scanMillis;
   private final ImmutableList<ModelExchange> flows;
   private final ImmutableList<ModelExchange.Reader> readers;
@@ -143,7 +143,11 @@ private final int percent;
       Exchange.Builder exchange =
           plan.addExchangesBuilder().setStage(flow.stage()).setDistribution(flow.distribution());
       exchange.addTypesBuilder();
-      if (flow.stage() == 0) { exchange.setSource(scan(this == LOOKUP || this == HOT_JOIN)); } else { exchange.getSourceBuilder().getValuesBuilder().addTypesBuilder(); }
+      if (flow.stage() == 0) {
+        exchange.setSource(scan(this == LOOKUP || this == HOT_JOIN));
+      } else {
+        exchange.getSourceBuilder().getValuesBuilder().addTypesBuilder();
+      }
     }
     if (this == CHANGED_OPERATOR) {
       plan.getStagesBuilder(0).addShared(reversal());
@@ -162,21 +166,38 @@ private final int percent;
   }
 
   /** Shows a root whether the sites read their flows for one address or for all. */
-private static Relation scan(boolean forOneAddress) {
-Type address = Type.newBuilder().setKind(Type.Kind.INET).build();
-Relation.Builder flows = Relation.newBuilder();
-flows.getScanBuilder().addColumns(SOURCE_ADDRESS);
-Project.Builder project = Project.newBuilder().setInput(flows);
-if (forOneAddress) {
-Call.Builder test = project.getInputBuilder().getFilterBuilder().setInput(flows).getConditionBuilder().setType(Type.getDefaultInstance()).getCallBuilder().setOperator(Call.Operator.EQUAL);
-test.addArgumentsBuilder().setType(address).setColumn(0);
-test.addArgumentsBuilder().setType(address).getLiteralBuilder().getNetworkBuilder().setAddress(ByteString.fromHex("cb007107")).setBits(32);
-}
-project.addExpressionsBuilder().setType(Type.getDefaultInstance()).getLiteralBuilder().setBoolean(true);
-return Relation.newBuilder().setProject(project).build();
-}
+  private static Relation scan(boolean forOneAddress) {
+    Type address = Type.newBuilder().setKind(Type.Kind.INET).build();
+    Relation.Builder flows = Relation.newBuilder();
+    flows.getScanBuilder().addColumns(SOURCE_ADDRESS);
+    Project.Builder project = Project.newBuilder().setInput(flows);
+    if (forOneAddress) {
+      Call.Builder test =
+          project
+              .getInputBuilder()
+              .getFilterBuilder()
+              .setInput(flows)
+              .getConditionBuilder()
+              .setType(Type.getDefaultInstance())
+              .getCallBuilder()
+              .setOperator(Call.Operator.EQUAL);
+      test.addArgumentsBuilder().setType(address).setColumn(0);
+      test.addArgumentsBuilder()
+          .setType(address)
+          .getLiteralBuilder()
+          .getNetworkBuilder()
+          .setAddress(ByteString.fromHex("cb007107"))
+          .setBits(32);
+    }
+    project
+        .addExpressionsBuilder()
+        .setType(Type.getDefaultInstance())
+        .getLiteralBuilder()
+        .setBoolean(true);
+    return Relation.newBuilder().setProject(project).build();
+  }
 
-/** Shows a root that a value at a single site could make the plan fail. */
+  /** Shows a root that a value at a single site could make the plan fail. */
   private static Relation division() {
     Type number = Type.newBuilder().setKind(Type.Kind.BIGINT).build();
     Expression column = Expression.newBuilder().setType(number).setColumn(0).build();

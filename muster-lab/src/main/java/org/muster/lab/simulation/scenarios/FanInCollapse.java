@@ -158,7 +158,11 @@ final class FanInCollapse {
     Ambush(Site asker, Step step, Blow blow) {
       this.asker = asker;
       // The root places the query, and has a little less time than the asker gave.
-this.precedence = Precedence.at(asker.host().loop().wallClock(), Trial.TERMS.getDeadlineMillis() - RECOVERY_MILLIS, shape.plan());
+      this.precedence =
+          Precedence.at(
+              asker.host().loop().wallClock(),
+              Trial.TERMS.getDeadlineMillis() - RECOVERY_MILLIS,
+              shape.plan());
       this.step = step;
       this.blow = blow;
     }

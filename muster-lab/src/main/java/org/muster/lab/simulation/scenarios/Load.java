@@ -42,6 +42,15 @@ final class Load {
     trial.world.runFor(millis);
   }
 
+  /** The same, but the analysts begin one by one, over the first part of the time. */
+  void closedLoop(int analysts, long arrivalMillis, long millis) {
+    long until = trial.world.now() + millis;
+    for (int analyst = 0; analyst < analysts; analyst++) {
+      trial.world.schedule(analyst * arrivalMillis / analysts, () -> keepAsking(until));
+    }
+    trial.world.runFor(millis);
+  }
+
   private void keepAsking(long until) {
     if (trial.world.now() < until) {
       ask(

@@ -25,7 +25,7 @@ class LostRootTest {
       trial.clients.ask(asker, Shape.HISTOGRAM, terms, replies::add);
     }
     trial.world.runFor(15_000);
-    // Sites report their backlogs when a query comes.
+    // The peers hear of the load when a query comes.
     trial.clients.ask(asker, Shape.HISTOGRAM, terms, _ -> {});
     trial.world.runFor(500);
     Site root =

@@ -1,13 +1,13 @@
 package org.muster.protocol.dataflow.admission;
-import org.muster.core.query.LookUps;
-import org.muster.core.query.Precedence;
-import org.muster.core.runtime.Scope;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.muster.core.query.LookUps;
+import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Scope;
 import org.muster.core.transport.LoadReport;
 import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.overlay.Cells;
@@ -35,9 +35,15 @@ public final class Admission {
   private static final double OUTLIER_SHARE = 1 / 6.0;
 
   /** A shorter deadline counts as this, or a few hopeless questions could pass for a flood. */
-private static final long SHORTEST_DEADLINE_MILLIS = 10_000;
+  private static final long SHORTEST_DEADLINE_MILLIS = 10_000;
 
-private final Overlay overlay;
+  /**
+   * The linked peers of other cells mostly aggregate the same few queries as this peer, so together
+   * they count for little. They matter where a cell has hardly any members.
+   */
+  private static final double OTHER_CELLS_WEIGHT = 0.25;
+
+  private final Overlay overlay;
   private final List<LongSupplier> queues = new ArrayList<>();
   private final OwnLoad own;
   private final PactLoad pact;
@@ -46,9 +52,9 @@ private final Overlay overlay;
 
   public Admission(Overlay overlay) {
     this.overlay = overlay;
-    this.own = new OwnLoad(overlay.loop(), this::backlogMillis);
-    this.pact = new PactLoad(overlay.loop(), own);
     this.rule = new FloodRule(overlay.loop());
+    this.own = new OwnLoad(overlay.loop(), this::backlogMillis, rule::isFlooded);
+    this.pact = new PactLoad(overlay.loop(), own);
     queues.add(overlay.links()::backlogMillis);
     overlay.links().shareLoad(own::report, this::heard);
   }
@@ -59,16 +65,23 @@ private final Overlay overlay;
   }
 
   /**
-   * Counts a query that this peer aggregates, until the result is cancelled. A look-up goes past the
-   * queue and would make it seem shorter than it is, so it counts only once it is overdue.
+   * Counts a query that this peer aggregates, until the result is cancelled. A look-up goes past
+   * the queue and would make it seem shorter than it is, so it counts only once it is overdue.
    */
-public Cancellable aggregating(Query query) {
-long deadline = deadlineOf(query);
-if (!LookUps.isLookUp(query.getPlan())) { return own.begin(deadline); }
-Scope counted = new Scope();
-counted.add(overlay.loop().schedule(Precedence.LOOK_UP_MILLIS, () -> counted.add(own.begin(deadline - Precedence.LOOK_UP_MILLIS))));
-return counted;
-}
+  public Cancellable aggregating(Query query) {
+    long deadline = deadlineOf(query);
+    if (!LookUps.isLookUp(query.getPlan())) {
+      return own.begin(deadline);
+    }
+    Scope counted = new Scope();
+    counted.add(
+        overlay
+            .loop()
+            .schedule(
+                Precedence.LOOK_UP_MILLIS,
+                () -> counted.add(own.begin(deadline - Precedence.LOOK_UP_MILLIS))));
+    return counted;
+  }
 
   /**
    * Counts a query whose answer this peer is storing, until the result is cancelled. Its
@@ -81,34 +94,20 @@ return counted;
   /** For the asking peer: whether a question with this much time left is worth planning. */
   public boolean hasRoom(long remainingMillis) {
     review();
-    return !rule.isFlooded() || rule.admits(pact.views(), FloodRule.HELD_SHARE * remainingMillis);
-  }
-
-  /**
-   * For the root, in case the asking peer has not applied the rule. The root allows the query its
-   * whole time, because a refusal this late is slow, and the two peers' figures differ a little.
-   */
-  public boolean admits(long remainingMillis) {
-    return !rule.isFlooded() || rule.admits(pact.views(), remainingMillis);
-  }
-
-  /** For the asking peer: whether it has grounds of its own to believe a root's refusal. */
-  public boolean isFlooded() {
-    return rule.isFlooded();
+    return rule.admits(pact::views, remainingMillis);
   }
 
   /** Whether the site has much more work waiting than nearly all of this peer's neighbours. */
   public boolean isBehindOthers(String site) {
     long millis = pact.backlogMillisOf(site);
-    return !Boolean.getBoolean("nosparing") && millis >= Long.getLong("spare", BEHIND_MILLIS)
+    return millis >= BEHIND_MILLIS
         && pact.countBehindBy(millis / 2) <= OUTLIER_SHARE * overlay.neighbours().size();
   }
 
   private void heard(String site, LoadReport report) {
     Cells cells = Cells.of(overlay.roster());
-    // The linked peers of other cells mostly aggregate the same few queries as this peer.
     boolean isMate = cells.cellOf(site) == cells.cellOf(overlay.self());
-    pact.heard(site, report, isMate ? 1 : 1.0 / cells.count());
+    pact.heard(site, report, isMate ? 1 : OTHER_CELLS_WEIGHT / cells.count());
     review();
   }
 
@@ -121,15 +120,22 @@ return counted;
     if (behind > Math.max(1, BUSY_SHARE * overlay.neighbours().size())) {
       overlay.calls().relaxFor(BUSY_MEMORY_MILLIS);
     }
+    boolean othersSeeAFlood = pact.doOthersSeeAFlood();
     // Queries also pile up behind a partition, and there a refusal tells the analyst more.
-    if (rule.isFlooded() || behind > 1 || own.report().getBacklogMillis() >= BEHIND_MILLIS) {
-      rule.review(pact.views());
+    if (rule.isFlooded()
+        || othersSeeAFlood
+        || behind > 1
+        || own.report().getBacklogMillis() >= BEHIND_MILLIS) {
+      rule.review(pact.views(), othersSeeAFlood);
     }
   }
 
-  private static long deadlineOf(Query query) { return Math.clamp(query.getTerms().getDeadlineMillis(), SHORTEST_DEADLINE_MILLIS, Timetable.LONGEST_MILLIS); }
+  private static long deadlineOf(Query query) {
+    return Math.clamp(
+        query.getTerms().getDeadlineMillis(), SHORTEST_DEADLINE_MILLIS, Timetable.LONGEST_MILLIS);
+  }
 
-private long backlogMillis() {
+  private long backlogMillis() {
     return queues.stream().mapToLong(LongSupplier::getAsLong).max().orElseThrow();
   }
 }

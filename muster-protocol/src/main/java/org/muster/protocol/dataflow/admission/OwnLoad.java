@@ -2,6 +2,7 @@ package org.muster.protocol.dataflow.admission;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
@@ -27,13 +28,16 @@ final class OwnLoad {
 
   private final Loop loop;
   private final LongSupplier backlogMillis;
+  private final BooleanSupplier isFlooded;
   private final Deque<Change> changes = new ArrayDeque<>();
   private final Deque<End> ends = new ArrayDeque<>();
-  private int open; private long openDeadlinesMillis;
+  private int open;
+  private long openDeadlinesMillis;
   private LoadReport report = LoadReport.getDefaultInstance();
   private long reportedAt = Long.MIN_VALUE / 2;
 
-  OwnLoad(Loop loop, LongSupplier backlogMillis) {
+  OwnLoad(Loop loop, LongSupplier backlogMillis, BooleanSupplier isFlooded) {
+    this.isFlooded = isFlooded;
     this.loop = loop;
     this.backlogMillis = backlogMillis;
   }
@@ -49,7 +53,9 @@ final class OwnLoad {
   }
 
   /** Counts so many queries as open until the result is cancelled, which must happen once. */
-  Cancellable hold(int queries, long deadlineMillis) { change(queries, deadlineMillis); return () -> change(-queries, deadlineMillis);
+  Cancellable hold(int queries, long deadlineMillis) {
+    change(queries, deadlineMillis);
+    return () -> change(-queries, deadlineMillis);
   }
 
   LoadReport report() {
@@ -60,7 +66,8 @@ final class OwnLoad {
     return report;
   }
 
-  private void change(int queries, long deadlineMillis) { openDeadlinesMillis += queries * deadlineMillis;
+  private void change(int queries, long deadlineMillis) {
+    openDeadlinesMillis += queries * deadlineMillis;
     forgetThePast();
     open += queries;
     changes.add(new Change(loop.now(), queries));
@@ -69,7 +76,11 @@ final class OwnLoad {
   private LoadReport measure() {
     forgetThePast();
     LoadReport.Builder measured =
-        LoadReport.newBuilder().setBacklogMillis(backlogMillis.getAsLong()).setOpen(open).setDeadlineMillis(openDeadlinesMillis);
+        LoadReport.newBuilder()
+            .setBacklogMillis(backlogMillis.getAsLong())
+            .setFlooded(isFlooded.getAsBoolean())
+            .setOpen(open)
+            .setDeadlineMillis(openDeadlinesMillis);
     if (!changes.isEmpty()) {
       int[] growth = new int[STEPS];
       changes.forEach(change -> growth[stepOf(change.at())] += change.queries());
@@ -80,7 +91,8 @@ final class OwnLoad {
     for (End end : ends) {
       measured
           .setEnded(measured.getEnded() + 1)
-          .setEndedLately(measured.getEndedLately() + (stepOf(end.at()) == 0 ? 1 : 0)).setLate(measured.getLate() + (end.waitMillis() > LATE_SHARE * end.deadlineMillis() ? 1 : 0))
+          .setLate(
+              measured.getLate() + (end.waitMillis() > LATE_SHARE * end.deadlineMillis() ? 1 : 0))
           .setWaitMillis(measured.getWaitMillis() + end.waitMillis())
           .setDeadlineMillis(measured.getDeadlineMillis() + end.deadlineMillis());
     }

@@ -16,6 +16,8 @@ import org.muster.core.transport.LoadReport;
 final class PactLoad {
   private static final long REPORT_LIFETIME_MILLIS = 5_000;
 
+  private static final double CONVINCING_SHARE = 1 / 3.0;
+
   private record Heard(LoadReport report, long at, double weight) {}
 
   private final Loop loop;
@@ -43,6 +45,13 @@ final class PactLoad {
     return bySite.values().stream()
         .filter(heard -> heard.report().getBacklogMillis() >= millis)
         .count();
+  }
+
+  /** Whether a good part of the others, and never one alone, hold that the pact is flooded. */
+  boolean doOthersSeeAFlood() {
+    bySite.values().removeIf(this::isStale);
+    long flooded = bySite.values().stream().filter(heard -> heard.report().getFlooded()).count();
+    return flooded > Math.max(1, CONVINCING_SHARE * bySite.size());
   }
 
   /**

@@ -4,6 +4,7 @@ import static org.muster.protocol.dataflow.admission.OwnLoad.STEPS;
 import static org.muster.protocol.dataflow.admission.OwnLoad.WINDOW_MILLIS;
 
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import org.muster.core.transport.LoadReport;
 
 /**
@@ -15,15 +16,16 @@ final class Queue {
   private static final double ENOUGH_ENDS = 20;
 
   /** A queue that grows by less than this share in a step has merely fluctuated. */
-  private static final double LEAST_GROWTH = 0.03;
+  private static final double LEAST_GROWTH = 0.06;
 
   /** A false sum beyond this would swamp the others' digits, and could not be taken out again. */
-private static final long LARGEST_SUM = 1L << 36;
+  private static final long LARGEST_SUM = 1L << 36;
 
-private final double[] growth = new double[STEPS];
+  private final double[] growth = new double[STEPS];
   private double open;
-  private double ended; private double counted;
-  private double endedLately; private double late;
+  private double ended;
+  private double counted;
+  private double late;
   private double waitMillis;
   private double deadlineMillis;
 
@@ -32,8 +34,9 @@ private final double[] growth = new double[STEPS];
     // A peer that is given no new query sends nothing, so its queue is taken to drain meanwhile.
     double drained = (double) report.getEnded() * ageMillis / WINDOW_MILLIS;
     open += weight * Math.max(0, report.getOpen() - drained);
-    counted += weight * ((double) report.getOpen() + report.getEnded()); ended += weight * report.getEnded();
-    endedLately += weight * report.getEndedLately(); late += weight * report.getLate();
+    counted += weight * ((double) report.getOpen() + report.getEnded());
+    ended += weight * report.getEnded();
+    late += weight * report.getLate();
     waitMillis += weight * Math.clamp(report.getWaitMillis(), 0, LARGEST_SUM);
     deadlineMillis += weight * Math.clamp(report.getDeadlineMillis(), 0, LARGEST_SUM);
     for (int step = 0; step < Math.min(STEPS, report.getGrowthCount()); step++) {
@@ -42,15 +45,25 @@ private final double[] growth = new double[STEPS];
     return this;
   }
 
-Queue copy() {
+  Queue copy() {
     Queue copy = new Queue();
     System.arraycopy(growth, 0, copy.growth, 0, STEPS);
     copy.open = open;
-    copy.ended = ended; copy.counted = counted;
-    copy.endedLately = endedLately; copy.late = late;
+    copy.ended = ended;
+    copy.counted = counted;
+    copy.late = late;
     copy.waitMillis = waitMillis;
     copy.deadlineMillis = deadlineMillis;
     return copy;
+  }
+
+  double open() {
+    return open;
+  }
+
+  /** Whether the queue is hardly longer than it was a window ago. */
+  boolean isStanding() {
+    return Arrays.stream(growth).sum() <= LEAST_GROWTH * open;
   }
 
   /** How long a new query would take, by Little's law: those open, over the rate of ends. */
@@ -58,16 +71,15 @@ Queue copy() {
     return open * WINDOW_MILLIS / Math.max(1, ended);
   }
 
-  /** The same by the newest step's rate, if that is higher, as it is while peers warm up. */
-double hopefulMillis() { return Math.min(expectedMillis(), open * OwnLoad.STEP_MILLIS / Math.max(1, endedLately)); }
-
-/** How long the queries that have ended took, on average. */
+  /** How long the queries that have ended took, on average. */
   double measuredMillis() {
     return waitMillis / Math.max(ENOUGH_ENDS, ended);
   }
 
   /** The mean deadline of the queries, or infinity if there are none. */
-double deadlineMillis() { return counted < 0.5 ? Double.POSITIVE_INFINITY : deadlineMillis / counted; }
+  double deadlineMillis() {
+    return counted < 0.5 ? Double.POSITIVE_INFINITY : deadlineMillis / counted;
+  }
 
   /** The share of the queries that have ended which used all or nearly all of their time. */
   double lateShare() {
@@ -76,10 +88,11 @@ double deadlineMillis() { return counted < 0.5 ? Double.POSITIVE_INFINITY : dead
 
   /**
    * By what share the queue would grow in one more window, at the pace of its slowest step. This is
-   * zero for a fixed number of analysts, however suddenly they began.
+   * zero if one step has brought more than twice as much as another, as after a burst.
    */
   double steadyGrowth() {
-    double perStep = Arrays.stream(growth).min().orElseThrow() / Math.max(1, open);
-    return perStep < LEAST_GROWTH ? 0 : STEPS * perStep;
+    DoubleSummaryStatistics steps = Arrays.stream(growth).summaryStatistics();
+    double perStep = steps.getMin() / Math.max(1, open);
+    return perStep < LEAST_GROWTH || steps.getMax() > 2 * steps.getMin() ? 0 : STEPS * perStep;
   }
 }

@@ -62,8 +62,6 @@ public final class Aggregator implements BlockStore.Listener {
   /** How much longer than the others a straggler may take; or half as long again, if more. */
   private static final long GRACE_MILLIS = 600;
 
-  
-
   private final Context context;
   private final Job job;
   private final SessionResponder<AggregateRequest, AggregateReport> root;
@@ -128,7 +126,10 @@ public final class Aggregator implements BlockStore.Listener {
     Query placed = Precedence.assign(query.get(), request.getPrecedence());
     Aggregator aggregator = new Aggregator(context, placed, request, root);
     context.counters().add(Counter.CELLS_COLLECTED, 1);
-    if (!request.getCountedElsewhere()) { aggregator.job.own(context.admission().aggregating(placed)); } root.onUpdate(aggregator::instructed);
+    if (!request.getCountedElsewhere()) {
+      aggregator.job.own(context.admission().aggregating(placed));
+    }
+    root.onUpdate(aggregator::instructed);
     aggregator.instructed(request);
     held.start(aggregator.job, root);
   }
@@ -253,7 +254,7 @@ public final class Aggregator implements BlockStore.Listener {
       submissions.add(new Submission(site.site(), site.kind(), site.region(), rows));
     }
     context.counters().raise(Counter.WIDEST_FAN_IN, sites.contributed() - 1);
-    
+
     var _ =
         job.<Merged>compute(
             done -> context.engine().merge(job.query(), submissions, done),

@@ -1,5 +1,4 @@
 package org.muster.protocol.dataflow.asking;
-import org.muster.protocol.dataflow.role.Context;
 
 import java.util.function.Consumer;
 import org.muster.core.query.Outcome;
@@ -8,6 +7,7 @@ import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.engine.Archive;
+import org.muster.protocol.dataflow.role.Context;
 
 /** A query's last step. It stores the root's answer, or refuses if that cannot be done in time. */
 final class AnswerStorage {
@@ -20,7 +20,9 @@ final class AnswerStorage {
     this.done = done;
   }
 
-  Cancellable start(Context context, Archive archive, Query query, long giveUpAt) { Loop loop = context.loop(); scope.add(context.admission().storing(query));
+  Cancellable start(Context context, Archive archive, Query query, long giveUpAt) {
+    Loop loop = context.loop();
+    scope.add(context.admission().storing(query));
     scope.add(
         loop.schedule(
             Math.max(0, giveUpAt - loop.now()),

@@ -273,8 +273,7 @@ public final class Asking implements Cancellable {
       // A root that was paused refuses on waking, while its successor may yet answer.
       boolean believed =
           (lastResort == null && root.site().equals(context.self()))
-              || unconfirmed.containsKey(outcome.getKindCase())
-              || (outcome.hasOverloaded() && context.admission().isFlooded());
+              || unconfirmed.containsKey(outcome.getKindCase());
       Outcome attributed = attributed(outcome, root.site());
       unconfirmed.put(outcome.getKindCase(), attributed);
       if (believed || job.now() - startedAt > remainingMillis()) {
@@ -330,7 +329,6 @@ public final class Asking implements Cancellable {
           .setQuery(signed)
           .setRemainingMillis(remainingMillis())
           .setMayResign(!oneHasResigned)
-          .setResumed(!takenOn.isEmpty())
           .setAppointment(context.appointments().ofRoot(signed, root.site()))
           .build();
     }

@@ -132,7 +132,7 @@ public final class Contributor {
   private Entry start(ByteString key, Query query) {
     Entry entry = new Entry(query);
     entries.put(key, entry, Timetable.LONGEST_MILLIS);
-    
+
     entry.work.add(context.engine().contribute(query, result -> sign(key, entry, result)));
     return entry;
   }

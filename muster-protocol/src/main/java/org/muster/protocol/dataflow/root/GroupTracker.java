@@ -1,8 +1,7 @@
 package org.muster.protocol.dataflow.root;
-import static java.util.Objects.requireNonNullElse;
-import org.jspecify.annotations.Nullable;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.Comparator;
 import java.util.HashSet;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.MissingSite.Reason;
@@ -47,7 +47,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   private Assignment assignment = Assignment.getDefaultInstance();
 
   private @Nullable Holder firstHolder;
-private long appointedAt;
+  private long appointedAt;
   private int splitBits;
 
   GroupTracker(Mandate mandate, Group group) {
@@ -191,13 +191,16 @@ private long appointedAt;
       attempts
           .values()
           .removeIf(old -> old.holder.state() == Holder.State.ENDED && !old.isUsable(assignment));
-      attempts.put(holder, new AggregatorAttempt(holder)); firstHolder = requireNonNullElse(firstHolder, holder);
+      attempts.put(holder, new AggregatorAttempt(holder));
+      firstHolder = requireNonNullElse(firstHolder, holder);
       appointedAt = holder.since();
       job.context().counters().add(Counter.AGGREGATOR_FAILOVERS, put.appointed() > 1 ? 1 : 0);
     }
     return mandate
         .forAggregator(holder)
-        .setGroup(group).setCountedElsewhere(!holder.equals(firstHolder) || !Groups.isFirstOfCell(group, job.query().getCellBits()))
+        .setGroup(group)
+        .setCountedElsewhere(
+            !holder.equals(firstHolder) || !Groups.isFirstOfCell(group, job.query().getCellBits()))
         .setAssignment(assignment)
         .setFrozen(requireNonNull(attempts.get(holder)).frozen)
         .build();

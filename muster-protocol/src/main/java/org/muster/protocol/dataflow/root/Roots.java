@@ -83,14 +83,13 @@ public final class Roots {
       // After a lost disk its roster may lack most members, whom its refusal would not name.
       // The asking peer is the last resort, so it cannot pass its own query on.
       responder.reply(Root.RESIGNATION);
-    
-    } else if (!FairShare.hasRoom(MOST_ROOTS, size(), () -> rootsByKey.column(asker).size())
-        || (!request.getResumed()
-            && !context.admission().admits( request.getRemainingMillis()))) {
+
+    } else if (!FairShare.hasRoom(MOST_ROOTS, size(), () -> rootsByKey.column(asker).size())) {
       context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);
       responder.reply(OVERLOADED);
     } else {
-      long place = Precedence.at(context.loop().wallClock(), request.getRemainingMillis(), query.getPlan());
+      long place =
+          Precedence.at(context.loop().wallClock(), request.getRemainingMillis(), query.getPlan());
       start(Precedence.assign(query, place), request, responder);
     }
   }
@@ -111,7 +110,7 @@ public final class Roots {
                 responder.reply(outcome);
               } else {
                 // As a report it is sent again if it is lost, for as long as the asker wants it.
-                
+
                 responder.report(outcome);
               }
             });
@@ -121,7 +120,6 @@ public final class Roots {
           rootsByKey.remove(key, query.getAskingSite());
           if (!root.hasEnded()) {
             root.cancel();
-            
           }
         });
     responder.report(Outcome.getDefaultInstance());

@@ -29,9 +29,5 @@ public final class Procedures {
       new Procedure<>(
           "progress", ProgressRequest.parser(), Progress.parser(), RenewalPolicy.PATIENT);
 
-  
-
-  
-
   private Procedures() {}
 }

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
+import org.muster.core.transport.LoadReport;
 import org.muster.testkit.world.World;
 
 /** The pact is one queue here, which ends its oldest queries at a set rate, some at a time. */
@@ -25,14 +26,14 @@ class FloodRuleTest {
 
   private final World world = new World(1);
   private final Loop loop = world.addHost("site").loop();
-private final OwnLoad own = new OwnLoad(loop, () -> 0);
-private final PactLoad pact = new PactLoad(loop, own);
-private final FloodRule rule = new FloodRule(loop);
+  private final OwnLoad own = new OwnLoad(loop, () -> 0, () -> false);
+  private final PactLoad pact = new PactLoad(loop, own);
+  private final FloodRule rule = new FloodRule(loop);
   private final Deque<Waiting> queue = new ArrayDeque<>();
-  private final LongSummaryStatistics waits = new LongSummaryStatistics();
-  
+  private LongSummaryStatistics waits = new LongSummaryStatistics();
+
   private boolean asksAgainWhenTurnedAway;
-  
+
   private int turnedAway;
 
   @ParameterizedTest
@@ -94,12 +95,71 @@ private final FloodRule rule = new FloodRule(loop);
 
   @ParameterizedTest
   @CsvSource({"5, 1", "15, 1", "15, 15", "100, 50"})
-  void aFloodIsKeptFarFromItsDeadlineAndThePactStaysBusy(int perSecond, int atATime) {
+  void aFloodAfterHeavyUseIsKeptFarFromItsDeadlineAndThePactStaysBusy(int perSecond, int atATime) {
+    boolean[] analystsGoOn = {true};
+    for (int analyst = 0; analyst < 6 * perSecond; analyst++) {
+      ask();
+    }
+    serve(
+        perSecond,
+        atATime,
+        () -> {
+          if (analystsGoOn[0]) {
+            ask();
+          }
+        });
+    world.runFor(15_000);
+    analystsGoOn[0] = false;
+    world.runFor(7_000);
+    long before = waits.getCount();
+
     flood(3 * perSecond);
-    serve(perSecond, atATime, () -> {});
     world.runFor(60_000);
     assertThat(waits.getMax()).isLessThan(DEADLINE_MILLIS * 6 / 10);
-    assertThat(waits.getCount()).isGreaterThan(58L * perSecond);
+    assertThat(waits.getCount() - before).isGreaterThan(58L * perSecond);
+  }
+
+  /** Until real waits are long, this looks just like analysts who arrive one by one. */
+  @ParameterizedTest
+  @CsvSource({"5, 1", "15, 1", "15, 15", "100, 50"})
+  void aFloodThatMeetsAnIdlePactIsSeenLateAndThenHeld(int perSecond, int atATime) {
+    flood(3 * perSecond);
+    serve(perSecond, atATime, () -> {});
+    world.runFor(15_000);
+    assertThat(turnedAway).isPositive();
+
+    world.runFor(25_000);
+    waits = new LongSummaryStatistics();
+    world.runFor(20_000);
+    assertThat(waits.getMax()).isLessThan(DEADLINE_MILLIS * 6 / 10);
+    assertThat(waits.getCount()).isGreaterThan(19L * perSecond);
+  }
+
+  @Test
+  void oneMembersWordMakesNoFloodOfASurge() {
+    LoadReport lie =
+        LoadReport.newBuilder()
+            .setFlooded(true)
+            .setOpen(Integer.MAX_VALUE)
+            .setEnded(10_000)
+            .setLate(10_000)
+            .setWaitMillis(Long.MAX_VALUE)
+            .setDeadlineMillis(Long.MAX_VALUE)
+            .build();
+    for (int second = 0; second < 120; second++) {
+      world.schedule(1_000L * second, () -> pact.heard("liar", lie, 1));
+    }
+    analystsWhoAllBeginAtOnceAreNeverTurnedAway(15, 1, 0);
+  }
+
+  @Test
+  void aPeerWithAFullQueueJoinsAFloodThatOthersSee() {
+    analystsWhoAllBeginAtOnceAreNeverTurnedAway(15, 1, 0);
+    LoadReport flooded = LoadReport.newBuilder().setFlooded(true).build();
+    pact.heard("one", flooded, 1);
+    pact.heard("other", flooded, 1);
+    world.runFor(1_000);
+    assertThat(turnedAway).isPositive();
   }
 
   @Test
@@ -115,7 +175,8 @@ private final FloodRule rule = new FloodRule(loop);
 
     flood(20);
     world.runFor(10_000);
-    assertThat(queue).hasSizeLessThan(120);
+    assertThat(turnedAway).isPositive();
+    assertThat(queue).hasSizeLessThan(180);
   }
 
   @Test
@@ -132,7 +193,7 @@ private final FloodRule rule = new FloodRule(loop);
   }
 
   @Test
-  void anEndThatWasNotHeardDoesNotMakeAFloodOfTheNextBurst() {
+  void aQueryThatNeverEndsDoesNotMakeAFloodOfTheNextBurst() {
     ask();
     world.runFor(18_500);
     queue.clear();
@@ -143,7 +204,9 @@ private final FloodRule rule = new FloodRule(loop);
     assertThat(turnedAway).isZero();
   }
 
-  
+  private void review() {
+    rule.review(pact.views(), pact.doOthersSeeAFlood());
+  }
 
   private void flood(int perSecond) {
     for (int question = 0; question < 60 * perSecond; question++) {
@@ -152,14 +215,16 @@ private final FloodRule rule = new FloodRule(loop);
   }
 
   private void ask() {
-    rule.review(pact.views()); if (!rule.admits(pact.views(), FloodRule.HELD_SHARE * DEADLINE_MILLIS)) {
+    review();
+    if (!rule.admits(pact::views, DEADLINE_MILLIS)) {
       turnedAway++;
       if (asksAgainWhenTurnedAway) {
         world.schedule(1_000, this::ask);
       }
       return;
     }
-    long since = world.now(); world.schedule(LAG_MILLIS, () -> queue.add(new Waiting(since, own.begin(DEADLINE_MILLIS))));
+    long since = world.now();
+    world.schedule(LAG_MILLIS, () -> queue.add(new Waiting(since, own.begin(DEADLINE_MILLIS))));
   }
 
   private void serve(int perSecond, int atATime, Runnable afterEach) {
@@ -175,7 +240,8 @@ private final FloodRule rule = new FloodRule(loop);
     for (int served = 0; served < most && !queue.isEmpty(); served++) {
       Waiting done = queue.remove();
       waits.accept(world.now() - done.since());
-      done.counted().cancel(); rule.review(pact.views());
+      done.counted().cancel();
+      review();
       afterEach.run();
     }
   }
