@@ -100,7 +100,7 @@ public final class Admission {
   /** Whether the site has much more work waiting than nearly all of this peer's neighbours. */
   public boolean isBehindOthers(String site) {
     long millis = pact.backlogMillisOf(site);
-    return millis >= BEHIND_MILLIS
+    return millis >= Long.getLong("spare", BEHIND_MILLIS)
         && pact.countBehindBy(millis / 2) <= OUTLIER_SHARE * overlay.neighbours().size();
   }
 

@@ -7,7 +7,7 @@ import org.muster.core.runtime.Loop;
 
 /**
  * The admission rule. It has two states: normally every query is admitted, and during a flood only
- * those that are expected to finish in half their time.
+ * those that are expected to finish in under half their time.
  *
  * <p>A long queue alone is no flood. Analysts who ask again with each answer make a queue that
  * stops growing, and they are best left to wait. A flood begins when many queries run out of time,
@@ -16,11 +16,14 @@ import org.muster.core.runtime.Loop;
  * and any slowing would lose all that are in it.
  */
 final class FloodRule {
-  /** During a flood, the expected wait is held to this share of a query's time. */
-  private static final double HELD_SHARE = 0.5;
+  /**
+   * During a flood, a query is admitted for sure if it is expected to need this share of its time,
+   * and the flood lasts for as long as queries keep needing more.
+   */
+private static final double LOW_SHARE = Double.parseDouble(System.getProperty("lo","0.35"));
 
-  /** A flood lasts for as long as the expected wait keeps reaching this share of the deadline. */
-  private static final double LASTING_SHARE = 0.4;
+/** From the low share to this one, its chance falls to nothing. */
+private static final double HIGH_SHARE = Double.parseDouble(System.getProperty("hi","0.55"));
 
   private static final long FLOOD_MEMORY_MILLIS = 10_000;
 
@@ -39,7 +42,7 @@ final class FloodRule {
   private final Loop loop;
   private final RecentPeak longestWaitMillis = new RecentPeak();
 
-  /** The longest queue that has stood without growing. */
+  /** The longest queue that has stood without growing, since queries last ran out of time. */
   private final RecentPeak carried = new RecentPeak();
 
   private long floodedUntil = Long.MIN_VALUE;
@@ -61,7 +64,7 @@ final class FloodRule {
   void review(List<Queue> views, boolean othersSeeAFlood) {
     longestWaitMillis.note(least(views, Queue::measuredMillis));
     double open = least(views, Queue::open);
-    if (views.getFirst().isStanding()) {
+    if (least(views, Queue::lateShare) > MOST_LATE_SHARE) { carried.forget(); } else if (views.getFirst().isStanding()) {
       carried.note(open);
     }
     double excess = open / Math.max(1, carried.value());
@@ -71,11 +74,12 @@ final class FloodRule {
     }
   }
 
-  /** Whether a query with this much time left is admitted. */
-  boolean admits(Supplier<List<Queue>> views, long remainingMillis) {
-    return !isFlooded()
-        || least(views.get(), Queue::expectedMillis) <= HELD_SHARE * remainingMillis;
-  }
+  /**
+   * Whether a query with this much time left is admitted. With a sharp limit, the peer whose
+   * figures are lowest would take all the room, and would fill it in bursts.
+   */
+boolean admits(Supplier<List<Queue>> views, long remainingMillis) {
+return !isFlooded() || least(views.get(), Queue::expectedMillis) <= loop.random().nextDouble(LOW_SHARE, HIGH_SHARE) * remainingMillis; }
 
   /**
    * Whether queries are running out of time, or would be after one more window of such growth.
@@ -95,7 +99,7 @@ final class FloodRule {
   }
 
   private static boolean isFull(Queue queue) {
-    return queue.expectedMillis() > LASTING_SHARE * queue.deadlineMillis();
+    return queue.expectedMillis() > LOW_SHARE * queue.deadlineMillis();
   }
 
   private static double least(List<Queue> views, ToDoubleFunction<Queue> figure) {
@@ -115,7 +119,9 @@ final class FloodRule {
       current = Math.max(current, value);
     }
 
-    double value() {
+    void forget() { current = 0; previous = 0; }
+
+double value() {
       roll();
       return Math.max(current, previous);
     }

@@ -1,4 +1,5 @@
 package org.muster.protocol.dataflow.admission;
+import org.muster.core.runtime.Scope;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -42,15 +43,19 @@ final class OwnLoad {
     this.backlogMillis = backlogMillis;
   }
 
-  /** Counts a query as open until the result is cancelled, and then as having ended. */
-  Cancellable begin(long deadlineMillis) {
-    long since = loop.now();
-    Cancellable held = hold(1, deadlineMillis);
-    return () -> {
-      held.cancel();
-      ends.add(new End(loop.now(), loop.now() - since, deadlineMillis));
-    };
-  }
+  /**
+   * Counts a query as open until the result is cancelled, and then as having ended. One that is
+   * running out of time is reported as late at once, before its analyst is refused and asks again.
+   */
+Cancellable begin(long deadlineMillis) {
+long since = loop.now();
+
+Scope counted = new Scope();
+counted.add(hold(1, deadlineMillis));
+counted.add(loop.schedule(lateMillis(deadlineMillis), counted::cancel));
+counted.add(() -> ends.add(new End(loop.now(), loop.now() - since, deadlineMillis)));
+return counted;
+}
 
   /** Counts so many queries as open until the result is cancelled, which must happen once. */
   Cancellable hold(int queries, long deadlineMillis) {
@@ -92,14 +97,16 @@ final class OwnLoad {
       measured
           .setEnded(measured.getEnded() + 1)
           .setLate(
-              measured.getLate() + (end.waitMillis() > LATE_SHARE * end.deadlineMillis() ? 1 : 0))
+              measured.getLate() + (end.waitMillis() >= lateMillis(end.deadlineMillis()) ? 1 : 0))
           .setWaitMillis(measured.getWaitMillis() + end.waitMillis())
           .setDeadlineMillis(measured.getDeadlineMillis() + end.deadlineMillis());
     }
     return measured.build();
   }
 
-  /** The newest step has number 0. */
+  private static long lateMillis(long deadlineMillis) { return (long) (LATE_SHARE * deadlineMillis); }
+
+/** The newest step has number 0. */
   private int stepOf(long moment) {
     return (int) Math.min(STEPS - 1, (loop.now() - moment) / STEP_MILLIS);
   }

@@ -66,9 +66,9 @@ final class Queue {
     return Arrays.stream(growth).sum() <= LEAST_GROWTH * open;
   }
 
-  /** How long a new query would take, by Little's law: those open, over the rate of ends. */
+  /** How long a new query would take, by Little's law: those open, over the rate of timely ends. */
   double expectedMillis() {
-    return open * WINDOW_MILLIS / Math.max(1, ended);
+    return open * WINDOW_MILLIS / Math.max(1, ended - late);
   }
 
   /** How long the queries that have ended took, on average. */
