@@ -9,7 +9,6 @@ import org.muster.core.plan.Literal;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.RelationTrees;
-
 import org.muster.core.plan.Type;
 
 /**
@@ -26,8 +25,10 @@ public final class LookUps {
   private enum Rows {
     /** Values from the plan itself, among which there is no large network. */
     LISTED,
-    /** Rows of the logs that belong to listed addresses, or the site's own description. */ FEW,
-/** Rows of the whole blocklist, which is cheap to test against but not to send. */ BLOCKLIST,
+    /** Rows of the logs that belong to listed addresses, or the site's own description. */
+    FEW,
+    /** Rows of the whole blocklist, which is cheap to test against but not to send. */
+    BLOCKLIST,
     /** Rows of the logs for any address, with their address columns unchanged. */
     LOGS,
     /** Something that was computed from all the addresses in the logs. */
@@ -54,7 +55,12 @@ public final class LookUps {
     Rows dearest = inputs.stream().max(Rows::compareTo).orElse(Rows.MANY);
     Rows computed = dearest.compareTo(Rows.FEW) <= 0 ? Rows.FEW : Rows.MANY;
     return switch (relation.getKindCase()) {
-      case SCAN -> switch (relation.getScan().getTable()) { case SITES -> Rows.FEW; case BLOCKLIST -> Rows.BLOCKLIST; case FLOWS, FIREWALL, UNRECOGNIZED -> Rows.LOGS; };
+      case SCAN ->
+          switch (relation.getScan().getTable()) {
+            case SITES -> Rows.FEW;
+            case BLOCKLIST -> Rows.BLOCKLIST;
+            case FLOWS, FIREWALL, UNRECOGNIZED -> Rows.LOGS;
+          };
       case SHARED ->
           relation.getShared() >= 0 && relation.getShared() < shared.size()
               ? shared.get(relation.getShared())
@@ -65,17 +71,24 @@ public final class LookUps {
               ? Rows.LISTED
               : Rows.FEW;
       case FILTER ->
-          dearest != Rows.LISTED && dearest != Rows.MANY && pins(relation.getFilter().getCondition()) ? Rows.FEW : dearest;
+          dearest != Rows.LISTED
+                  && dearest != Rows.MANY
+                  && pins(relation.getFilter().getCondition())
+              ? Rows.FEW
+              : dearest;
       case PROJECT ->
           relation.getProject().getExpressionsList().stream()
                   .allMatch(output -> !isAddress(output) || isColumn(output))
               ? dearest
               : computed;
-      case JOIN -> keepsOnlyListed(relation.getJoin(), inputs) || consultsBlocklist(inputs) ? Rows.FEW : computed;
+      case JOIN ->
+          keepsOnlyListed(relation.getJoin(), inputs) || consultsBlocklist(inputs)
+              ? Rows.FEW
+              : computed;
       case UNION -> dearest;
       // The planner may group the rows before it joins them with a list, which costs little.
-case AGGREGATE -> dearest == Rows.BLOCKLIST ? Rows.MANY : dearest;
-case SORT, WINDOW -> dearest == Rows.LISTED ? Rows.LISTED : computed;
+      case AGGREGATE -> dearest == Rows.BLOCKLIST ? Rows.MANY : dearest;
+      case SORT, WINDOW -> dearest == Rows.LISTED ? Rows.LISTED : computed;
       case RECEIVE, KIND_NOT_SET -> Rows.MANY;
     };
   }
@@ -94,9 +107,12 @@ case SORT, WINDOW -> dearest == Rows.LISTED ? Rows.LISTED : computed;
         && join.getConditionsList().stream().anyMatch(LookUps::matchesColumns);
   }
 
-  private static boolean consultsBlocklist(List<Rows> inputs) { return inputs.contains(Rows.BLOCKLIST) && (inputs.contains(Rows.FEW) || inputs.contains(Rows.LISTED)); }
+  private static boolean consultsBlocklist(List<Rows> inputs) {
+    return inputs.contains(Rows.BLOCKLIST)
+        && (inputs.contains(Rows.FEW) || inputs.contains(Rows.LISTED));
+  }
 
-private static boolean matchesColumns(Expression condition) {
+  private static boolean matchesColumns(Expression condition) {
     List<Expression> arguments = condition.getCall().getArgumentsList();
     return isMatch(condition.getCall())
         && arguments.stream().allMatch(argument -> isAddress(argument) && isColumn(argument))
@@ -160,6 +176,4 @@ private static boolean matchesColumns(Expression condition) {
     Type.Kind kind = expression.getType().getKind();
     return kind == Type.Kind.INET || kind == Type.Kind.CIDR;
   }
-
-  
 }

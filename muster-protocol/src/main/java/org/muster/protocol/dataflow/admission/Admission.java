@@ -32,7 +32,7 @@ public final class Admission {
   private static final long BUSY_MEMORY_MILLIS = 3_000;
 
   /** A peer stands out if at most this share of the neighbours are half as far behind. */
-  private static final double OUTLIER_SHARE = 1 / 6.0;
+  private static final double OUTLIER_SHARE = 1 / 3.0;
 
   /** A shorter deadline counts as this, or a few hopeless questions could pass for a flood. */
   private static final long SHORTEST_DEADLINE_MILLIS = 10_000;
@@ -48,6 +48,7 @@ public final class Admission {
   private final OwnLoad own;
   private final PactLoad pact;
   private final FloodRule rule;
+  private long busyUntil = Long.MIN_VALUE;
   private long reviewedAt = Long.MIN_VALUE / 2;
 
   public Admission(Overlay overlay) {
@@ -97,10 +98,18 @@ public final class Admission {
     return rule.admits(pact::views, remainingMillis);
   }
 
-  /** Whether the site has much more work waiting than nearly all of this peer's neighbours. */
+  /**
+   * Whether many peers have lately been behind. A role that is slow is then most likely waiting in
+   * a queue, and a backup would only lengthen the queues.
+   */
+  public boolean isBusy() {
+    return overlay.loop().now() < busyUntil;
+  }
+
+  /** Whether the site has much more work waiting than most of this peer's neighbours. */
   public boolean isBehindOthers(String site) {
     long millis = pact.backlogMillisOf(site);
-    return millis >= Long.getLong("spare", BEHIND_MILLIS)
+    return millis >= BEHIND_MILLIS
         && pact.countBehindBy(millis / 2) <= OUTLIER_SHARE * overlay.neighbours().size();
   }
 
@@ -116,16 +125,15 @@ public final class Admission {
       return;
     }
     reviewedAt = overlay.loop().now();
-    long behind = pact.countBehindBy(BEHIND_MILLIS);
+    boolean isItselfBehind = own.report().getBacklogMillis() >= BEHIND_MILLIS;
+    long behind = pact.countBehindBy(BEHIND_MILLIS) + (isItselfBehind ? 1 : 0);
     if (behind > Math.max(1, BUSY_SHARE * overlay.neighbours().size())) {
+      busyUntil = overlay.loop().now() + BUSY_MEMORY_MILLIS;
       overlay.calls().relaxFor(BUSY_MEMORY_MILLIS);
     }
     boolean othersSeeAFlood = pact.doOthersSeeAFlood();
     // Queries also pile up behind a partition, and there a refusal tells the analyst more.
-    if (rule.isFlooded()
-        || othersSeeAFlood
-        || behind > 1
-        || own.report().getBacklogMillis() >= BEHIND_MILLIS) {
+    if (rule.isFlooded() || othersSeeAFlood || behind > 1 || isItselfBehind) {
       rule.review(pact.views(), othersSeeAFlood);
     }
   }

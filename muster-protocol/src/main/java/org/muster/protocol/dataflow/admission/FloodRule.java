@@ -20,10 +20,10 @@ final class FloodRule {
    * During a flood, a query is admitted for sure if it is expected to need this share of its time,
    * and the flood lasts for as long as queries keep needing more.
    */
-private static final double LOW_SHARE = Double.parseDouble(System.getProperty("lo","0.35"));
+  private static final double LOW_SHARE = 0.4;
 
-/** From the low share to this one, its chance falls to nothing. */
-private static final double HIGH_SHARE = Double.parseDouble(System.getProperty("hi","0.55"));
+  /** From the low share to this one, its chance falls to nothing. */
+  private static final double HIGH_SHARE = 0.52;
 
   private static final long FLOOD_MEMORY_MILLIS = 10_000;
 
@@ -64,7 +64,9 @@ private static final double HIGH_SHARE = Double.parseDouble(System.getProperty("
   void review(List<Queue> views, boolean othersSeeAFlood) {
     longestWaitMillis.note(least(views, Queue::measuredMillis));
     double open = least(views, Queue::open);
-    if (least(views, Queue::lateShare) > MOST_LATE_SHARE) { carried.forget(); } else if (views.getFirst().isStanding()) {
+    if (least(views, Queue::lateShare) > MOST_LATE_SHARE) {
+      carried.forget();
+    } else if (views.getFirst().isStanding()) {
       carried.note(open);
     }
     double excess = open / Math.max(1, carried.value());
@@ -78,8 +80,11 @@ private static final double HIGH_SHARE = Double.parseDouble(System.getProperty("
    * Whether a query with this much time left is admitted. With a sharp limit, the peer whose
    * figures are lowest would take all the room, and would fill it in bursts.
    */
-boolean admits(Supplier<List<Queue>> views, long remainingMillis) {
-return !isFlooded() || least(views.get(), Queue::expectedMillis) <= loop.random().nextDouble(LOW_SHARE, HIGH_SHARE) * remainingMillis; }
+  boolean admits(Supplier<List<Queue>> views, long remainingMillis) {
+    return !isFlooded()
+        || least(views.get(), Queue::expectedMillis)
+            <= loop.random().nextDouble(LOW_SHARE, HIGH_SHARE) * remainingMillis;
+  }
 
   /**
    * Whether queries are running out of time, or would be after one more window of such growth.
@@ -119,9 +124,12 @@ return !isFlooded() || least(views.get(), Queue::expectedMillis) <= loop.random(
       current = Math.max(current, value);
     }
 
-    void forget() { current = 0; previous = 0; }
+    void forget() {
+      current = 0;
+      previous = 0;
+    }
 
-double value() {
+    double value() {
       roll();
       return Math.max(current, previous);
     }

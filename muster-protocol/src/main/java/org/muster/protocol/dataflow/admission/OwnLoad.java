@@ -1,5 +1,4 @@
 package org.muster.protocol.dataflow.admission;
-import org.muster.core.runtime.Scope;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -7,6 +6,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
+import org.muster.core.runtime.Scope;
 import org.muster.core.transport.LoadReport;
 
 /** Counts the queries that are open at this peer, and those that have ended here lately. */
@@ -47,15 +47,15 @@ final class OwnLoad {
    * Counts a query as open until the result is cancelled, and then as having ended. One that is
    * running out of time is reported as late at once, before its analyst is refused and asks again.
    */
-Cancellable begin(long deadlineMillis) {
-long since = loop.now();
+  Cancellable begin(long deadlineMillis) {
+    long since = loop.now();
 
-Scope counted = new Scope();
-counted.add(hold(1, deadlineMillis));
-counted.add(loop.schedule(lateMillis(deadlineMillis), counted::cancel));
-counted.add(() -> ends.add(new End(loop.now(), loop.now() - since, deadlineMillis)));
-return counted;
-}
+    Scope counted = new Scope();
+    counted.add(hold(1, deadlineMillis));
+    counted.add(loop.schedule(lateMillis(deadlineMillis), counted::cancel));
+    counted.add(() -> ends.add(new End(loop.now(), loop.now() - since, deadlineMillis)));
+    return counted;
+  }
 
   /** Counts so many queries as open until the result is cancelled, which must happen once. */
   Cancellable hold(int queries, long deadlineMillis) {
@@ -104,9 +104,11 @@ return counted;
     return measured.build();
   }
 
-  private static long lateMillis(long deadlineMillis) { return (long) (LATE_SHARE * deadlineMillis); }
+  private static long lateMillis(long deadlineMillis) {
+    return (long) (LATE_SHARE * deadlineMillis);
+  }
 
-/** The newest step has number 0. */
+  /** The newest step has number 0. */
   private int stepOf(long moment) {
     return (int) Math.min(STEPS - 1, (loop.now() - moment) / STEP_MILLIS);
   }

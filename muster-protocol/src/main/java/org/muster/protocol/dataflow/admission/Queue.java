@@ -87,12 +87,12 @@ final class Queue {
   }
 
   /**
-   * By what share the queue would grow in one more window, at the pace of its slowest step. This is
-   * zero if one step has brought more than twice as much as another, as after a burst.
+   * By what share the queue would grow in one more window. This is zero unless every step has
+   * brought about as much as the others, which a burst of questions does not do.
    */
   double steadyGrowth() {
     DoubleSummaryStatistics steps = Arrays.stream(growth).summaryStatistics();
-    double perStep = steps.getMin() / Math.max(1, open);
-    return perStep < LEAST_GROWTH || steps.getMax() > 2 * steps.getMin() ? 0 : STEPS * perStep;
+    boolean isSteady = steps.getMin() > LEAST_GROWTH * open && steps.getMax() <= 2 * steps.getMin();
+    return isSteady ? steps.getSum() / Math.max(1, open) : 0;
   }
 }

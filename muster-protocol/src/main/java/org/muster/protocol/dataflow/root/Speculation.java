@@ -14,8 +14,8 @@ import org.muster.protocol.dataflow.role.Job;
  *
  * <p>A role is behind while at least half of the others have got further, and none has got less
  * far. It may stay so for as long again as the query had taken by then, or for a third of the time
- * that was left if that is less. So the rule needs no opinion of whether the pact is busy: when
- * everyone is slow, it waits correspondingly long. A role that is late even with a sign of life
+ * that was left if that is less. While the pact is busy, falling behind earns no backup, since that
+ * would add to the queues that are the likely cause. A role that is late even with a sign of life
  * does not have to fall behind first.
  */
 final class Speculation {
@@ -74,7 +74,7 @@ final class Speculation {
       long patience =
           Math.min(Math.max(leastLagMillis, lag.since() - startedAt), (deadline - lag.since()) / 3);
       long due = Math.max(lag.since(), role.appointedAt()) + patience;
-      if (job.hasReached(due)) {
+      if (job.hasReached(due) && !job.context().admission().isBusy()) {
         backUp(role, budget);
       }
     }
