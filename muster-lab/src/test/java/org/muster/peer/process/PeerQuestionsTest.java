@@ -56,7 +56,8 @@ class PeerQuestionsTest {
       Terms terms = Terms.newBuilder().setDeadlineMillis(500).build();
 
       assertThat(
-              new PeerQuestions(loop, frozenStack(), commons, () -> SiteStatistics.NONE, false)
+              new PeerQuestions(
+                      loop, frozenStack(), commons, () -> SiteStatistics.NONE, () -> 1, false)
                   .ask(new Question("analyst", SQL, 0, terms)))
           .succeedsWithin(Duration.ofMinutes(1))
           .matches(
@@ -73,7 +74,12 @@ class PeerQuestionsTest {
     try (Commons commons = new Commons(1, folder)) {
       PeerQuestions questions =
           new PeerQuestions(
-              commons.loops.newLoop(), frozenStack(), commons, () -> SiteStatistics.NONE, false);
+              commons.loops.newLoop(),
+              frozenStack(),
+              commons,
+              () -> SiteStatistics.NONE,
+              () -> 1,
+              false);
       Question question =
           new Question("analyst", SQL, 0, Terms.newBuilder().setDeadlineMillis(2_000).build());
       List<String> order = new CopyOnWriteArrayList<>();
@@ -113,7 +119,12 @@ class PeerQuestionsTest {
           new Question("analyst", SQL, 0, Terms.newBuilder().setDeadlineMillis(1).build());
       var verdict =
           new PeerQuestions(
-                  commons.loops.newLoop(), frozenStack(), commons, () -> SiteStatistics.NONE, false)
+                  commons.loops.newLoop(),
+                  frozenStack(),
+                  commons,
+                  () -> SiteStatistics.NONE,
+                  () -> 1,
+                  false)
               .ask(question);
 
       // Timers of one thread keep their order, however slow the machine.
@@ -137,7 +148,12 @@ class PeerQuestionsTest {
     try (Commons commons = new Commons(1, folder)) {
       PeerQuestions questions =
           new PeerQuestions(
-              commons.loops.newLoop(), frozenStack(), commons, () -> SiteStatistics.NONE, false);
+              commons.loops.newLoop(),
+              frozenStack(),
+              commons,
+              () -> SiteStatistics.NONE,
+              () -> 1,
+              false);
       Terms patient = Terms.newBuilder().setDeadlineMillis(120_000).build();
       List<CompletableFuture<Verdict>> abandoned =
           Stream.generate(() -> questions.ask(new Question("analyst", hard, 0, patient)))
@@ -164,7 +180,7 @@ class PeerQuestionsTest {
     }
   }
 
-  /** Its world never runs, so none of its timers fires. */
+  /** Makes a stack whose simulated world never runs, so that none of its timers fires. */
   private static ProtocolStack frozenStack() throws IOException {
     SeededPact pact = SeededPact.of(MEMBERS);
     String name = SeededPact.siteName(0);
