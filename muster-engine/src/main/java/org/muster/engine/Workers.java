@@ -14,6 +14,8 @@ import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.lanes.Lanes;
+import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;
 import org.muster.engine.rows.packing.Spool;
 
@@ -38,6 +40,7 @@ public final class Workers implements AutoCloseable {
   private final Path spillDirectory;
   private final Spool spool;
   private final Lanes lanes;
+  private final ScanThreads scanThreads;
 
   /** The most recently used is first, since it is the likeliest to have a statement prepared. */
   private final Deque<Workspace> idleWorkspaces = new ArrayDeque<>();
@@ -46,12 +49,19 @@ public final class Workers implements AutoCloseable {
   private boolean closed;
 
   /** Empties the directory: what a killed process spilled there is other sites' data. */
-  public Workers(int threads, Path spillDirectory) throws IOException {
-    this(threads, spillDirectory, Runtime.getRuntime().maxMemory() * 2 / 3, Ticker.systemTicker());
+  public Workers(int threads, int threadsForScans, Path spillDirectory) throws IOException {
+    this(
+        threads,
+        new ScanThreads(threadsForScans),
+        spillDirectory,
+        Runtime.getRuntime().maxMemory() * 2 / 3,
+        Ticker.systemTicker());
   }
 
   /** With no memory to hold rows in, every query reads the store and DuckDB does all the work. */
-  Workers(int threads, Path spillDirectory, long memoryBytes, Ticker ticker) throws IOException {
+  Workers(
+      int threads, ScanThreads scanThreads, Path spillDirectory, long memoryBytes, Ticker ticker)
+      throws IOException {
     memory = new Memory(memoryBytes * 3 / 5, ticker);
     heapKilobytes = new Semaphore(Ints.saturatedCast(memoryBytes * 2 / 5 / 1024));
     this.spillDirectory = spillDirectory;
@@ -59,6 +69,7 @@ public final class Workers implements AutoCloseable {
     MoreFiles.deleteDirectoryContents(spillDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
     spool = new Spool(spillDirectory);
     lanes = new Lanes("engine", threads, MAX_WAITING, NICENESS);
+    this.scanThreads = scanThreads;
   }
 
   Cancellable submit(Query query, Work work) {
@@ -82,6 +93,10 @@ public final class Workers implements AutoCloseable {
             work.shed();
           }
         });
+  }
+
+  ScanThreads scanThreads() {
+    return scanThreads;
   }
 
   Spool spool() {
@@ -108,6 +123,7 @@ public final class Workers implements AutoCloseable {
   @Override
   public void close() {
     lanes.close();
+    scanThreads.close();
     synchronized (this) {
       closed = true;
       idleWorkspaces.forEach(Workspace::close);

@@ -28,6 +28,7 @@ import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.engine.duckdb.AddedFunctions;
 import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.packing.Batches;
@@ -220,7 +221,8 @@ public final class EngineBenchmark {
                     pseudonyms.get(site),
                     stores.get(site),
                     snapshot,
-                    memory));
+                    memory,
+                    new ScanThreads(1)));
       }
       double millis = (cpuNanos() - start) / 1e6;
       add(Figure.SITE_MS, millis / stores.size());

@@ -54,6 +54,10 @@ record SiteLoader(SiteView view) {
           loader.begin(sites, 0).append(view.kind()).append(view.region()).endRow();
           continue;
         }
+        // No question that has a recipe reaches back into a long history.
+        if (piece.sequence() <= view.logs().longBatches()) {
+          continue;
+        }
         Batch batch = view.logs().batch(piece.sequence());
         switch (batch.table()) {
           case FLOWS -> loader.appendEvents(flows, piece.sequence(), batch);
