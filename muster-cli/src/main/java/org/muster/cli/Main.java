@@ -22,14 +22,17 @@ import org.muster.cli.enrolling.SiteCommand;
 import org.muster.cli.enrolling.StewardCommand;
 import org.muster.cli.launching.PrepareCommand;
 import org.muster.cli.operating.AuditCommand;
+import org.muster.cli.operating.BackupCommand;
 import org.muster.cli.operating.ImportCommand;
 import org.muster.cli.operating.MembersCommand;
 import org.muster.cli.operating.PeerCommand;
 import org.muster.cli.operating.ReplayCommand;
+import org.muster.cli.operating.RestoreCommand;
 import org.muster.cli.operating.StatusCommand;
 import org.muster.cli.operating.TokenCommand;
 import org.muster.client.display.Durations;
 import org.muster.core.roster.InvalidRecordException;
+import org.muster.core.runtime.Release;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -51,7 +54,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     name = "muster",
     description = "Exact SQL across the sites of a pact, with no operator.",
     mixinStandardHelpOptions = true,
-    version = "Muster 0.1.0",
+    versionProvider = Main.Version.class,
     scope = ScopeType.INHERIT)
 public final class Main {
   /** The released commands, in the order in which the help lists them. */
@@ -71,10 +74,20 @@ public final class Main {
           PrepareCommand.class,
           StatusCommand.class,
           MembersCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
           SiteCommand.class,
           StewardCommand.class,
           PactCommand.class,
-          AutoComplete.GenerateCompletion.class);
+          AutoComplete.GenerateCompletion.class,
+          ManualCommand.class);
+
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"Muster " + Release.VERSION};
+    }
+  }
 
   private Main() {}
 
@@ -106,7 +119,10 @@ public final class Main {
   private static List<Class<?>> commandsFor(List<Class<?>> all, String[] arguments) {
     List<Class<?>> named =
         all.stream()
-            .filter(command -> command != AutoComplete.GenerateCompletion.class)
+            .filter(
+                command ->
+                    command != AutoComplete.GenerateCompletion.class
+                        && command != ManualCommand.class)
             .filter(
                 command ->
                     arguments.length > 0

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Loop;
+import org.muster.core.runtime.Release;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +48,7 @@ final class Handshaker {
         .newHello()
         .setSite(credentials.site())
         .setProof(proof)
+        .setRelease(Release.VERSION)
         .setRecords(credentials.directory().introduction())
         .setClockMillis(loop.wallClock())
         .build();
