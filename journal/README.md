@@ -34,6 +34,9 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [failover.md](failover.md): twins, hedging, and who gets a role
 - [admission.md](admission.md): who gets a 429, and telling a surge from a flood
 - [needless-429s.md](needless-429s.md): cold peers, analysts who arrive one by one, and a query that was judged twice
+- [one-admission-rule.md](one-admission-rule.md): load reports that cost no frames, a crowd that is learned, and look-ups first
+- [ablation.md](ablation.md): what each mechanism is worth when it alone is switched off
+- [failure-detector.md](failure-detector.md): seven classes made into one state machine, with the same traces
 - [growth.md](growth.md): the tail from 300 to 10,000 sites: rounds that start ahead, and deputies
 - [hot-keys.md](hot-keys.md): a join whose rows crowd on a few keys
 - [keeping-answers.md](keeping-answers.md): IDs, keepers and repair

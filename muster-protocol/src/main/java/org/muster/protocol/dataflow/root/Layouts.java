@@ -31,6 +31,12 @@ final class Layouts {
   /** A key is hot when it alone is this share of a fair partition. */
   private static final double HOT_SHARE = 0.1;
 
+  /**
+   * An estimate from a small sample is reduced by up to this share. The number of partitions is
+   * rounded up to a power of two, so one large site in the sample could otherwise double it.
+   */
+  private static final double SAMPLING_ERROR = 0.2;
+
   private final Plan plan;
   private final Map<Integer, Long> rows = new HashMap<>();
   private final Map<Integer, Map<Long, Long>> heavyKeys = new HashMap<>();
@@ -75,8 +81,9 @@ final class Layouts {
         rehashed += rows.getOrDefault(exchange, 0L) / share;
       }
     }
+    double surely = rehashed * (1 - SAMPLING_ERROR * (1 - share));
     double oneInACell =
-        Math.min(cells, rehashed / Math.max(ROWS_PER_PARTITION, ROWS_PER_BLOCK * cells));
+        Math.min(cells, surely / Math.max(ROWS_PER_PARTITION, ROWS_PER_BLOCK * cells));
     int most = Math.max(2 * cells, Math.min(PARTITIONS_OF_A_SMALL_PACT, members / 4));
     double wanted = Math.max(oneInACell, rehashed / MOST_ROWS_PER_PARTITION);
     return Integer.highestOneBit((int) Math.clamp(2 * Math.ceil(wanted) - 1, 1, most));

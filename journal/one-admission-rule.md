@@ -1,0 +1,65 @@
+# One measure of load, and one admission rule
+
+## The problem
+
+The [old admission](admission.md) had two rules. Below 512 sites every root told every site of each query's end, so that the asking peer
+could count the queue. Above that, only the root judged, by reports of backlog. Both leaned on a compiled-in crowd of 224 analysts.
+The [ablation](ablation.md) showed that the root's rule alone fails the overload scenario, so the size that Muster is built for had no working defence.
+
+All figures here are simulated unless said otherwise. A *surge* is 200 analysts who ask again with each answer.
+
+## What to measure
+
+| option | verdict |
+| --- | --- |
+| The delay that queries have met (CoDel) | Not built. In a threefold flood a new query waits three times as long as the one that has just ended, so the signal reads 6 s when it is too late. A healthy surge reads 8 to 15 s |
+| Each site's own unsent contributions, over its rate | Not built. It is the old backlog by another name, and sees neither merging nor storing. The old backlog alone gave 85 to 182 slow misses in the ablation |
+| **Open queries and ends, counted by the aggregators** | Kept. Every query has an aggregator in every cell, so a peer hears the whole queue from its cell-mates. The counts ride on requests and probes, and cost no frame at any size |
+
+## When to call it a flood
+
+**By the recent rate (844427b7).** The first rule took Little's estimate, believed it up to five times the measured wait, and called a flood if steady growth would carry
+it past the deadline. It passed every case of the old unit test, whose pact is one first-in, first-out queue. In the simulator it gave 23 to 68 429s in three plain surges,
+and 1,148 to analysts who arrived over 6 s. A real queue delivers its first answers late, so the rate is far too low just then. [The old design](needless-429s.md) had found the same, and had answered it with the 224.
+
+**Against what the pact has carried (kept).** The crowd is now learned: it is the longest queue that has stood, in the last 30 to 60 s, without queries running out of time.
+Growth counts only beyond that, and a wait is extrapolated at most twofold from one that was measured. With 2.5 instead, analysts who arrived over 10 and 20 s got 10 and 125 429s.
+
+**The price.** A flood that meets an idle pact looks exactly like analysts who arrive one by one, until real waits are long. In the unit test's model it is seen
+within 15 s, when up to 27 s of work are queued, so some of its questions are refused at their deadlines. The old rule held that case to 12 s, and gave 25 429s in a surge that this one admits whole.
+We chose the surge, because it is the main job. After heavy use, a flood is held to 12 s as before.
+
+## Wrong turns
+
+- **Backups were counted as queries.** A cell with one slow site saw 387 open queries in a surge of 200, and growing. The root now says which aggregator counts a query.
+- **Look-ups hid the queue.** They end quickly, so they raised the rate and lowered the mean wait: a flood from idle got 219 slow misses, against none without them. They now count only once they are overdue.
+- **Some peers never saw the flood.** Those who saw it first stopped its growth, and the rest admitted everything. A peer with a full queue now joins when a third of those it hears say so.
+- **Failures were counted as service.** A burst that expired together looked like a high rate, and let the next burst in (308 slow misses at 12 sites).
+- **The root judged too.** On real peers 3 of 4,896 429s took over 2 s, and we put that down to the root's. Only the asking peer judges now. A hostile asker could always skip the root's check.
+- **We blamed the rule for a low rate in the flood, and made its limit gradual.** That changed nothing that we could see, though it was kept to share the room among the peers. The cause was the backups, below.
+
+## What else the load reports decide
+
+At 12 sites, in 60 s of a flood, on two or three seeds:
+
+| | answers | p99 |
+| --- | --- | --- |
+| a role that lags always gets a backup | 643, 651 | 19.1 s (one seed), and some refusals |
+| no such backup while the pact is busy | 820, 825, 813 | 12.3 to 13.6 s |
+| and no peer is spared roles | 807, 793, 807 | 13.9 to 15.3 s |
+| **and a peer is spared unless a third of the neighbours, rather than a sixth, are half as far behind** | 988, 962, 941 | 11.6 to 12.2 s |
+
+## Look-ups first
+
+A query's place is its deadline, and a look-up counts as having one of 3 s. The root reads that from the plan: every scan of the logs must be tied to addresses, or to networks no larger than
+a /24, that the plan names. Measured work was the other option. `Lanes` already uses it, but a job must run to be measured, and in a surge the wait is for that first turn.
+All 37 spellings of the hunt's look-ups qualify, and none of its rankings or flagships.
+
+In a surge on 100 sites with half a core each, the look-ups' p99 fell from 11.3 to 2.2 s, and the flagship's p50 stayed at 15.7 to 15.9 s. There the thin links
+set the pace. Where processors do, Little's law says that the others must lose what the look-ups gain.
+
+## Known limits
+
+- A member can still flood the pact with real queries, and all members' clients then share the 429s.
+- Analysts who were once taken for a flood stay one for as long as their own queue is over 8 s long.
+- Where a surge is carried only by leaving out slow sites, its rate is higher than the one that a flood is held at. At 24 sites an earlier build got 72% of it.
