@@ -276,8 +276,7 @@ public final class Asking implements Cancellable {
       boolean believed =
           leadsToAnotherPass(outcome)
               || (lastResort == null && root.site().equals(context.self()))
-              || unconfirmed.containsKey(outcome.getKindCase())
-              || (outcome.hasOverloaded() && context.admission().seesQueues());
+              || unconfirmed.containsKey(outcome.getKindCase());
       Outcome attributed = attributed(outcome, root.site());
       unconfirmed.put(outcome.getKindCase(), attributed);
       if (believed || job.now() - startedAt > remainingMillis()) {
@@ -322,7 +321,7 @@ public final class Asking implements Cancellable {
   private void finish(Outcome outcome) {
     job.cancel();
     if (outcome.hasAnswer() && !isScout) {
-      storage = new AnswerStorage(outcome, done).start(context.loop(), archive, query, giveUpAt);
+      storage = new AnswerStorage(outcome, done).start(context, archive, query, giveUpAt);
     } else {
       done.accept(outcome);
     }
@@ -338,7 +337,6 @@ public final class Asking implements Cancellable {
           .setQuery(signed)
           .setRemainingMillis(remainingMillis())
           .setMayResign(!oneHasResigned)
-          .setResumed(!takenOn.isEmpty())
           .setAppointment(context.appointments().ofRoot(signed, root.site()))
           .build();
     }
