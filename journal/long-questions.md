@@ -80,6 +80,7 @@ We then repeated the trial on real peers, with masking on. One held 49 million f
 later than 0.05 s after a refusal, a `DELETE`, or a client that hung up. Beside one question over the whole history, the look-up took 0.10 s at most.
 **The look-up that arrives with a burst of six heavy questions still waited 1.4 to 2.7 s**, and 1.8 to 4.4 s when the other peer
 had one core. The later ones took about 0.1 s or less. Those questions had an earlier deadline, so each of their steps took its 200 ms first.
+Long scans now [leave the first lane at once](searching-history.md). Large merges still do not.
 
 ## Why large joins planned slowly
 

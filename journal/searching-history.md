@@ -32,6 +32,42 @@ query needs no protocol of ours. A row keeps its batch number, so a snapshot is 
 **The index is the summary.** Hourly totals by source and by destination are needed for rankings anyway, and with two more columns, the first and last
 page, they say where an address lies. Unlike a Bloom filter they have no false positives, and can be tested against a network.
 
+## With 50 GB
+
+`muster bench-history --gigabytes 50 --seed 11` at c25f2499: three real peers under the default policy, of which the large one had two cores and 1.37 billion flows. The machine's load was over 40 on 32 cores.
+For a cold run the peer is restarted, and its store dropped from the page cache. The plain table is written afterwards in the same run, because the disk could not hold both.
+The figures are seconds. Muster's warm ones are the median of three, and the others are single runs. **Bold** ones miss their target.
+
+| | target | cold | warm | plain, cold | plain, warm |
+| --- | --- | --- | --- | --- | --- |
+| a rare address by port, 7 days | 1 | **1.66** | 0.73 | 37.2 | 15.3 |
+| the busiest attacker's totals, 7 days (31 million flows) | 5 | 1.12 | 0.30 | 32.9 | 15.8 |
+| the same attacker by port | 5 | 3.79 | 1.70 | 41.1 | 19.4 |
+| 500 indicators, 7 days (20 million flows) | 5 | **15.8** | **7.0** | 52.9 | 34.9 |
+| the busiest own host's totals, by pseudonym (78 million flows) | 5 | 1.70 | 0.66 | 34.7 | 17.0 |
+| the same host by port | | declined | 14.6, 19.6, declined | 37.3 | 20.4 |
+| the quietest own host by port | | 7.56 | 2.85 | 35.1 | 15.8 |
+| top sources, 1 day | 10 | 1.36 | 0.95 | 6.5 | 3.5 |
+| histogram by port, 1 day | 10 | 0.59 | 0.31 | 3.8 | 2.2 |
+| by TCP flags, 1 day, which no summary has | | 3.48 | 1.64 | 3.0 | 1.7 |
+| `count(*)`, no window | 2 | 0.41 | 0.13 | 0.05 | 0.00 |
+
+- All 42 answers had the plain table's rows. The two that were declined ran into the policy's 20 s of work.
+- The store took 37.6 GB with its summaries, and the plain tables 53.4 GB. A 1.5 GB history gained less: 1.8 GB against 2.1.
+- The p99 of 15-minute questions, in three turns of 200, was 50, 79 and 32 ms alone, and 61, 41 and 43 ms beside one long question after another.
+- A look-up just behind six heavy questions waited 0.74, 0.23 and 0.21 s. It had been [1.4 to 4.4 s](long-questions.md), in another trial.
+- A store took in 311,000 to 343,000 rows of CSV a second alone, and 305,000 to 320,000 while an hour was compacted on the other core.
+- The peer's process grew to 2.4 GB, with a heap of 853 MB. DuckDB's buffers for the store were limited to 512 MB. We have not accounted for the rest.
+- The history has the sources of a median site, each sending about seven times as much. A site with seven times as many sources would have larger summaries.
+
+**The 500 indicators miss.** Half of them are in the logs, many in every hour, and each hit costs a page of 2,048 rows, which is read once for each side. An earlier run with other indicators took 8.5 s warm and 14.4 s cold.
+Letting the optimising compiler take `VectorMemory` then cut the eight-hour trial from 0.34 to 0.28 s, in three alternating runs. We did not repeat the large run with it.
+Segments of a day would need a 24th of the pages, but a sort of 200 million rows; we did not build them.
+
+**An own host is slower to break down than an outside one.** Its records are scattered over the pages of all its peers. A second copy in the order of the inside address would cure that, and double the disk.
+
+With masking, the flagship from the store took 45 to 47 ms, against 30 to 34 ms without. That is about 1.45 times, where it was [2.6 times](masking.md) before groups were masked in place of rows.
+
 ## What DuckDB would and would not skip
 
 One hour of 8 million rows, reading about one page in 32. A full scan of the same columns took 30 ms.
@@ -58,11 +94,12 @@ A page of one vector makes the column a constant, so the test runs once. `Pages`
 
 ## A scan that lost rows
 
-`SnapshotTest` once counted 61,500 rows of 101,500, on overloaded cores. Plain JDBC then showed the same without Muster: beside 3,839 checkpoints that removed deleted rows,
-2 of 31,049 readings missed just as many live rows as were removed. Our explanation, which we did not confirm in DuckDB's code, is that a scan which begins at that moment takes the old row groups and the new count.
+`SnapshotTest` once counted 61,500 rows of 101,500, on overloaded cores. Plain JDBC then showed the same without Muster: beside 19,542 checkpoints that followed a deletion,
+5 of 158,528 readings missed just as many live rows as were removed. Our explanation, which we did not confirm in DuckDB's code, is that a scan which begins at that moment takes the old row groups and the new count.
 Retention could always have met this. Compaction deletes every hour, and a short count there would have lost logs.
 
 DuckDB removes rows only in a checkpoint that has no older transaction beside it. So a reading now cannot begin while a commit or a checkpoint runs, and the store asks for a checkpoint only when no reading is open.
+With such a gate, the same trial had no short count beside 25,628 checkpoints. That is few events, so it is evidence and not proof.
 Compaction also rolls back unless it deletes exactly as many rows as it has written.
 
 ## Slices and lanes
