@@ -39,6 +39,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [keeping-answers.md](keeping-answers.md): IDs, keepers and repair
 - [spreading-answers.md](spreading-answers.md): replicas over the whole pact, signed receipts, quotas and the reserve, and what they cost
 - [convoys.md](convoys.md): getting a surge through thin links
+- [hint-then-prove.md](hint-then-prove.md): rankings and selective joins in two passes that share no state, and why there is no leased filter
 - [filter-pass.md](filter-pass.md): a first pass that only filters, built and left out
 - [healing.md](healing.md): spreading the end of a partition, in eight forms
 - [links.md](links.md): TLS, framing and pacing

@@ -98,11 +98,10 @@ record ExpressionBounds(List<ColumnBounds> input) {
       call.getArgumentsList().forEach(part -> narrow(columns, part.getCall()));
     } else if (call.getArgumentsCount() == 2
         && call.getArguments(0).hasColumn()
-        && call.getArguments(1).getLiteral().hasInteger()
-        && call.getArguments(0).getType().getKind() == call.getArguments(1).getType().getKind()) {
+        && isWholeNumber(call.getArguments(1)) && call.getArguments(0).getType().getKind() == call.getArguments(1).getType().getKind()) {
       int position = call.getArguments(0).getColumn();
       ColumnBounds column = columns.get(position);
-      BigInteger limit = BigInteger.valueOf(call.getArguments(1).getLiteral().getInteger());
+      BigInteger limit = of(call.getArguments(1).getLiteral(), Kind.HUGEINT).least();
       BigInteger least = column.least();
       BigInteger greatest = column.greatest();
       columns.set(
@@ -116,6 +115,14 @@ record ExpressionBounds(List<ColumnBounds> input) {
             default -> column;
           });
     }
+  }
+
+  private static boolean isWholeNumber(Expression constant) {
+    Literal literal = constant.getLiteral();
+    return literal.hasInteger()
+        || (constant.getType().getKind() == Kind.HUGEINT
+            && literal.hasDigits()
+            && !literal.getDigits().contains("."));
   }
 
   private ColumnBounds of(Call call, Kind kind) {

@@ -1,0 +1,97 @@
+package org.muster.peer.process;
+import org.muster.core.query.MissingSite.Reason;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** What the asking peer does with each outcome of a pass, whoever made that outcome up. */
+class PassRulesTest {
+  private static final String SQL =
+      "SELECT src_ip, dst_ip, sum(bytes) FROM flows GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10";
+
+  /** A candidate, and a wide gap. */
+  private static final List<Integer> FINDINGS = List.of(7, 16_384 + 2_400);
+
+  private static final Outcome UNPROVED =
+      Outcome.newBuilder().setFailure(Proofs.FAILED + " (reported by site-0003)").build();
+
+  private final Pass.Scout scout = (Pass.Scout) first(PassPlanner.suiting(1, false));
+
+  @Test
+  void aMemberThatFailsEveryProofCostsFourPassesBeforeThePlainPlan() {
+    Pass pass = scout;
+    int passes = 0;
+    for (; !(pass instanceof Pass.Plain); passes++) {
+      pass =
+          pass instanceof Pass.Scout each
+              ? each.next().apply(List.of(7, 16_384 + 2_400, 32_768 + 2_400))
+              : after(pass, UNPROVED);
+    }
+
+    assertThat(passes).isEqualTo(4);
+    assertThat(PassRules.after(pass, UNPROVED)).isEmpty();
+  }
+
+  @Test
+  void aScoutThatGetsNoAnswerLeadsToThePlainPlan() {
+    assertThat(List.of(refusal(Reason.LATE), Outcome.newBuilder().setOverloaded("").build(), UNPROVED))
+        .allMatch(outcome -> after(scout, outcome).equals(scout.plain()));
+    assertThat(PassRules.millisFor(scout, 20_000)).isLessThan(15_000);
+  }
+
+  @Test
+  void onlyThePlainPlanCanFailAQuestionOrBeDeclinedForIt() {
+    Pass hinted = scout.next().apply(FINDINGS);
+
+    assertThat(after(hinted, Outcome.newBuilder().setFailure("division by zero").build()))
+        .isEqualTo(scout.plain());
+    assertThat(after(hinted, refusal(Reason.DECLINED))).isEqualTo(scout.plain());
+    assertThat(PassRules.after(hinted, refusal(Reason.UNREACHABLE))).isEmpty();
+  }
+
+  @Test
+  void noFindingsMakeAPlanThatIsMalformedOrLarge() {
+    Random random = new Random(1);
+    for (int bound : List.of(1, 4_096, 40_000, Integer.MAX_VALUE)) {
+      List<Integer> findings = new ArrayList<>(FINDINGS);
+      random.ints(100_000, -bound, bound).forEach(findings::add);
+      Plan plan = scout.next().apply(findings).plan();
+
+      PlanChecker.check(plan);
+      assertThat(plan.getSerializedSize()).isLessThan(10_000);
+    }
+  }
+
+  /** A sum at or below the threshold would lower the bound on what the silent sites hold. */
+  @Test
+  void anAggregatorAcceptsOnlyGroupsThatAreAboveTheThreshold() {
+    Plan plan = scout.next().apply(FINDINGS).plan();
+    ContributionBounds bounds = new ContributionBounds(plan);
+
+    assertThat(plan.getExchangesList())
+        .filteredOn(exchange -> exchange.getStage() == 0 && exchange.getTypesCount() == 4)
+        .singleElement()
+        .satisfies(
+            reported ->
+                assertThat(bounds.of(reported.getSource()).columns().get(2).least())
+                    .isGreaterThan(BigInteger.valueOf(100_000)));
+  }
+
+  @Test
+  void anAskerThatIsShortOfBudgetKeepsItForAnswers() {
+    assertThat(first(PassPlanner.suiting(0.05, true))).isInstanceOf(Pass.Plain.class);
+  }
+
+  private static Pass first(PassPlanner passes) {
+    return new Planner().firstPass(SQL, Instant.now(), CostEstimator.TYPICAL, passes);
+  }
+
+  private static Pass after(Pass pass, Outcome outcome) {
+    return PassRules.after(pass, outcome).orElseThrow().get();
+  }
+
+  private static Outcome refusal(Reason reason) {
+    Outcome.Builder outcome = Outcome.newBuilder();
+    outcome.getRefusalBuilder().addMissingBuilder().setSite("site-0001").setReason(reason);
+    return outcome.build();
+  }
+}
