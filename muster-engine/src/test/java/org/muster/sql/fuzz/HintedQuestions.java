@@ -14,7 +14,8 @@ final class HintedQuestions {
     TOP_DISTINCT,
     HAVING,
     TOP_OF_WIDESPREAD,
-    TWO_STEPS,
+ TOP_OF_SUBTOTALS,
+ TWO_STEPS,
     FIRST_ROWS_OF_LEADERS,
     SELECTIVE_JOIN,
     GLOBAL_VALUE
@@ -31,10 +32,11 @@ final class HintedQuestions {
   /** Wherever it has a LIMIT, the order is total. */
   String draw(Kind kind) throws SQLException {
     return switch (kind) {
-      case TOP -> random.nextInt(5) == 0 ? rankedWithShares() : top(measure());
+      case TOP -> random.nextInt(5) == 0 ? rankedWithShares() : top(pick(measure(), measure(), "sum(duration_ms)"));
       case TOP_DISTINCT -> top(pick("count(DISTINCT dst_ip)", "count(DISTINCT bytes)"));
       case HAVING -> having();
       case TOP_OF_WIDESPREAD -> topOfWidespread();
+ case TOP_OF_SUBTOTALS -> topOfSubtotals();
       case TWO_STEPS -> twoSteps();
       case FIRST_ROWS_OF_LEADERS -> firstRowsOfLeaders();
       case SELECTIVE_JOIN -> selectiveJoin();
@@ -55,7 +57,7 @@ final class HintedQuestions {
             where(),
             key,
             pick("", "", "", "HAVING " + floor(measure), "HAVING count(*) NOT BETWEEN 2 AND 25"),
-            pick("", " NULLS LAST", " NULLS LAST"),
+            pick("", "", " NULLS LAST"),
             key,
             1 + random.nextInt(4),
             pick("", "", " OFFSET 1"));
@@ -100,6 +102,20 @@ final class HintedQuestions {
                 "WHERE EXISTS (SELECT 1 FROM blocklist b"
                     + " WHERE b.site = f.site AND f.src_ip <<= b.network)"),
             1 + random.nextInt(3));
+  }
+
+  private String topOfSubtotals() {
+    return """
+        SELECT subnet(src_ip, %d) AS k, %s AS m, count(*)
+        FROM (SELECT src_ip, count(DISTINCT site) AS reach, %s AS n FROM flows GROUP BY 1) s
+        WHERE reach > %d %s GROUP BY 1 ORDER BY m DESC NULLS LAST, k LIMIT %d"""
+        .formatted(
+            22 + random.nextInt(3),
+            pick("sum(n)", "sum(n)", "sum(n)", "sum(n * n)"),
+            pick(measure(), "sum(packets)", "count(DISTINCT dst_ip)", "sum(5 - packets)"),
+            1 + random.nextInt(3),
+            pick("", "AND n < 400"),
+            1 + random.nextInt(2));
   }
 
   private String leaders(String key, int count) {

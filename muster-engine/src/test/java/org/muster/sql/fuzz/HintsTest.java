@@ -42,9 +42,9 @@ import org.muster.sql.reference.SampleLogs;
  */
 final class HintsTest {
   private static final int FIRST = Integer.getInteger("fuzz.first", 0);
-  private static final int COUNT = Integer.getInteger("fuzz.count", 160);
+  private static final int COUNT = Integer.getInteger("fuzz.count", 180);
   private static final int THREADS = Integer.getInteger("fuzz.threads", 2);
-  private static final int QUESTIONS_PER_PACT = 40;
+  private static final int QUESTIONS_PER_PACT = 45;
   private static final int FALSE_HINTS = 3;
   private static final List<Kind> KINDS = List.of(Kind.values());
 

@@ -1,4 +1,19 @@
 package org.muster.peer.process;
+import java.util.ArrayList;
+import java.math.BigInteger;
+import org.muster.core.plan.checks.ContributionBounds;
+import org.muster.sql.cost.CostEstimator;
+import java.time.Instant;
+import java.util.List;
+import org.muster.core.query.Outcome;
+import org.muster.sql.passes.Pass;
+import org.muster.sql.passes.PassPlanner;
+import org.muster.core.plan.Plan;
+import org.muster.core.plan.checks.PlanChecker;
+import org.muster.sql.Planner;
+import org.muster.core.plan.Proofs;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.muster.core.query.MissingSite.Reason;
 
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,4 +1,6 @@
 package org.muster.sql.passes;
+import com.google.common.collect.Maps;
+import org.muster.sql.tree.Nodes;
 
 import static java.util.Objects.requireNonNull;
 
@@ -35,7 +37,7 @@ import org.muster.sql.tree.Variety;
  * @param measure the column of the groups that decides
  * @param rank the sort's first key, as a term over that column. It is null if there is no sort
  * @param floor a condition that every group must meet, or null
- * @param atHome rows that each site can compute, which include its share of the groups' input
+ * @param atHome rows that each site can compute, over which the measure is at least the site's share of it
  */
 record Leaders(
     Node top,
@@ -117,11 +119,15 @@ record Leaders(
       Variable measure,
       @Nullable Term rank,
       @Nullable Floor floor) {
+    Aggregation total = requireNonNull(groups.measures().get(measure));
     Node input = groups.input();
     Node relaxed =
-        Monotonicity.growsWithRows(requireNonNull(groups.measures().get(measure)), input)
+        Monotonicity.growsWithRows(total, input)
             ? withoutTestsAcrossSites(input, Terms.variables(groups.keys().values()))
             : input;
+    if (!Home.runs(relaxed)) {
+      relaxed = subtotalsBySite(groups, total).orElse(input);
+    }
     return Home.runs(relaxed) && !countsSites(groups, measure, relaxed)
         ? Optional.of(new Leaders(top, groups, measure, rank, floor, relaxed))
         : Optional.empty();
@@ -186,6 +192,38 @@ record Leaders(
     return rows;
   }
 
+  /**
+   * Where the groups add up the subtotals that reach some floor, each site's own subtotals, whether
+   * they reach it or not. Those add up to at least as much, as long as none can be negative.
+   */
+  private static Optional<Node> subtotalsBySite(Node.Aggregate groups, Aggregation total) {
+    Node inner = groups.input();
+    Term summed = total.kind() == Aggregation.Kind.SUM ? total.argument() : Constant.TRUE;
+    List<Term> keys = List.copyOf(groups.keys().values());
+    Map<Variable, Term> columns = Terms.identity(inner.outputs());
+    boolean hasFloor = false;
+    for (; inner instanceof Node.Filter || inner instanceof Node.Project; inner = inner.inputs().getFirst()) {
+      if (inner instanceof Node.Project project) {
+        columns = Nodes.mapValues(columns, term -> term.substitute(project.assignments()));
+      } else {
+        Term condition = ((Node.Filter) inner).condition();
+        hasFloor |= Terms.conjuncts(condition).stream().anyMatch(test -> Floor.of(test).isPresent());
+      }
+    }
+    if (!hasFloor
+        || !total.filter().equals(Constant.TRUE)
+        || !(inner instanceof Node.Aggregate subtotals)
+        || subtotals.step() != Node.Aggregate.Step.GROUPED
+        || !subtotals.keys().keySet().containsAll(Terms.variables(Maps.filterKeys(columns, Terms.variables(keys)::contains).values()))
+        || !(summed.substitute(columns) instanceof Variable column)
+        || !isBoundedBySites(subtotals, column)
+        || !Monotonicity.growsWithRows(requireNonNull(subtotals.measures().get(column)), subtotals.input())) {
+      return Optional.empty();
+    }
+    columns.keySet().retainAll(Sets.union(Terms.variables(keys), summed.variables()));
+    return Optional.of(new Node.Project(bySite(subtotals, subtotals.input(), column), columns));
+  }
+
   private static boolean hasFloor(Node rows) {
     return rows instanceof Node.Project project
         ? hasFloor(project.input())
@@ -197,7 +235,7 @@ record Leaders(
 
   /**
    * Whether the groups that lead by the sites' own measures may well not lead in the end. Sites may
-   * count rows that a join drops, or groups that a HAVING drops.
+   * count the same values, or rows that a test across sites drops, or groups that a HAVING drops.
    */
   @SuppressWarnings("ReferenceEquality") // The groups are one place in the tree.
   boolean isOverstated() {
@@ -205,17 +243,15 @@ record Leaders(
     for (Node at = top; at != groups; at = at.inputs().getFirst()) {
       tests += at instanceof Node.Filter filter ? Terms.conjuncts(filter.condition()).size() : 0;
     }
-    return leavesOutJoins() || (rank != null && tests > (floor == null ? 0 : 1));
+    return leavesOutTests() || requireNonNull(groups.measures().get(measure)).distinct() || (rank != null && tests > (floor == null ? 0 : 1));
   }
 
   @SuppressWarnings("ReferenceEquality") // A tree that nothing has changed is the same object.
-  boolean leavesOutJoins() {
+  boolean leavesOutTests() {
     return atHome != groups.input();
   }
 
-  boolean countsDistinctValues() {
-    return requireNonNull(groups.measures().get(measure)).distinct();
-  }
+  
 
   /** How many groups the sort must put in order; none if there is no sort. */
   int wanted() {
@@ -228,10 +264,14 @@ record Leaders(
 
   /** One row for each group and site, with the keys and with the measure over that site's rows. */
   Node bySite() {
+    return bySite(groups, atHome, measure);
+  }
+
+  private static Node bySite(Node.Aggregate groups, Node rows, Variable measure) {
     Map<Variable, Term> keys = new LinkedHashMap<>(groups.keys());
     keys.put(Variable.holding(Terms.SITE_NAME), Terms.SITE_NAME);
     return new Node.Aggregate(
-        atHome,
+        rows,
         keys,
         ImmutableMap.of(measure, requireNonNull(groups.measures().get(measure))),
         Node.Aggregate.Step.GROUPED);

@@ -56,7 +56,7 @@ record RankingHint(Leaders leaders, int sites) implements Hint {
   boolean mayHelp() {
     Floor floor = leaders.floor();
     return (floor == null || leaders.wanted() > 0 || threshold(floor.value()) > 0)
-        && (!leaders.leavesOutJoins() || leaders.wanted() <= sites);
+        && (!leaders.leavesOutTests() || leaders.wanted() <= sites);
   }
 
   @Override

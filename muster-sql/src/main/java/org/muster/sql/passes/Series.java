@@ -42,19 +42,12 @@ record Series(
     Margins margins,
     boolean mayWiden,
     UnaryOperator<Plan> checking) {
-  /**
-   * A scout that overstates the groups is likely to need the wider margins, so it starts there. If
-   * a distinct count fails its proof, then sites count the same values, and no margin will help.
-   */
-  static Series of(
-      QueryTree query, List<Hint> hints, Margins margins, UnaryOperator<Plan> checking) {
-    List<Leaders> rankings =
-        Streams.stream(Iterables.filter(hints, RankingHint.class))
-            .map(RankingHint::leaders)
-            .toList();
-    boolean wide = rankings.stream().anyMatch(Leaders::isOverstated);
-    boolean mayWiden = !wide && rankings.stream().noneMatch(Leaders::countsDistinctValues);
-    return new Series(query, hints, wide ? margins.widened() : margins, mayWiden, checking);
+  /** A scout that overstates the groups is likely to need the wider margins, so it starts there. */
+  static Series of(QueryTree query, List<Hint> hints, Margins margins, UnaryOperator<Plan> checking) {
+    boolean wide =
+        hints.stream()
+            .anyMatch(hint -> hint instanceof RankingHint ranking && ranking.leaders().isOverstated());
+    return new Series(query, hints, wide ? margins.widened() : margins, !wide, checking);
   }
 
   /** A hint makes a plan larger, which may take it past a limit that the plain plan keeps to. */
