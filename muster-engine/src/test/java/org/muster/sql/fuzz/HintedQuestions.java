@@ -96,7 +96,7 @@ final class HintedQuestions {
         .formatted(
             pick("count(DISTINCT site) > 1", "count(DISTINCT site) > 3", "count(*) >= 9"),
             pick("src_ip", "subnet(src_ip, 24)", "subnet(src_ip, 22)"),
-            pick(measure(), measure(), "sum(5 - packets)"),
+            pick(measure(), "sum(5 - packets)"),
             pick(
                 "",
                 "WHERE EXISTS (SELECT 1 FROM blocklist b"
@@ -144,7 +144,7 @@ final class HintedQuestions {
                 "WHERE src_ip = (" + one + ")",
                 "WHERE src_ip IN (" + few + ")",
                 "JOIN (" + few + ") l ON k = src_ip",
-                "JOIN (" + few + ") l ON k = src_ip AND dst_ip < k"),
+                "JOIN (" + few + ") l ON k = src_ip AND dst_ip > k"),
             1 + random.nextInt(5),
             pick("", " OFFSET 2"));
   }

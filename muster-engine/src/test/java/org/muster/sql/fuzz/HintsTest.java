@@ -50,7 +50,7 @@ final class HintsTest {
 
   /** Takes every hint that it can, with margins so narrow that many groups stay at home. */
   private static final PassPlanner EAGER =
-      new PassPlanner(new Margins(1, 2, 6, 30, 1), Double.NEGATIVE_INFINITY);
+      new PassPlanner(new Margins(1, 2, 6, 30, 1, Double.POSITIVE_INFINITY), Double.NEGATIVE_INFINITY);
 
   private static final CostEstimator FIVE_SITES = new CostEstimator(SiteStatistics.NONE, 5);
 
@@ -122,14 +122,14 @@ final class HintsTest {
     return pact.run(scout.plan(), 2).rows().stream().map(row -> row.getFirst().asInt()).toList();
   }
 
-  /** Drops some candidates or keys, and moves the last finding, which is a threshold or a value. */
+  /** Drops some findings, and may move the last one, which is a threshold or a value. */
   private static List<Integer> falsified(List<Integer> findings, Random random) {
     List<Integer> changed = new ArrayList<>(findings);
-    if (!changed.isEmpty()) {
+    if (!changed.isEmpty() && random.nextBoolean()) {
       changed.add(changed.removeLast() + random.nextInt(-8, 25));
     }
     for (int drops = random.nextInt(3); drops > 0 && changed.size() > 1; drops--) {
-      changed.remove(/* index */ random.nextInt(changed.size() - 1));
+      changed.remove(/* index */ random.nextInt(changed.size()));
     }
     return changed;
   }

@@ -59,10 +59,10 @@ class DisclosureTest {
             new Planner()
                 .firstPass(
                     sql, SampleQuestions.NOW, CostEstimator.TYPICAL, PassPlanner.suiting(1, false));
-    Plan hinted = scout.next().apply(List.of(7, 16_384 + 2_400)).plan();
+    Plan hinted = scout.next().apply(List.of(7, 65_536 + 2_400)).plan();
 
-    // As addresses, its hundred candidates would cost a hundred rows.
-    assertThat(rowsCharged(scout.plan(), MANY)).isBetween(25L, 35L);
+    // As addresses, its 280 candidates would cost 280 rows.
+    assertThat(rowsCharged(scout.plan(), MANY)).isBetween(75L, 100L);
     assertThat(hinted.hasCounterexamples()).isTrue();
     assertThat(cost(hinted, MANY)).isEqualTo(cost(plan(sql), MANY));
   }

@@ -24,7 +24,7 @@ class PassRulesTest {
       "SELECT src_ip, dst_ip, sum(bytes) FROM flows GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10";
 
   /** A candidate, and a wide gap. */
-  private static final List<Integer> FINDINGS = List.of(7, 16_384 + 2_400);
+  private static final List<Integer> FINDINGS = List.of(7, 65_536 + 2_400);
 
   private static final Outcome UNPROVED =
       Outcome.newBuilder().setFailure(Proofs.FAILED + " (reported by site-0003)").build();
@@ -38,7 +38,7 @@ class PassRulesTest {
     for (; !(pass instanceof Pass.Plain); passes++) {
       pass =
           pass instanceof Pass.Scout each
-              ? each.next().apply(List.of(7, 16_384 + 2_400, 32_768 + 2_400))
+              ? each.next().apply(List.of(7, 65_536 + 2_400, 131_072 + 2_400))
               : after(pass, UNPROVED);
     }
 

@@ -235,7 +235,7 @@ record Leaders(
 
   /**
    * Whether the groups that lead by the sites' own measures may well not lead in the end. Sites may
-   * count the same values, or rows that a test across sites drops, or groups that a HAVING drops.
+   * count rows that a test across sites drops, or groups that a HAVING drops.
    */
   @SuppressWarnings("ReferenceEquality") // The groups are one place in the tree.
   boolean isOverstated() {
@@ -243,7 +243,7 @@ record Leaders(
     for (Node at = top; at != groups; at = at.inputs().getFirst()) {
       tests += at instanceof Node.Filter filter ? Terms.conjuncts(filter.condition()).size() : 0;
     }
-    return leavesOutTests() || requireNonNull(groups.measures().get(measure)).distinct() || (rank != null && tests > (floor == null ? 0 : 1));
+    return leavesOutTests() || (rank != null && tests > (floor == null ? 0 : 1));
   }
 
   @SuppressWarnings("ReferenceEquality") // A tree that nothing has changed is the same object.

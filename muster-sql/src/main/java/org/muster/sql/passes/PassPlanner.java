@@ -83,10 +83,7 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
     var plain = new Pass.Plain(finishing.apply(question.plain()));
     return Series.orPlain(
         () -> {
-          List<Hint> hints = new Choice(question).hints();
-          return hints.isEmpty()
-              ? plain
-              : Series.of(question.query(), hints, margins, checking).scout(finishing, plain);
+          return new Choice(question).series(checking).<Pass>map(series -> series.scout(finishing, plain)).orElse(plain);
         },
         plain);
   }
@@ -94,18 +91,18 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
   /** The texts for EXPLAIN: those of each pass's plan, under a heading if there are two. */
   public List<String> explain(
       Question question, UnaryOperator<Plan> checking, Function<Plan, List<String>> explain) {
-    List<Hint> hints = new Choice(question).hints();
-    if (hints.isEmpty()) {
+    Optional<Series> chosen = new Choice(question).series(checking);
+    if (chosen.isEmpty()) {
       return explain.apply(question.plain());
     }
-    Series series = Series.of(question.query(), hints, margins, checking);
+    Series series = chosen.get();
     List<String> texts = new ArrayList<>();
     texts.add(
         String.format(
             Locale.ROOT,
             "Two passes, since in one the mean site would send about %,.0f rows",
             new BigDecimal(question.rowsPerSite(question.plain()), new MathContext(2))));
-    hints.forEach(hint -> texts.add("  " + hint.describe(series.margins())));
+    series.hints().forEach(hint -> texts.add("  " + hint.describe(series.margins())));
     texts.add("Pass 1 finds a hint, and is not stored");
     texts.addAll(explain.apply(series.scoutingPlan()));
     texts.add("Pass 2 answers. The hint's constants below are stand-ins");
@@ -124,11 +121,19 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
       plainRows = Suppliers.memoize(() -> question.rowsPerSite(question.plain()));
     }
 
-    List<Hint> hints() {
+    /** Empty if no hint pays. */
+    Optional<Series> series(UnaryOperator<Plan> checking) {
       if (rowsPerPass < Double.POSITIVE_INFINITY) {
         visit(question.query().root());
       }
-      return hints;
+      if (hints.isEmpty()) {
+        return Optional.empty();
+      }
+      // A ranking of so many groups is dear to scout twice, so it gets more candidates at once.
+      boolean isDear =
+          hints.getFirst() instanceof RankingHint && plainRows.get() > margins.manyGroups();
+      return Optional.of(
+          Series.of(question.query(), hints, isDear ? margins.withMoreCandidates() : margins, checking));
     }
 
     private void visit(Node node) {
