@@ -14,8 +14,8 @@ final class HintedQuestions {
     TOP_DISTINCT,
     HAVING,
     TOP_OF_WIDESPREAD,
- TOP_OF_SUBTOTALS,
- TWO_STEPS,
+    TOP_OF_SUBTOTALS,
+    TWO_STEPS,
     FIRST_ROWS_OF_LEADERS,
     SELECTIVE_JOIN,
     GLOBAL_VALUE
@@ -32,11 +32,14 @@ final class HintedQuestions {
   /** Wherever it has a LIMIT, the order is total. */
   String draw(Kind kind) throws SQLException {
     return switch (kind) {
-      case TOP -> random.nextInt(5) == 0 ? rankedWithShares() : top(pick(measure(), measure(), "sum(duration_ms)"));
+      case TOP ->
+          random.nextInt(5) == 0
+              ? rankedWithShares()
+              : top(pick(measure(), measure(), "sum(duration_ms)"));
       case TOP_DISTINCT -> top(pick("count(DISTINCT dst_ip)", "count(DISTINCT bytes)"));
       case HAVING -> having();
       case TOP_OF_WIDESPREAD -> topOfWidespread();
- case TOP_OF_SUBTOTALS -> topOfSubtotals();
+      case TOP_OF_SUBTOTALS -> topOfSubtotals();
       case TWO_STEPS -> twoSteps();
       case FIRST_ROWS_OF_LEADERS -> firstRowsOfLeaders();
       case SELECTIVE_JOIN -> selectiveJoin();

@@ -50,7 +50,8 @@ final class HintsTest {
 
   /** Takes every hint that it can, with margins so narrow that many groups stay at home. */
   private static final PassPlanner EAGER =
-      new PassPlanner(new Margins(1, 2, 6, 30, 1, Double.POSITIVE_INFINITY), Double.NEGATIVE_INFINITY);
+      new PassPlanner(
+          new Margins(1, 2, 6, 30, 1, Double.POSITIVE_INFINITY), Double.NEGATIVE_INFINITY);
 
   private static final CostEstimator FIVE_SITES = new CostEstimator(SiteStatistics.NONE, 5);
 

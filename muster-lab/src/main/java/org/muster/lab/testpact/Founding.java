@@ -27,6 +27,8 @@ import org.muster.peer.configuration.SiteConfiguration.Sql;
 import org.muster.protocol.membership.StoredRoster;
 import org.muster.runtime.files.FileDisk;
 import org.muster.testkit.SeededPact;
+import org.muster.testkit.synthetic.LogDesign;
+import org.muster.testkit.synthetic.LongHistory;
 
 /**
  * Writes the files of any of a test pact's sites, with no other site's files at hand. Sites are
@@ -93,6 +95,10 @@ public final class Founding {
           .writeBeside(file);
       ConfigurationFile.write(
           file, configuration(number, writeIdentity(folder, number), state, pidFile));
+      LogDesign logs = design.logs();
+      if (isNew && number == 0 && logs != null && logs.longHistoryGigabytes() > 0) {
+        LongHistory.write(logs, state.resolve("logs"), details.getSite());
+      }
       if (isNew && design.enrolment().hasJoinedEarlier(number)) {
         StoredRoster.write(
             new FileDisk(state.resolve("roster")),

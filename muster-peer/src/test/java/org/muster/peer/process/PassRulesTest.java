@@ -1,22 +1,23 @@
 package org.muster.peer.process;
-import java.util.ArrayList;
-import java.math.BigInteger;
-import org.muster.core.plan.checks.ContributionBounds;
-import org.muster.sql.cost.CostEstimator;
-import java.time.Instant;
-import java.util.List;
-import org.muster.core.query.Outcome;
-import org.muster.sql.passes.Pass;
-import org.muster.sql.passes.PassPlanner;
-import org.muster.core.plan.Plan;
-import org.muster.core.plan.checks.PlanChecker;
-import org.muster.sql.Planner;
-import org.muster.core.plan.Proofs;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
-import org.muster.core.query.MissingSite.Reason;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigInteger;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.muster.core.plan.Plan;
+import org.muster.core.plan.Proofs;
+import org.muster.core.plan.checks.ContributionBounds;
+import org.muster.core.plan.checks.PlanChecker;
+import org.muster.core.query.MissingSite.Reason;
+import org.muster.core.query.Outcome;
+import org.muster.sql.Planner;
+import org.muster.sql.cost.CostEstimator;
+import org.muster.sql.passes.Pass;
+import org.muster.sql.passes.PassPlanner;
 
 /** What the asking peer does with each outcome of a pass, whoever made that outcome up. */
 class PassRulesTest {
@@ -48,7 +49,8 @@ class PassRulesTest {
 
   @Test
   void aScoutThatGetsNoAnswerLeadsToThePlainPlan() {
-    assertThat(List.of(refusal(Reason.LATE), Outcome.newBuilder().setOverloaded("").build(), UNPROVED))
+    assertThat(
+            List.of(refusal(Reason.LATE), Outcome.newBuilder().setOverloaded("").build(), UNPROVED))
         .allMatch(outcome -> after(scout, outcome).equals(scout.plain()));
     assertThat(PassRules.millisFor(scout, 20_000)).isLessThan(15_000);
   }

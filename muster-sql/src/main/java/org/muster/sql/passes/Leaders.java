@@ -1,10 +1,9 @@
 package org.muster.sql.passes;
-import com.google.common.collect.Maps;
-import org.muster.sql.tree.Nodes;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -20,6 +19,7 @@ import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.Equality;
 import org.muster.sql.tree.Home;
 import org.muster.sql.tree.Node;
+import org.muster.sql.tree.Nodes;
 import org.muster.sql.tree.Nulls;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
@@ -37,7 +37,8 @@ import org.muster.sql.tree.Variety;
  * @param measure the column of the groups that decides
  * @param rank the sort's first key, as a term over that column. It is null if there is no sort
  * @param floor a condition that every group must meet, or null
- * @param atHome rows that each site can compute, over which the measure is at least the site's share of it
+ * @param atHome rows that each site can compute, over which the measure is at least the site's
+ *     share of it
  */
 record Leaders(
     Node top,
@@ -202,22 +203,30 @@ record Leaders(
     List<Term> keys = List.copyOf(groups.keys().values());
     Map<Variable, Term> columns = Terms.identity(inner.outputs());
     boolean hasFloor = false;
-    for (; inner instanceof Node.Filter || inner instanceof Node.Project; inner = inner.inputs().getFirst()) {
+    for (;
+        inner instanceof Node.Filter || inner instanceof Node.Project;
+        inner = inner.inputs().getFirst()) {
       if (inner instanceof Node.Project project) {
         columns = Nodes.mapValues(columns, term -> term.substitute(project.assignments()));
       } else {
         Term condition = ((Node.Filter) inner).condition();
-        hasFloor |= Terms.conjuncts(condition).stream().anyMatch(test -> Floor.of(test).isPresent());
+        hasFloor |=
+            Terms.conjuncts(condition).stream().anyMatch(test -> Floor.of(test).isPresent());
       }
     }
     if (!hasFloor
         || !total.filter().equals(Constant.TRUE)
         || !(inner instanceof Node.Aggregate subtotals)
         || subtotals.step() != Node.Aggregate.Step.GROUPED
-        || !subtotals.keys().keySet().containsAll(Terms.variables(Maps.filterKeys(columns, Terms.variables(keys)::contains).values()))
+        || !subtotals
+            .keys()
+            .keySet()
+            .containsAll(
+                Terms.variables(Maps.filterKeys(columns, Terms.variables(keys)::contains).values()))
         || !(summed.substitute(columns) instanceof Variable column)
         || !isBoundedBySites(subtotals, column)
-        || !Monotonicity.growsWithRows(requireNonNull(subtotals.measures().get(column)), subtotals.input())) {
+        || !Monotonicity.growsWithRows(
+            requireNonNull(subtotals.measures().get(column)), subtotals.input())) {
       return Optional.empty();
     }
     columns.keySet().retainAll(Sets.union(Terms.variables(keys), summed.variables()));
@@ -250,8 +259,6 @@ record Leaders(
   boolean leavesOutTests() {
     return atHome != groups.input();
   }
-
-  
 
   /** How many groups the sort must put in order; none if there is no sort. */
   int wanted() {

@@ -11,7 +11,12 @@ package org.muster.sql.passes;
  * @param bucketsPerKey about one in this many other keys gets through a hint by chance
  */
 public record Margins(
-    int leaders, int spareCandidates, int reported, int joinKeys, int bucketsPerKey, double manyGroups) {
+    int leaders,
+    int spareCandidates,
+    int reported,
+    int joinKeys,
+    int bucketsPerKey,
+    double manyGroups) {
   /** Chosen by counting over 3,000 sites. See journal/hint-then-prove.md. */
   public static final Margins STANDARD = new Margins(1, 60, 1_000, 200, 128, 120_000);
 
@@ -19,13 +24,17 @@ public record Margins(
 
   /** With more candidates, a scout sees past a longer run of ties. */
   Margins withMoreCandidates() {
-    return new Margins(leaders, spareCandidates * (1 + WIDENING), reported, joinKeys, bucketsPerKey, manyGroups);
+    return new Margins(
+        leaders, spareCandidates * (1 + WIDENING), reported, joinKeys, bucketsPerKey, manyGroups);
   }
 
   Margins widened() {
     return new Margins(
         leaders * WIDENING,
         spareCandidates * WIDENING,
-        reported * WIDENING, joinKeys, bucketsPerKey, manyGroups);
+        reported * WIDENING,
+        joinKeys,
+        bucketsPerKey,
+        manyGroups);
   }
 }

@@ -83,7 +83,10 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
     var plain = new Pass.Plain(finishing.apply(question.plain()));
     return Series.orPlain(
         () -> {
-          return new Choice(question).series(checking).<Pass>map(series -> series.scout(finishing, plain)).orElse(plain);
+          return new Choice(question)
+              .series(checking)
+              .<Pass>map(series -> series.scout(finishing, plain))
+              .orElse(plain);
         },
         plain);
   }
@@ -133,7 +136,8 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
       boolean isDear =
           hints.getFirst() instanceof RankingHint && plainRows.get() > margins.manyGroups();
       return Optional.of(
-          Series.of(question.query(), hints, isDear ? margins.withMoreCandidates() : margins, checking));
+          Series.of(
+              question.query(), hints, isDear ? margins.withMoreCandidates() : margins, checking));
     }
 
     private void visit(Node node) {

@@ -3,8 +3,6 @@ package org.muster.sql.passes;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Streams;
 import com.google.common.math.IntMath;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -43,10 +41,12 @@ record Series(
     boolean mayWiden,
     UnaryOperator<Plan> checking) {
   /** A scout that overstates the groups is likely to need the wider margins, so it starts there. */
-  static Series of(QueryTree query, List<Hint> hints, Margins margins, UnaryOperator<Plan> checking) {
+  static Series of(
+      QueryTree query, List<Hint> hints, Margins margins, UnaryOperator<Plan> checking) {
     boolean wide =
         hints.stream()
-            .anyMatch(hint -> hint instanceof RankingHint ranking && ranking.leaders().isOverstated());
+            .anyMatch(
+                hint -> hint instanceof RankingHint ranking && ranking.leaders().isOverstated());
     return new Series(query, hints, wide ? margins.widened() : margins, !wide, checking);
   }
 

@@ -98,7 +98,8 @@ record ExpressionBounds(List<ColumnBounds> input) {
       call.getArgumentsList().forEach(part -> narrow(columns, part.getCall()));
     } else if (call.getArgumentsCount() == 2
         && call.getArguments(0).hasColumn()
-        && isWholeNumber(call.getArguments(1)) && call.getArguments(0).getType().getKind() == call.getArguments(1).getType().getKind()) {
+        && isWholeNumber(call.getArguments(1))
+        && call.getArguments(0).getType().getKind() == call.getArguments(1).getType().getKind()) {
       int position = call.getArguments(0).getColumn();
       ColumnBounds column = columns.get(position);
       BigInteger limit = of(call.getArguments(1).getLiteral(), Kind.HUGEINT).least();
