@@ -1,4 +1,5 @@
 package org.muster.peer.process;
+import org.muster.core.query.Terms;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -27,6 +28,16 @@ final class PassRules {
     return pass instanceof Pass.Scout
         ? (long) (remainingMillis * SCOUTS_SHARE_OF_TIME)
         : remainingMillis;
+  }
+
+  /**
+   * The terms of this pass. A scout does not wait for sites that are away, since the pass that
+   * answers can do that, and most of the sites give as good a hint as all do.
+   */
+  static Terms termsFor(Pass pass, Terms asked) {
+    return pass instanceof Pass.Scout
+        ? asked.toBuilder().setMinCoverage(asked.getMinCoverage() / 2).clearRequireSites().build()
+        : asked;
   }
 
   /**

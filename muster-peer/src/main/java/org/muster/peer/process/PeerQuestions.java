@@ -265,7 +265,7 @@ final class PeerQuestions implements Questions {
         return;
       }
       isPut = true;
-      Terms terms = question.terms().toBuilder().setAnnouncedRows(announced).build();
+      Terms terms = PassRules.termsFor(pass, question.terms()).toBuilder().setAnnouncedRows(announced).build();
       var planned =
           new PlannedQuestion(
               question.sql(),

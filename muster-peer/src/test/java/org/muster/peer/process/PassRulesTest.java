@@ -1,4 +1,5 @@
 package org.muster.peer.process;
+import org.muster.core.query.Terms;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -53,6 +54,15 @@ class PassRulesTest {
             List.of(refusal(Reason.LATE), Outcome.newBuilder().setOverloaded("").build(), UNPROVED))
         .allMatch(outcome -> after(scout, outcome).equals(scout.plain()));
     assertThat(PassRules.millisFor(scout, 20_000)).isLessThan(15_000);
+  }
+
+  @Test
+  void onlyThePassThatAnswersIsHeldToTheClientsTerms() {
+    Terms asked = Terms.newBuilder().setMinCoverage(1).addRequireSites("site-0001").build();
+
+    assertThat(PassRules.termsFor(scout, asked).getMinCoverage()).isLessThan(1);
+    assertThat(PassRules.termsFor(scout, asked).getRequireSitesList()).isEmpty();
+    assertThat(PassRules.termsFor(scout.next().apply(FINDINGS), asked)).isEqualTo(asked);
   }
 
   @Test
