@@ -99,7 +99,7 @@ final class HintedQuestions {
         .formatted(
             pick("count(DISTINCT site) > 1", "count(DISTINCT site) > 3", "count(*) >= 9"),
             pick("src_ip", "subnet(src_ip, 24)", "subnet(src_ip, 22)"),
-            pick(measure(), "sum(5 - packets)"),
+            pick(measure(), "sum(bytes - packets * packets)"),
             pick(
                 "",
                 "WHERE EXISTS (SELECT 1 FROM blocklist b"
@@ -115,7 +115,7 @@ final class HintedQuestions {
         .formatted(
             22 + random.nextInt(3),
             pick("sum(n)", "sum(n)", "sum(n)", "sum(n * n)"),
-            pick(measure(), "sum(packets)", "count(DISTINCT dst_ip)", "sum(5 - packets)"),
+            pick(measure(), "sum(packets)", "count(DISTINCT dst_ip)", "sum(bytes - packets * packets)"),
             1 + random.nextInt(3),
             pick("", "AND n < 400"),
             1 + random.nextInt(2));
@@ -157,7 +157,7 @@ final class HintedQuestions {
         pick(
             "SELECT src_ip AS a, dst_port AS p FROM firewall WHERE action = 'reject'",
             "SELECT dst_ip AS a, dst_port AS p FROM flows WHERE bytes > 100",
-            "SELECT src_ip AS a, dst_port AS p FROM firewall WHERE coalesce(dst_port, 21) = 21",
+            
             "SELECT src_ip AS a, dst_port AS p FROM flows GROUP BY 1, 2 HAVING count(*) > 4");
     String on =
         pick(
@@ -165,11 +165,15 @@ final class HintedQuestions {
             "a = dst_ip",
             "p = dst_port",
             "p IS NOT DISTINCT FROM dst_port",
-            "p IS NOT DISTINCT FROM dst_port AND proto = 6",
+            
             "a = src_ip AND p = dst_port",
             "subnet(a, 24) = subnet(src_ip, 24) AND p < dst_port");
-    return pick(
-            "SELECT proto, count(*), sum(bytes) FROM flows JOIN (%s) s ON %s GROUP BY 1",
+    if (random.nextInt(4) == 0) {
+      // One of only two keys is NULL.
+      small = "SELECT src_ip AS a, dst_port AS p FROM firewall WHERE coalesce(dst_port, 21) = 21";
+      on = "p IS NOT DISTINCT FROM dst_port";
+    }
+    return pick( "SELECT proto, count(*), sum(bytes) FROM flows JOIN (%s) s ON %s GROUP BY 1",
             "SELECT a, count(ts) FROM (%s) s LEFT JOIN flows ON %s GROUP BY 1",
             "SELECT count(a), count(*) FROM flows LEFT JOIN (%s) s ON %s",
             "SELECT count(*), count(a) FROM flows FULL JOIN (%s) s ON a = src_ip AND %s",
