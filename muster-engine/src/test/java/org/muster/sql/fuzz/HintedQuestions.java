@@ -98,13 +98,12 @@ final class HintedQuestions {
         GROUP BY 1 ORDER BY m DESC NULLS LAST, k LIMIT %d"""
         .formatted(
             pick("count(DISTINCT site) > 1", "count(DISTINCT site) > 3", "count(*) >= 9"),
-            pick("src_ip", "subnet(src_ip, 24)", "subnet(src_ip, 22)"),
+            pick("src_ip", "subnet(src_ip, 24)", "subnet(src_ip, 24)"),
             pick(measure(), "sum(bytes - packets * packets)"),
             pick(
                 "",
                 "WHERE EXISTS (SELECT 1 FROM blocklist b"
-                    + " WHERE b.site = f.site AND f.src_ip <<= b.network)"),
-            1 + random.nextInt(3));
+                    + " WHERE b.site = f.site AND f.src_ip <<= b.network)"), Math.max(1, random.nextInt(4)));
   }
 
   private String topOfSubtotals() {
@@ -113,12 +112,11 @@ final class HintedQuestions {
         FROM (SELECT src_ip, count(DISTINCT site) AS reach, %s AS n FROM flows GROUP BY 1) s
         WHERE reach > %d %s GROUP BY 1 ORDER BY m DESC NULLS LAST, k LIMIT %d"""
         .formatted(
-            22 + random.nextInt(3),
+            Math.min(24, 23 + random.nextInt(4)),
             pick("sum(n)", "sum(n)", "sum(n)", "sum(n * n)"),
-            pick(measure(), "sum(packets)", "count(DISTINCT dst_ip)", "sum(bytes - packets * packets)"),
+            pick(measure(), "count(DISTINCT dst_ip)", "sum(bytes - packets * packets)"),
             1 + random.nextInt(3),
-            pick("", "AND n < 400"),
-            1 + random.nextInt(2));
+            pick("", "AND n < 400"), Math.max(1, random.nextInt(3)));
   }
 
   private String leaders(String key, int count) {

@@ -59,7 +59,11 @@ record RankedLogs(SampleLogs before, SampleLogs after) {
             : (int) (SOURCES * Math.pow(random.nextDouble(), 2.5)));
   }
 
+  /** The favourites share a network with the commonest source, and can outweigh it at each site. */
   private static String address(int number) {
+    if (number >= SOURCES) {
+      return "203.0.100." + number;
+    }
     return number % 7 == 3
         ? "2001:db8:%d::%d".formatted(number % 3, number)
         : "203.0.%d.%d".formatted(100 + number % 17, number);
