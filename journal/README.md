@@ -52,6 +52,8 @@ words and paths that have since changed, and [a table](#old-words) translates th
 **SQL and rows**
 - [sql-front-end.md](sql-front-end.md): why not Calcite
 - [plans-that-send-little.md](plans-that-send-little.md): the planner's rewrites
+- [one-pass-rewrites.md](one-pass-rewrites.md): extremes, series, ranks, moments and band joins, and why bitmaps lost
+- [estimating-costs.md](estimating-costs.md): estimates from the asking site's own logs, and when a question is too expensive
 - [agreeing-with-postgres.md](agreeing-with-postgres.md), [unseen-questions.md](unseen-questions.md): what fuzzing and fresh questions found
 - [wrong-values.md](wrong-values.md): answering as PostgreSQL does, or rejecting, where values differed
 - [site-store.md](site-store.md): batches and snapshots

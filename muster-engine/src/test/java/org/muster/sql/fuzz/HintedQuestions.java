@@ -103,7 +103,8 @@ final class HintedQuestions {
             pick(
                 "",
                 "WHERE EXISTS (SELECT 1 FROM blocklist b"
-                    + " WHERE b.site = f.site AND f.src_ip <<= b.network)"), Math.max(1, random.nextInt(4)));
+                    + " WHERE b.site = f.site AND f.src_ip <<= b.network)"),
+            Math.max(1, random.nextInt(4)));
   }
 
   private String topOfSubtotals() {
@@ -116,7 +117,8 @@ final class HintedQuestions {
             pick("sum(n)", "sum(n)", "sum(n)", "sum(n * n)"),
             pick(measure(), "count(DISTINCT dst_ip)", "sum(bytes - packets * packets)"),
             1 + random.nextInt(3),
-            pick("", "AND n < 400"), Math.max(1, random.nextInt(3)));
+            pick("", "AND n < 400"),
+            Math.max(1, random.nextInt(3)));
   }
 
   private String leaders(String key, int count) {
@@ -155,7 +157,6 @@ final class HintedQuestions {
         pick(
             "SELECT src_ip AS a, dst_port AS p FROM firewall WHERE action = 'reject'",
             "SELECT dst_ip AS a, dst_port AS p FROM flows WHERE bytes > 100",
-            
             "SELECT src_ip AS a, dst_port AS p FROM flows GROUP BY 1, 2 HAVING count(*) > 4");
     String on =
         pick(
@@ -163,7 +164,6 @@ final class HintedQuestions {
             "a = dst_ip",
             "p = dst_port",
             "p IS NOT DISTINCT FROM dst_port",
-            
             "a = src_ip AND p = dst_port",
             "subnet(a, 24) = subnet(src_ip, 24) AND p < dst_port");
     if (random.nextInt(4) == 0) {
@@ -171,7 +171,8 @@ final class HintedQuestions {
       small = "SELECT src_ip AS a, dst_port AS p FROM firewall WHERE coalesce(dst_port, 21) = 21";
       on = "p IS NOT DISTINCT FROM dst_port";
     }
-    return pick( "SELECT proto, count(*), sum(bytes) FROM flows JOIN (%s) s ON %s GROUP BY 1",
+    return pick(
+            "SELECT proto, count(*), sum(bytes) FROM flows JOIN (%s) s ON %s GROUP BY 1",
             "SELECT a, count(ts) FROM (%s) s LEFT JOIN flows ON %s GROUP BY 1",
             "SELECT count(a), count(*) FROM flows LEFT JOIN (%s) s ON %s",
             "SELECT count(*), count(a) FROM flows FULL JOIN (%s) s ON a = src_ip AND %s",

@@ -124,6 +124,7 @@ class ConsoleIT {
 
     find("#explain").click();
     see("#plan", "Stage 0, at every site");
+    see("#plan", "Estimated wait:");
   }
 
   private void ask(String sql) {

@@ -1,5 +1,4 @@
 package org.muster.peer.process;
-import org.muster.core.query.Terms;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -10,6 +9,7 @@ import java.util.function.Supplier;
 import org.muster.core.plan.Proofs;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
+import org.muster.core.query.Terms;
 import org.muster.protocol.answers.AnswerCodec;
 import org.muster.protocol.verification.SignedAnswer;
 import org.muster.sql.passes.Pass;

@@ -1,5 +1,4 @@
 package org.muster.peer.process;
-import org.muster.core.query.Terms;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import org.muster.core.plan.checks.ContributionBounds;
 import org.muster.core.plan.checks.PlanChecker;
 import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.Outcome;
+import org.muster.core.query.Terms;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.passes.Pass;
