@@ -48,7 +48,7 @@ and picks 2N + 60 candidates. T is half the gap between the Nth group and the la
 | pairs of addresses by flows | 231,600 | T is 0 | T is 0 |
 
 - Over a hundred conversations tie at exactly 4 GB. So a ranking of very many groups starts with 180 more candidates, and any ranking may be scouted once more, three times as wide.
-- The busiest pairs have 11,376 to 11,222 flows, each at one site. One flow at each of the other sites would outweigh that gap, so **no threshold helps with a flat top**, and the question goes to one pass after two scouts.
+- The 10th and 100th busiest pairs have 11,376 and 11,222 flows, each at one site. One flow at each of the other sites would outweigh that gap, so **no threshold helps with a flat top**, and the question goes to one pass after two scouts.
 - With 300 groups from each site, the scout put the 20th destination at 0.3 GB, where 1,500 groups gave 2.0 GB. Hence 1,000.
 
 ## Hashes, not keys
@@ -62,7 +62,7 @@ The test for a bucket is one operator that gives a boolean. Written as `IN` over
 ## What it saves
 
 `PassesBenchmark` runs the engines of 16 full-size two-way sites without a network, alternately. Processor time is for each site, as the median and range of 6 rounds (20 for the first three).
-The rows of both ways were the same.
+The rows of both ways were the same. This was before large rankings got their further 180 candidates.
 
 | question | one pass: rows, kB a site | ms | both of two passes | ms |
 | --- | --- | --- | --- | --- |
@@ -79,7 +79,7 @@ The rows of both ways were the same.
 
 On eight real peers, an earlier build took 25 ms a site for the top talkers in one pass and 32 ms in two, and put 274 and 22 kB on the network. For the conversations it took 296 and 218 ms, and 4,250 and 66 kB.
 
-So bytes always fall, by 8 to 7,000 times. **Processor time does not fall for a ranking of 40,000 groups**, and falls little for a larger one, because each site groups its logs twice. It falls a lot where the hint filters a scan.
+So where the proof holds, bytes fall by 8 to over 7,000 times. **Processor time does not fall for a ranking of 40,000 groups**, and falls little for a larger one, because each site groups its logs twice. It falls a lot where the hint filters a scan.
 A pass also adds about a second. The planner therefore asks for a saving of 60,000 rows a site in a calm pact. While work is queueing it asks for 12,000, since thin links are then the limit.
 Those two figures are judgements from this table, and the second has not been tried in a surge.
 
@@ -120,11 +120,26 @@ It remains the only design that we know for the rest of that family.
 
 `HintsTest` scouts on older logs with other sites, adds a botnet that is small at every site, and also falsifies each hint. Each bug below was planted in turn.
 
-MUTANTS
+| bug | wrong answers in 180 questions, as CI runs it |
+| --- | --- |
+| a tie with the bound counts as a proof | 5 |
+| the silent sites are left out of the bound | 7 |
+| fewer rows than the limit count as a proof | 2 |
+| a bound that equals a `>=` floor counts as a proof | 0, but 3 in 900 questions |
+| NULLs that sort first are overlooked | 10 |
+| a test across sites is left out of a sum that can be negative | 6 |
+| the same, for subtotals | 3 |
+| a join's proof passes over NULL keys | 5 |
+| the side that an outer join keeps is filtered | 18 |
+| only each key's first rows are sent, though the join has other conditions | 18 |
+| a range's proof is lenient by one | 2 |
+| a range has no proof | 9 |
+
+The fuzzer as first written missed four of the first eleven, and its logs and questions were sharpened until it found them.
 
 ## Wrong guesses
 
 - We expected the in-memory engine to make two small passes cheaper than one of 40,000 rows. They cost the same.
 - We worked out that sites count so many of the same sources for a port that the first margins would fail, and widened them. Counted, they hold, and the wider ones send four times the rows.
-- The first fuzzer corrupted the last finding of every hint. For a join that is a key, so few of its proofs held, and two planted bugs went unseen.
+- The first fuzzer corrupted the last finding of every hint. For a join that is a key, so few of its proofs held, and a planted bug went unseen.
 - An aggregator did not hold a sum of 128 bits to the plan's filter. A hostile site could have reported a group below T, and lowered the bound on other sites' rows.
