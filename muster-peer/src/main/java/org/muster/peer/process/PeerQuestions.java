@@ -50,7 +50,10 @@ import org.muster.sql.passes.PassPlanner;
 final class PeerQuestions implements Questions {
   private static final long PROGRESS_EVERY_MILLIS = 200;
 
-  /** After the loop should have had an outcome. A reply may be a second late; the rest is slack. */
+  /**
+   * How long after the loop's own time limit the client is answered regardless. A reply may be a
+   * second late, and the rest of that second is slack.
+   */
   private static final long BACKSTOP_MILLIS = 100;
 
   /** The most that a question is taken to have waited before it was read. */
@@ -149,7 +152,7 @@ final class PeerQuestions implements Questions {
       this.question = question;
       this.watcher = watcher;
       long allowed = question.terms().getDeadlineMillis();
-      // It may as well have come at the standstill's end, so it keeps most of its time.
+      // The request may have arrived at the end of the pause, so it keeps most of its time.
       long waited =
           Math.min(
               commons.pauseDetector.standstillMillis(), Math.min(allowed / 2, MOST_WAITED_MILLIS));
@@ -162,7 +165,8 @@ final class PeerQuestions implements Questions {
         return verdict;
       }
       open.add(verdict);
-      // On the thread that will send the reply, so that it waits for no loop, planner or worker.
+      // The timer runs on the thread that will send the reply, so that it waits for no loop,
+      // planner or worker.
       Future<?> backstop =
           commons.httpThreads.schedule(
               this::runOutOfTime,
@@ -274,7 +278,8 @@ final class PeerQuestions implements Questions {
               terms,
               question.analyst(),
               pass instanceof Pass.Scout);
-      // Negative if planning ran over, so that its grace and the dataflow's do not add up.
+      // The time left is negative if planning ran over, so that the two grace periods do not add
+      // up.
       long millis = PassRules.millisFor(pass, deadline - loop.now());
       Asking asking = stack.ask(planned, millis, outcome -> afterPass(pass, outcome));
       query = asking;
@@ -283,7 +288,10 @@ final class PeerQuestions implements Questions {
       }
     }
 
-    /** The next request waits for the reply to the last, or for long enough to call it lost. */
+    /**
+     * Polls for progress. The next request waits for the reply to the last one, or until that reply
+     * counts as lost.
+     */
     private void watch(Asking asking, Consumer<Progress> listener) {
       timer = loop.schedule(10 * PROGRESS_EVERY_MILLIS, () -> watch(asking, listener));
       asking.progress(

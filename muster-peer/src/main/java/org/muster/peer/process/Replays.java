@@ -42,7 +42,10 @@ import org.muster.protocol.dataflow.engine.Computed;
 import org.muster.protocol.verification.SignedAnswer;
 import org.muster.sql.InvalidQueryException;
 
-/** Shows an operator what their site put into an answer, by computing it again. Nothing leaves. */
+/**
+ * Shows an operator what their site put into an answer, by computing it again. No data leaves the
+ * site.
+ */
 record Replays(
     String site, Path stateDir, Questions questions, LocalEngine engine, Commons commons) {
   private static final Duration CLOCK_SLACK = Duration.ofHours(1);

@@ -16,7 +16,7 @@ import org.muster.runtime.files.FileDisk;
  * that it cannot parse for a damaged one, and overwrite it.
  */
 final class StateFormat {
-  /** CONTRIBUTING.md says when to raise it. */
+  /** The format that this release writes. CONTRIBUTING.md says when to raise it. */
   static final int CURRENT = 2;
 
   private static final String FILE = "format";
@@ -34,14 +34,20 @@ final class StateFormat {
     }
   }
 
-  /** Call it with the folder locked, and before anything is written in the current format. */
+  /**
+   * Records the current format. Call it with the folder locked, and before anything is written in
+   * that format.
+   */
   static void record(Path folder) throws IOException {
     if (read(folder) < CURRENT) {
       new FileDisk(folder).write(FILE, ByteString.copyFrom(CURRENT + "\n", US_ASCII));
     }
   }
 
-  /** A folder without the file is empty, or is from before the first release. */
+  /**
+   * Reads the folder's format. A folder without the file is empty, or is from before the first
+   * release.
+   */
   private static int read(Path folder) throws IOException {
     Path file = folder.resolve(FILE);
     if (Files.notExists(file)) {
