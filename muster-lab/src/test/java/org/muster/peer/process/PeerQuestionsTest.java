@@ -47,7 +47,7 @@ class PeerQuestionsTest {
   void theReplyComesThoughTheLoopNeverRunsAgain(boolean beforePlanning, @TempDir Path folder)
       throws Exception {
     CompletableFuture<Boolean> release = new CompletableFuture<>();
-    try (Commons commons = new Commons(1, 1, folder)) {
+    try (SharedResources commons = new SharedResources(1, 1, folder)) {
       commons.planner.plan(SQL, Instant.EPOCH);
       Loop loop = commons.loops.newLoop();
       if (beforePlanning) {
@@ -71,7 +71,7 @@ class PeerQuestionsTest {
 
   @Test
   void timeSpentUnreadCountsTowardsTheDeadline(@TempDir Path folder) throws Exception {
-    try (Commons commons = new Commons(1, 1, folder)) {
+    try (SharedResources commons = new SharedResources(1, 1, folder)) {
       PeerQuestions questions =
           new PeerQuestions(
               commons.loops.newLoop(),
@@ -114,7 +114,7 @@ class PeerQuestionsTest {
 
   @Test
   void aShortQuestionLeavesMostOfItsSecondForAStall(@TempDir Path folder) throws Exception {
-    try (Commons commons = new Commons(1, 1, folder)) {
+    try (SharedResources commons = new SharedResources(1, 1, folder)) {
       Question question =
           new Question("analyst", SQL, 0, Terms.newBuilder().setDeadlineMillis(1).build());
       var verdict =
@@ -145,7 +145,7 @@ class PeerQuestionsTest {
             + IntStream.range(1, tables)
                 .mapToObj(n -> "t%d.dst_port = t%d.src_port".formatted(n - 1, n))
                 .collect(joining(" AND "));
-    try (Commons commons = new Commons(1, 1, folder)) {
+    try (SharedResources commons = new SharedResources(1, 1, folder)) {
       PeerQuestions questions =
           new PeerQuestions(
               commons.loops.newLoop(),

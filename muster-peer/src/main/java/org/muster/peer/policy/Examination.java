@@ -23,7 +23,7 @@ final class Examination implements Cancellable {
 
   private final Loop loop;
   private final Policy policy;
-  private final Bookkeeper books;
+  private final PolicyLedger books;
   private final Budgets budgets;
   private final Query query;
   private final Consumer<Contribution> done;
@@ -36,7 +36,7 @@ final class Examination implements Cancellable {
   private volatile long startedAt = NOT_STARTED;
   private boolean over;
 
-  Examination(Loop loop, Bookkeeper books, Query query, Consumer<Contribution> done) {
+  Examination(Loop loop, PolicyLedger books, Query query, Consumer<Contribution> done) {
     this.loop = loop;
     this.policy = books.policy();
     this.books = books;

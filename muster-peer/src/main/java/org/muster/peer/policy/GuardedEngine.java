@@ -37,7 +37,7 @@ public final class GuardedEngine extends ContributionFilter {
 
   private final Loop loop;
   private final Scanner scanner;
-  private final Bookkeeper books;
+  private final PolicyLedger books;
   private final Predicate<String> mayAggregateOwnQueries;
 
   /**
@@ -48,7 +48,7 @@ public final class GuardedEngine extends ContributionFilter {
       Loop loop,
       Engine engine,
       Scanner scanner,
-      Bookkeeper books,
+      PolicyLedger books,
       Predicate<String> mayAggregateOwnQueries) {
     super(engine);
     this.loop = loop;

@@ -36,8 +36,8 @@ import org.muster.peer.health.HealthMonitor;
 import org.muster.peer.health.SizeLimits;
 import org.muster.peer.http.HttpServer;
 import org.muster.peer.metrics.PeerMetrics;
-import org.muster.peer.policy.Bookkeeper;
 import org.muster.peer.policy.GuardedEngine;
+import org.muster.peer.policy.PolicyLedger;
 import org.muster.peer.policy.Resource;
 import org.muster.peer.postgres.PostgresServer;
 import org.muster.peer.statistics.StatisticsCache;
@@ -67,7 +67,7 @@ final class Peer implements Closeable {
   private final PeerMetrics metrics = new PeerMetrics();
   private final SiteConfiguration configuration;
   private final SiteStore store;
-  private final Commons commons;
+  private final SharedResources commons;
   private final PeerHooks hooks;
   private final NettyLoop loop;
   private final PeerLogs logs;
@@ -75,7 +75,7 @@ final class Peer implements Closeable {
   private final PeerQuestions questions;
 
   /** Starts the peer. After a failure, nothing of it is left running. */
-  Peer(SiteConfiguration configuration, SiteStore store, Commons commons, PeerHooks hooks)
+  Peer(SiteConfiguration configuration, SiteStore store, SharedResources commons, PeerHooks hooks)
       throws IOException {
     this.configuration = configuration;
     this.store = store;
@@ -89,7 +89,7 @@ final class Peer implements Closeable {
               configuration.site(), identity.kind(), identity.region(), identity.pseudonyms());
       engine = new LocalEngine(loop, commons.workers, store, profile);
       AuditFiles audit = AuditFiles.under(configuration.stateDir());
-      Bookkeeper books = SiteRules.openBooks(configuration, loop, audit);
+      PolicyLedger books = SiteRules.openBooks(configuration, loop, audit);
       closer.register(books::close);
       logs = closer.register(new PeerLogs(configuration, store, commons));
       WarmUp.run(commons.planner, loop, engine);
@@ -162,8 +162,8 @@ final class Peer implements Closeable {
     }
   }
 
-  private ProtocolStack protocol(SiteIdentity identity, NettyTransport transport, Bookkeeper books)
-      throws IOException {
+  private ProtocolStack protocol(
+      SiteIdentity identity, NettyTransport transport, PolicyLedger books) throws IOException {
     Engine guarded =
         new GuardedEngine(
             loop,

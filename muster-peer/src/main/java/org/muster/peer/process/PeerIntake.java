@@ -18,9 +18,9 @@ final class PeerIntake implements TableCalls.Intake {
   private final SiteStore store;
   private final Loop loop;
   private final Recovery recovery;
-  private final Commons commons;
+  private final SharedResources commons;
 
-  PeerIntake(SiteStore store, Loop loop, Recovery recovery, Commons commons) {
+  PeerIntake(SiteStore store, Loop loop, Recovery recovery, SharedResources commons) {
     this.loop = loop;
     this.recovery = recovery;
     this.store = store;

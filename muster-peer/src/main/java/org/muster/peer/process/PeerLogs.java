@@ -50,7 +50,8 @@ final class PeerLogs implements Closeable {
   /** Whether a step of compaction is waiting for the thread. Only that thread touches it. */
   private boolean compacting;
 
-  PeerLogs(SiteConfiguration configuration, SiteStore store, Commons commons) throws IOException {
+  PeerLogs(SiteConfiguration configuration, SiteStore store, SharedResources commons)
+      throws IOException {
     this.store = store;
     retention = retention(store, configuration.retention());
     compaction = new Compaction(store);

@@ -71,9 +71,9 @@ public final class PeerProcess implements Closeable {
             .toList()) {
       writePid(pidFile);
     }
-    Commons commons =
+    SharedResources commons =
         closer.register(
-            new Commons(
+            new SharedResources(
                 sites.size(),
                 SiteRules.scanCores(sites),
                 sites.getFirst().stateDir().resolve("spill")));

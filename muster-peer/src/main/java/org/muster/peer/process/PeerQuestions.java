@@ -64,7 +64,7 @@ final class PeerQuestions implements Questions {
 
   private final Loop loop;
   private final ProtocolStack stack;
-  private final Commons commons;
+  private final SharedResources commons;
   private final Supplier<SiteStatistics> statistics;
   private final DoubleSupplier disclosureLeft;
   private final boolean announcesRows;
@@ -82,7 +82,7 @@ final class PeerQuestions implements Questions {
   PeerQuestions(
       Loop loop,
       ProtocolStack stack,
-      Commons commons,
+      SharedResources commons,
       Supplier<SiteStatistics> statistics,
       DoubleSupplier disclosureLeft,
       boolean announcesRows) {

@@ -56,7 +56,7 @@ final class Rehearsal {
    * Gives the rows of the questions that began in the time allowed. A peer works without a
    * rehearsal, so a failure is only a warning.
    */
-  static List<ByteString> run(Commons commons, Path scratchFolder, Duration allowed) {
+  static List<ByteString> run(SharedResources commons, Path scratchFolder, Duration allowed) {
     List<ByteString> answers = new ArrayList<>();
     NettyLoop loop = commons.loops.newLoop();
     try {

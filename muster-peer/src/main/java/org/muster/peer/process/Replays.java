@@ -47,7 +47,7 @@ import org.muster.sql.InvalidQueryException;
  * site.
  */
 record Replays(
-    String site, Path stateDir, Questions questions, LocalEngine engine, Commons commons) {
+    String site, Path stateDir, Questions questions, LocalEngine engine, SharedResources commons) {
   private static final Duration CLOCK_SLACK = Duration.ofHours(1);
 
   void addTo(Routes routes) {

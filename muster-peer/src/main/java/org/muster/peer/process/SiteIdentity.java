@@ -17,7 +17,8 @@ import org.muster.peer.configuration.SiteConfiguration;
 /** Who a site is, and whom it knows before it has read its disk or heard from anyone. */
 record SiteIdentity(
     Notary notary, Directory directory, String kind, String region, Pseudonyms pseudonyms) {
-  static SiteIdentity read(SiteConfiguration configuration, Commons commons) throws IOException {
+  static SiteIdentity read(SiteConfiguration configuration, SharedResources commons)
+      throws IOException {
     SiteConfiguration.Identity files = configuration.identity();
     String site = configuration.site();
     SigningKey key = SigningKey.read(files.key());

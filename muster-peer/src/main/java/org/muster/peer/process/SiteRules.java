@@ -12,9 +12,9 @@ import org.muster.core.runtime.Loop;
 import org.muster.peer.audit.AuditFiles;
 import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.peer.configuration.SiteConfiguration.Rules;
-import org.muster.peer.policy.Bookkeeper;
 import org.muster.peer.policy.Policy;
 import org.muster.peer.policy.Policy.Allowance;
+import org.muster.peer.policy.PolicyLedger;
 import org.muster.peer.policy.Resource;
 import org.muster.runtime.files.FileDisk;
 import org.muster.store.StoreLimits;
@@ -65,9 +65,9 @@ final class SiteRules {
         .orElseThrow();
   }
 
-  static Bookkeeper openBooks(SiteConfiguration site, Loop loop, AuditFiles files)
+  static PolicyLedger openBooks(SiteConfiguration site, Loop loop, AuditFiles files)
       throws IOException {
-    return new Bookkeeper(
+    return new PolicyLedger(
         loop, new FileDisk(files.folder()), files, auditBytes(site), policy(site));
   }
 

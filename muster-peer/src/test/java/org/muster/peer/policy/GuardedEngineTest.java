@@ -44,7 +44,7 @@ class GuardedEngineTest {
   private final World world = new World(1);
   private final Host host = world.addHost("hospital");
   private Policy policy = Policy.STANDARD;
-  private Bookkeeper books;
+  private PolicyLedger books;
   private Contribution scanned = rows(1_500);
   private long queueMillis;
   private long scanMillis = 5;
@@ -53,7 +53,8 @@ class GuardedEngineTest {
 
   @BeforeEach
   void start() throws IOException {
-    books = new Bookkeeper(host.loop(), host.disk(), AuditFiles.under(state), AUDIT_BYTES, policy);
+    books =
+        new PolicyLedger(host.loop(), host.disk(), AuditFiles.under(state), AUDIT_BYTES, policy);
   }
 
   @Test

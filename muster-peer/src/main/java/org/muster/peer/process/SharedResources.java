@@ -35,7 +35,7 @@ import org.muster.sql.Planner;
  * What the peers of one process share: threads, above all. Each kind of work has its own, so that a
  * large upload delays no question, and no client delays the protocol.
  */
-final class Commons implements Closeable {
+final class SharedResources implements Closeable {
   private static final int MAX_WAITING_TASKS = 2048;
 
   /** The planner recurses as deep as a question is nested. */
@@ -47,7 +47,7 @@ final class Commons implements Closeable {
   private final Closer closer = Closer.create();
   private final Map<ByteString, Roster> foundingRosters = new HashMap<>();
 
-  final Planner planner = new Planner(Commons::describeEngines);
+  final Planner planner = new Planner(SharedResources::describeEngines);
   final Tls tls;
   final EventLoops loops;
   final EventLoopGroup httpThreads;
@@ -83,7 +83,7 @@ final class Commons implements Closeable {
                   .daemon()
                   .unstarted(ThreadPriority.lowered(LOG_KEEPING_NICENESS, work)));
 
-  Commons(int peers, int scanCores, Path spillFolder) throws IOException {
+  SharedResources(int peers, int scanCores, Path spillFolder) throws IOException {
     this.sites = peers;
     int cores = Runtime.getRuntime().availableProcessors();
     tls = Tls.create();

@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * Keeps the audit log and the hourly budgets in step. The budgets are rebuilt from the log at
  * start, so a restart neither refills them nor makes an old question look new.
  */
-public final class Bookkeeper implements AutoCloseable {
+public final class PolicyLedger implements AutoCloseable {
   private static final String FLOORS_FILE = "floors";
   private static final long SAVE_EVERY_MILLIS = TimeUnit.MINUTES.toMillis(10);
 
@@ -69,7 +69,7 @@ public final class Bookkeeper implements AutoCloseable {
   private @Nullable Handover handover;
 
   /** Blocks. Call it before the peer starts. */
-  public Bookkeeper(Loop loop, Disk disk, AuditFiles files, long keptBytes, Policy policy)
+  public PolicyLedger(Loop loop, Disk disk, AuditFiles files, long keptBytes, Policy policy)
       throws IOException {
     this.loop = loop;
     this.disk = disk;
@@ -266,7 +266,8 @@ public final class Bookkeeper implements AutoCloseable {
             disk.write(FLOORS_FILE, floors);
           } catch (IOException e) {
             // Nothing is lost: the next start just reads more of the log.
-            LoggerFactory.getLogger(Bookkeeper.class).warn("Cannot save a file: {}", e.toString());
+            LoggerFactory.getLogger(PolicyLedger.class)
+                .warn("Cannot save a file: {}", e.toString());
           }
           return SAVE_EVERY_MILLIS;
         },
