@@ -130,6 +130,7 @@ Entries keep the words of their day. This table gives the present ones. Some of 
 | `Convener`, `Delegate`, `Gathering` | `RollCallCoordinator`, `CellRollCall`, `ScatterGather` |
 | `Pulls`, `Vetting`, `Strays` | `RepairFetcher`, `CopyValidator`, `HandoffCleanup` |
 | `Dossier` | `RosterEntry` |
+| `Commons`, `Bookkeeper` | `SharedResources`, `PolicyLedger` |
 | greeting | handshake |
 | `Checkup`, `Vitals`, `Pulse` | `HealthMonitor`, `HealthReport`, `PauseDetector` |
 | `data/sql`, `data/engine`, `data/store`, `data/ingest` | the modules `muster-sql`, `muster-engine`, `muster-store`, `muster-ingest` |

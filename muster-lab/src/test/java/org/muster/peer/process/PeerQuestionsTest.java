@@ -47,9 +47,9 @@ class PeerQuestionsTest {
   void theReplyComesThoughTheLoopNeverRunsAgain(boolean beforePlanning, @TempDir Path folder)
       throws Exception {
     CompletableFuture<Boolean> release = new CompletableFuture<>();
-    try (SharedResources commons = new SharedResources(1, 1, folder)) {
-      commons.planner.plan(SQL, Instant.EPOCH);
-      Loop loop = commons.loops.newLoop();
+    try (SharedResources resources = new SharedResources(1, 1, folder)) {
+      resources.planner.plan(SQL, Instant.EPOCH);
+      Loop loop = resources.loops.newLoop();
       if (beforePlanning) {
         loop.execute(release::join);
       }
@@ -57,7 +57,7 @@ class PeerQuestionsTest {
 
       assertThat(
               new PeerQuestions(
-                      loop, frozenStack(), commons, () -> SiteStatistics.NONE, () -> 1, false)
+                      loop, frozenStack(), resources, () -> SiteStatistics.NONE, () -> 1, false)
                   .ask(new Question("analyst", SQL, 0, terms)))
           .succeedsWithin(Duration.ofMinutes(1))
           .matches(
@@ -71,12 +71,12 @@ class PeerQuestionsTest {
 
   @Test
   void timeSpentUnreadCountsTowardsTheDeadline(@TempDir Path folder) throws Exception {
-    try (SharedResources commons = new SharedResources(1, 1, folder)) {
+    try (SharedResources resources = new SharedResources(1, 1, folder)) {
       PeerQuestions questions =
           new PeerQuestions(
-              commons.loops.newLoop(),
+              resources.loops.newLoop(),
               frozenStack(),
-              commons,
+              resources,
               () -> SiteStatistics.NONE,
               () -> 1,
               false);
@@ -85,7 +85,7 @@ class PeerQuestionsTest {
       List<String> order = new CopyOnWriteArrayList<>();
       CountDownLatch both = new CountDownLatch(2);
 
-      commons.httpThreads.execute(
+      resources.httpThreads.execute(
           () -> {
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1_500));
             var _ =
@@ -98,7 +98,7 @@ class PeerQuestionsTest {
                         });
             // Timers of one thread keep their order, however slow the machine.
             var _ =
-                commons.httpThreads.schedule(
+                resources.httpThreads.schedule(
                     () -> {
                       order.add("1.7 s after reading");
                       both.countDown();
@@ -114,21 +114,21 @@ class PeerQuestionsTest {
 
   @Test
   void aShortQuestionLeavesMostOfItsSecondForAStall(@TempDir Path folder) throws Exception {
-    try (SharedResources commons = new SharedResources(1, 1, folder)) {
+    try (SharedResources resources = new SharedResources(1, 1, folder)) {
       Question question =
           new Question("analyst", SQL, 0, Terms.newBuilder().setDeadlineMillis(1).build());
       var verdict =
           new PeerQuestions(
-                  commons.loops.newLoop(),
+                  resources.loops.newLoop(),
                   frozenStack(),
-                  commons,
+                  resources,
                   () -> SiteStatistics.NONE,
                   () -> 1,
                   false)
               .ask(question);
 
       // Timers of one thread keep their order, however slow the machine.
-      assertThat(commons.httpThreads.schedule(verdict::isDone, 250, TimeUnit.MILLISECONDS).get())
+      assertThat(resources.httpThreads.schedule(verdict::isDone, 250, TimeUnit.MILLISECONDS).get())
           .isTrue();
     }
   }
@@ -145,12 +145,12 @@ class PeerQuestionsTest {
             + IntStream.range(1, tables)
                 .mapToObj(n -> "t%d.dst_port = t%d.src_port".formatted(n - 1, n))
                 .collect(joining(" AND "));
-    try (SharedResources commons = new SharedResources(1, 1, folder)) {
+    try (SharedResources resources = new SharedResources(1, 1, folder)) {
       PeerQuestions questions =
           new PeerQuestions(
-              commons.loops.newLoop(),
+              resources.loops.newLoop(),
               frozenStack(),
-              commons,
+              resources,
               () -> SiteStatistics.NONE,
               () -> 1,
               false);

@@ -23,7 +23,7 @@ final class Examination implements Cancellable {
 
   private final Loop loop;
   private final Policy policy;
-  private final PolicyLedger books;
+  private final PolicyLedger ledger;
   private final Budgets budgets;
   private final Query query;
   private final Consumer<Contribution> done;
@@ -36,22 +36,22 @@ final class Examination implements Cancellable {
   private volatile long startedAt = NOT_STARTED;
   private boolean over;
 
-  Examination(Loop loop, PolicyLedger books, Query query, Consumer<Contribution> done) {
+  Examination(Loop loop, PolicyLedger ledger, Query query, Consumer<Contribution> done) {
     this.loop = loop;
-    this.policy = books.policy();
-    this.books = books;
-    this.budgets = books.budgets();
+    this.policy = ledger.policy();
+    this.ledger = ledger;
+    this.budgets = ledger.budgets();
     this.query = query;
     this.done = done;
   }
 
   void begin(GuardedEngine.Scanner scanner) {
-    if (!books.canRecord()) {
+    if (!ledger.canRecord()) {
       turnAway(Contribution.newBuilder().setAbsent(Reason.FAILED).build());
       return;
     }
     try {
-      charged.putAll(books.admit(query));
+      charged.putAll(ledger.admit(query));
     } catch (Declined no) {
       turnAway(explained(no));
       return;
@@ -133,7 +133,7 @@ final class Examination implements Cancellable {
     String snapshot = HexFormat.of().formatHex(rows.getSnapshot().getSnapshot().toByteArray());
     long count = rows.getBundle().getBatchesList().stream().mapToLong(Batch::getRows).sum();
     over = true;
-    recipients = books.handOver(query, () -> done.accept(contribution));
+    recipients = ledger.handOver(query, () -> done.accept(contribution));
     end(
         Outcome.RELEASED,
         null,
@@ -147,7 +147,7 @@ final class Examination implements Cancellable {
   }
 
   private void charge(Map<Resource, Long> amounts) {
-    books.charge(query, amounts);
+    ledger.charge(query, amounts);
     amounts.forEach((resource, amount) -> charged.merge(resource, amount, Long::sum));
   }
 
@@ -162,7 +162,7 @@ final class Examination implements Cancellable {
     over = true;
     watch.cancel();
     charge(Map.of(Resource.WORK_MILLIS, workMillis()));
-    books.record(query, outcome, reason, charged, release, recipients);
+    ledger.record(query, outcome, reason, charged, release, recipients);
   }
 
   private String asker() {

@@ -37,7 +37,7 @@ public final class GuardedEngine extends ContributionFilter {
 
   private final Loop loop;
   private final Scanner scanner;
-  private final PolicyLedger books;
+  private final PolicyLedger ledger;
   private final Predicate<String> mayAggregateOwnQueries;
 
   /**
@@ -48,18 +48,18 @@ public final class GuardedEngine extends ContributionFilter {
       Loop loop,
       Engine engine,
       Scanner scanner,
-      PolicyLedger books,
+      PolicyLedger ledger,
       Predicate<String> mayAggregateOwnQueries) {
     super(engine);
     this.loop = loop;
     this.scanner = scanner;
-    this.books = books;
+    this.ledger = ledger;
     this.mayAggregateOwnQueries = mayAggregateOwnQueries;
   }
 
   @Override
   public Cancellable contribute(Query query, Consumer<Contribution> done) {
-    Examination examination = new Examination(loop, books, query, done);
+    Examination examination = new Examination(loop, ledger, query, done);
     examination.begin(scanner);
     return examination;
   }
@@ -68,7 +68,7 @@ public final class GuardedEngine extends ContributionFilter {
   public boolean release(Query query, Contribution.Rows rows, String recipient) {
     boolean isShownToAsker =
         recipient.equals(query.getAskingSite()) && !mayAggregateOwnQueries.test(recipient);
-    return books.recordCopy(query, rows.getBundle(), recipient, isShownToAsker);
+    return ledger.recordCopy(query, rows.getBundle(), recipient, isShownToAsker);
   }
 
   @Override
@@ -118,7 +118,7 @@ public final class GuardedEngine extends ContributionFilter {
   }
 
   private <T> Consumer<Computed<T>> censoring(Consumer<Computed<T>> done) {
-    Policy policy = books.policy();
+    Policy policy = ledger.policy();
     return computed ->
         done.accept(
             switch (computed) {

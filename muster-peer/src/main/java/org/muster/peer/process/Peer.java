@@ -67,7 +67,7 @@ final class Peer implements Closeable {
   private final PeerMetrics metrics = new PeerMetrics();
   private final SiteConfiguration configuration;
   private final SiteStore store;
-  private final SharedResources commons;
+  private final SharedResources resources;
   private final PeerHooks hooks;
   private final NettyLoop loop;
   private final PeerLogs logs;
@@ -75,37 +75,37 @@ final class Peer implements Closeable {
   private final PeerQuestions questions;
 
   /** Starts the peer. After a failure, nothing of it is left running. */
-  Peer(SiteConfiguration configuration, SiteStore store, SharedResources commons, PeerHooks hooks)
+  Peer(SiteConfiguration configuration, SiteStore store, SharedResources resources, PeerHooks hooks)
       throws IOException {
     this.configuration = configuration;
     this.store = store;
-    this.commons = commons;
+    this.resources = resources;
     this.hooks = hooks;
-    this.loop = commons.loops.newLoop();
+    this.loop = resources.loops.newLoop();
     try {
-      SiteIdentity identity = SiteIdentity.read(configuration, commons);
+      SiteIdentity identity = SiteIdentity.read(configuration, resources);
       SiteProfile profile =
           new SiteProfile(
               configuration.site(), identity.kind(), identity.region(), identity.pseudonyms());
-      engine = new LocalEngine(loop, commons.workers, store, profile);
+      engine = new LocalEngine(loop, resources.workers, store, profile);
       AuditFiles audit = AuditFiles.under(configuration.stateDir());
-      PolicyLedger books = SiteRules.openBooks(configuration, loop, audit);
-      closer.register(books::close);
-      logs = closer.register(new PeerLogs(configuration, store, commons));
-      WarmUp.run(commons.planner, loop, engine);
+      PolicyLedger ledger = SiteRules.openLedger(configuration, loop, audit);
+      closer.register(ledger::close);
+      logs = closer.register(new PeerLogs(configuration, store, resources));
+      WarmUp.run(resources.planner, loop, engine);
       NettyTransport transport = listenToPeers(identity);
-      ProtocolStack stack = protocol(identity, transport, books);
-      stack.keepReceiptsWith(books::sealed);
+      ProtocolStack stack = protocol(identity, transport, ledger);
+      stack.keepReceiptsWith(ledger::sealed);
       StatisticsCache statistics =
-          closer.register(new StatisticsCache(store, commons.housekeeping));
+          closer.register(new StatisticsCache(store, resources.housekeeping));
       questions =
           new PeerQuestions(
               loop,
               stack,
-              commons,
+              resources,
               statistics,
-              () -> books.disclosureLeft(configuration.site()),
-              books.policy().limits(Resource.DISCLOSED_ROWS));
+              () -> ledger.disclosureLeft(configuration.site()),
+              ledger.policy().limits(Resource.DISCLOSED_ROWS));
       List<String> contacts =
           Objects.requireNonNullElse(configuration.links().contacts(), List.of());
       HealthMonitor monitor =
@@ -150,7 +150,7 @@ final class Peer implements Closeable {
 
     try {
       Credentials credentials = new Credentials(identity.notary(), identity.directory());
-      NettyTransport transport = NettyTransport.listen(loop, commons.tls, credentials, settings);
+      NettyTransport transport = NettyTransport.listen(loop, resources.tls, credentials, settings);
       closer.register(loop::close);
       closer.register(transport::close);
       return transport;
@@ -163,13 +163,13 @@ final class Peer implements Closeable {
   }
 
   private ProtocolStack protocol(
-      SiteIdentity identity, NettyTransport transport, PolicyLedger books) throws IOException {
+      SiteIdentity identity, NettyTransport transport, PolicyLedger ledger) throws IOException {
     Engine guarded =
         new GuardedEngine(
             loop,
             engine,
             engine::contribute,
-            books,
+            ledger,
             asker ->
                 asker.equals(configuration.site())
                     || identity.directory().get().members().size()
@@ -181,7 +181,7 @@ final class Peer implements Closeable {
             disk("recovery"),
             new StoreHistory(store),
             answerLimits(),
-            Limits.forHeap(Runtime.getRuntime().maxMemory() / commons.sites));
+            Limits.forHeap(Runtime.getRuntime().maxMemory() / resources.sites));
     return new ProtocolStack(
         loop,
         transport,
@@ -213,10 +213,10 @@ final class Peer implements Closeable {
     RosterCalls.addTo(routes, stack, transport, startCensus(stack, transport));
     TableCalls.addTo(
         routes,
-        metrics.measure(new PeerIntake(store, loop, stack.recovery(), commons), logs.statuses()));
+        metrics.measure(new PeerIntake(store, loop, stack.recovery(), resources), logs.statuses()));
     SourceCalls.addTo(routes, logs.statuses());
 
-    new Replays(configuration.site(), configuration.stateDir(), questions, engine, commons)
+    new Replays(configuration.site(), configuration.stateDir(), questions, engine, resources)
         .addTo(routes);
     HttpServer.Settings settings =
         new HttpServer.Settings(
@@ -224,7 +224,7 @@ final class Peer implements Closeable {
             ClientTls.forServer(configuration.api().listen(), configuration.api()),
             Files.createDirectories(configuration.stateDir().resolve("uploads")),
             CLIENT_PATIENCE);
-    closer.register(new HttpServer(commons.httpThreads, settings, routes)::close);
+    closer.register(new HttpServer(resources.httpThreads, settings, routes)::close);
   }
 
   private Census startCensus(ProtocolStack stack, NettyTransport transport) throws IOException {

@@ -18,19 +18,19 @@ final class PeerIntake implements TableCalls.Intake {
   private final SiteStore store;
   private final Loop loop;
   private final Recovery recovery;
-  private final SharedResources commons;
+  private final SharedResources resources;
 
-  PeerIntake(SiteStore store, Loop loop, Recovery recovery, SharedResources commons) {
+  PeerIntake(SiteStore store, Loop loop, Recovery recovery, SharedResources resources) {
     this.loop = loop;
     this.recovery = recovery;
     this.store = store;
-    this.commons = commons;
+    this.resources = resources;
   }
 
   @Override
   public CompletableFuture<Outcome> append(Table table, InputStream csv, Optional<String> key) {
     return CompletableFuture.completedFuture(csv)
-        .thenApplyAsync(text -> write(table, text, key), commons.ingestThreads)
+        .thenApplyAsync(text -> write(table, text, key), resources.ingestThreads)
         .thenCompose(this::whenNoted);
   }
 

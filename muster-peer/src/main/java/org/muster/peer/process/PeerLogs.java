@@ -50,12 +50,12 @@ final class PeerLogs implements Closeable {
   /** Whether a step of compaction is waiting for the thread. Only that thread touches it. */
   private boolean compacting;
 
-  PeerLogs(SiteConfiguration configuration, SiteStore store, SharedResources commons)
+  PeerLogs(SiteConfiguration configuration, SiteStore store, SharedResources resources)
       throws IOException {
     this.store = store;
     retention = retention(store, configuration.retention());
     compaction = new Compaction(store);
-    logKeeping = commons.logKeeping;
+    logKeeping = resources.logKeeping;
     sources = closer.register(new Sources(store));
     try {
       startSources(configuration);

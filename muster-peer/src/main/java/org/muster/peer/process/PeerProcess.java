@@ -71,7 +71,7 @@ public final class PeerProcess implements Closeable {
             .toList()) {
       writePid(pidFile);
     }
-    SharedResources commons =
+    SharedResources resources =
         closer.register(
             new SharedResources(
                 sites.size(),
@@ -81,14 +81,14 @@ public final class PeerProcess implements Closeable {
     // Nothing waits for this. Joining is mostly waiting for others, so the two go on together.
     rehearsal =
         CompletableFuture.runAsync(
-            () -> Rehearsal.run(commons, scratchFolder, REHEARSAL_TIME),
+            () -> Rehearsal.run(resources, scratchFolder, REHEARSAL_TIME),
             Thread.ofPlatform().name("rehearsal").daemon()::start);
     // The slow part comes before any peer dials, so that none keeps dialling those still loading.
     for (int index = 0; index < sites.size(); index++) {
       closer.register(hooks.storeOpened(sites.get(index).site(), stores.get(index)));
     }
     for (int index = 0; index < sites.size(); index++) {
-      peers.add(closer.register(new Peer(sites.get(index), stores.get(index), commons, hooks)));
+      peers.add(closer.register(new Peer(sites.get(index), stores.get(index), resources, hooks)));
     }
   }
 

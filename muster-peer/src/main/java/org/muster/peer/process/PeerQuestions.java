@@ -64,7 +64,7 @@ final class PeerQuestions implements Questions {
 
   private final Loop loop;
   private final ProtocolStack stack;
-  private final SharedResources commons;
+  private final SharedResources resources;
   private final Supplier<SiteStatistics> statistics;
   private final DoubleSupplier disclosureLeft;
   private final boolean announcesRows;
@@ -75,14 +75,14 @@ final class PeerQuestions implements Questions {
    * Takes the questions of one peer.
    *
    * @param disclosureLeft the share of its budget for disclosure that this site has left as an
-   *     asker, by its own books. It is read on the loop
+   *     asker, by its own ledger. It is read on the loop
    * @param announcesRows whether to tell the sites how long an answer should be, which is needless
    *     in a pact without limits. See {@link AnnouncedRows}
    */
   PeerQuestions(
       Loop loop,
       ProtocolStack stack,
-      SharedResources commons,
+      SharedResources resources,
       Supplier<SiteStatistics> statistics,
       DoubleSupplier disclosureLeft,
       boolean announcesRows) {
@@ -91,7 +91,7 @@ final class PeerQuestions implements Questions {
     this.announcesRows = announcesRows;
     this.loop = loop;
     this.stack = stack;
-    this.commons = commons;
+    this.resources = resources;
   }
 
   @Override
@@ -113,7 +113,7 @@ final class PeerQuestions implements Questions {
   public CompletableFuture<Optional<ByteString>> fetch(String id) {
     CompletableFuture<Optional<PackedAnswer>> packed = new CompletableFuture<>();
     loop.execute(() -> stack.fetch(id, packed::complete));
-    return packed.thenApplyAsync(found -> found.map(AnswerCodec::open), commons.answerThreads);
+    return packed.thenApplyAsync(found -> found.map(AnswerCodec::open), resources.answerThreads);
   }
 
   /** Takes no more questions. Completes when those that were taken have ended. */
@@ -155,7 +155,8 @@ final class PeerQuestions implements Questions {
       // The request may have arrived at the end of the pause, so it keeps most of its time.
       long waited =
           Math.min(
-              commons.pauseDetector.standstillMillis(), Math.min(allowed / 2, MOST_WAITED_MILLIS));
+              resources.pauseDetector.standstillMillis(),
+              Math.min(allowed / 2, MOST_WAITED_MILLIS));
       this.deadline = loop.now() + allowed - waited;
     }
 
@@ -168,7 +169,7 @@ final class PeerQuestions implements Questions {
       // The timer runs on the thread that will send the reply, so that it waits for no loop,
       // planner or worker.
       Future<?> backstop =
-          commons.httpThreads.schedule(
+          resources.httpThreads.schedule(
               this::runOutOfTime,
               Asking.longestMillis(deadline - loop.now()) + BACKSTOP_MILLIS,
               TimeUnit.MILLISECONDS);
@@ -198,7 +199,7 @@ final class PeerQuestions implements Questions {
     private void startPlanning() {
       PassPlanner passes = PassPlanner.suiting(disclosureLeft.getAsDouble(), stack.seesQueues());
       plan(
-          estimator -> commons.planner.firstPass(question.sql(), asOf(), estimator, passes),
+          estimator -> resources.planner.firstPass(question.sql(), asOf(), estimator, passes),
           Outcome.getDefaultInstance());
     }
 
@@ -209,7 +210,7 @@ final class PeerQuestions implements Questions {
     private void plan(Function<CostEstimator, Pass> planner, Outcome previous) {
       if (!verdict.isDone()) {
         int members = Math.max(1, stack.overlay().roster().members().size());
-        planning = commons.planningThreads.submit(0, 0, new Planning(members, planner, previous));
+        planning = resources.planningThreads.submit(0, 0, new Planning(members, planner, previous));
       }
     }
 
@@ -318,7 +319,7 @@ final class PeerQuestions implements Questions {
       switch (outcome.getKindCase()) {
         case ANSWER ->
             offTheLoop(
-                commons.answerThreads,
+                resources.answerThreads,
                 () ->
                     verdict.complete(new Verdict.Answered(AnswerCodec.open(outcome.getAnswer()))));
         case REFUSAL -> verdict.complete(new Verdict.Refused(explained(outcome.getRefusal())));

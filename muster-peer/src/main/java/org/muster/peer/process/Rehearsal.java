@@ -56,19 +56,19 @@ final class Rehearsal {
    * Gives the rows of the questions that began in the time allowed. A peer works without a
    * rehearsal, so a failure is only a warning.
    */
-  static List<ByteString> run(SharedResources commons, Path scratchFolder, Duration allowed) {
+  static List<ByteString> run(SharedResources resources, Path scratchFolder, Duration allowed) {
     List<ByteString> answers = new ArrayList<>();
-    NettyLoop loop = commons.loops.newLoop();
+    NettyLoop loop = resources.loops.newLoop();
     try {
       // A process that was killed may have left it.
       remove(scratchFolder);
       try (SiteStore store = SiteStore.open(scratchFolder, SITE.site())) {
         Instant now = Instant.now();
         RehearsalLogs.fill(store, now);
-        var rehearsal = new Rehearsal(loop, new LocalEngine(loop, commons.workers, store, SITE));
+        var rehearsal = new Rehearsal(loop, new LocalEngine(loop, resources.workers, store, SITE));
         for (String question : questions()) {
           if (Instant.now().isBefore(now.plus(allowed))) {
-            answers.add(rehearsal.answer(WarmUp.query(commons.planner, question, now)));
+            answers.add(rehearsal.answer(WarmUp.query(resources.planner, question, now)));
           }
         }
       } finally {

@@ -47,7 +47,11 @@ import org.muster.sql.InvalidQueryException;
  * site.
  */
 record Replays(
-    String site, Path stateDir, Questions questions, LocalEngine engine, SharedResources commons) {
+    String site,
+    Path stateDir,
+    Questions questions,
+    LocalEngine engine,
+    SharedResources resources) {
   private static final Duration CLOCK_SLACK = Duration.ofHours(1);
 
   void addTo(Routes routes) {
@@ -61,7 +65,7 @@ record Replays(
     Exchange exchange = call.exchange();
     Replies.whenDone(
         exchange,
-        questions.fetch(call.parameter()).thenComposeAsync(this::replay, commons.replayThreads),
+        questions.fetch(call.parameter()).thenComposeAsync(this::replay, resources.replayThreads),
         exchange::reply);
   }
 
@@ -103,7 +107,7 @@ record Replays(
               }
             });
     return hinted.isEmpty()
-        ? commons.planner.plan(subject.sql(), Instant.ofEpochMilli(subject.asOfMillis()))
+        ? resources.planner.plan(subject.sql(), Instant.ofEpochMilli(subject.asOfMillis()))
         : Plan.parseFrom(hinted.getFirst());
   }
 
@@ -120,7 +124,7 @@ record Replays(
               case Computed.QueryFault(String why) -> refuse(410, "snapshot_gone", why);
               case Computed.PeerFault(String why) -> refuse(503, "unavailable", why);
             },
-        commons.replayThreads);
+        resources.replayThreads);
   }
 
   private static JsonNode describe(Plan plan, CoveredSite listed, Contribution.Rows rows) {

@@ -17,12 +17,12 @@ import org.muster.peer.configuration.SiteConfiguration;
 /** Who a site is, and whom it knows before it has read its disk or heard from anyone. */
 record SiteIdentity(
     Notary notary, Directory directory, String kind, String region, Pseudonyms pseudonyms) {
-  static SiteIdentity read(SiteConfiguration configuration, SharedResources commons)
+  static SiteIdentity read(SiteConfiguration configuration, SharedResources resources)
       throws IOException {
     SiteConfiguration.Identity files = configuration.identity();
     String site = configuration.site();
     SigningKey key = SigningKey.read(files.key());
-    Directory directory = new Directory(site, commons.foundingRoster(files.charter()));
+    Directory directory = new Directory(site, resources.foundingRoster(files.charter()));
     if (files.admission() != null && Files.exists(files.admission())) {
       admit(directory, files.admission());
     }

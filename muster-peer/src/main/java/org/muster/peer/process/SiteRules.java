@@ -65,7 +65,7 @@ final class SiteRules {
         .orElseThrow();
   }
 
-  static PolicyLedger openBooks(SiteConfiguration site, Loop loop, AuditFiles files)
+  static PolicyLedger openLedger(SiteConfiguration site, Loop loop, AuditFiles files)
       throws IOException {
     return new PolicyLedger(
         loop, new FileDisk(files.folder()), files, auditBytes(site), policy(site));

@@ -44,7 +44,7 @@ class GuardedEngineTest {
   private final World world = new World(1);
   private final Host host = world.addHost("hospital");
   private Policy policy = Policy.STANDARD;
-  private PolicyLedger books;
+  private PolicyLedger ledger;
   private Contribution scanned = rows(1_500);
   private long queueMillis;
   private long scanMillis = 5;
@@ -53,7 +53,7 @@ class GuardedEngineTest {
 
   @BeforeEach
   void start() throws IOException {
-    books =
+    ledger =
         new PolicyLedger(host.loop(), host.disk(), AuditFiles.under(state), AUDIT_BYTES, policy);
   }
 
@@ -278,7 +278,7 @@ class GuardedEngineTest {
 
   private boolean sendCopy(Query query, String recipient) {
     boolean toAsker = recipient.equals(query.getAskingSite());
-    return books.recordCopy(query, scanned.getRows().getBundle(), recipient, toAsker);
+    return ledger.recordCopy(query, scanned.getRows().getBundle(), recipient, toAsker);
   }
 
   /** How many of a hundred aggregators are given the rows. */
@@ -321,7 +321,7 @@ class GuardedEngineTest {
   }
 
   private Cancellable contribute(Query query, Consumer<Contribution> done) {
-    Examination examination = new Examination(host.loop(), books, query, done);
+    Examination examination = new Examination(host.loop(), ledger, query, done);
     examination.begin(
         (_, started, finished) -> {
           scans++;

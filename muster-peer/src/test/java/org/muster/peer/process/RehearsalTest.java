@@ -14,8 +14,8 @@ class RehearsalTest {
   void findsRowsDespiteWhatAKilledProcessLeftAndLeavesNothing(@TempDir Path folder)
       throws IOException {
     Path scratch = Files.writeString(folder.resolve("rehearsal"), "not a store");
-    try (SharedResources commons = new SharedResources(1, 1, folder.resolve("spill"))) {
-      assertThat(Rehearsal.run(commons, scratch, Duration.ofDays(1)))
+    try (SharedResources resources = new SharedResources(1, 1, folder.resolve("spill"))) {
+      assertThat(Rehearsal.run(resources, scratch, Duration.ofDays(1)))
           .hasSameSizeAs(Rehearsal.questions())
           .allSatisfy(rows -> assertThat(rows.toStringUtf8()).startsWith("[["));
     }
@@ -25,8 +25,8 @@ class RehearsalTest {
   @Test
   void aFailureStopsNothing(@TempDir Path folder) throws IOException {
     Path underAFile = Files.createFile(folder.resolve("file")).resolve("rehearsal");
-    try (SharedResources commons = new SharedResources(1, 1, folder.resolve("spill"))) {
-      assertThat(Rehearsal.run(commons, underAFile, Duration.ofDays(1))).isEmpty();
+    try (SharedResources resources = new SharedResources(1, 1, folder.resolve("spill"))) {
+      assertThat(Rehearsal.run(resources, underAFile, Duration.ofDays(1))).isEmpty();
     }
   }
 }
