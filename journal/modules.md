@@ -45,3 +45,9 @@ These runs gave identical output before (6b2b7e8) and after (9d06441) the module
 
 A second set of renames, for roll calls, repair and handshakes, gave the same four traces. Equal traces cover only the scenarios that were run:
 `fan-in-collapse` was not among them, and after 9d06441 its test did not finish.
+
+## Shortening the test run
+
+The planted bugs and the simulator's scenarios now run four at a time, which is safe because their clock is virtual. On four cores of a shared machine,
+`DeliberateBugsTest` took 174 s that way and 217 s one at a time. That is one run of each, so the gain is uncertain. Modules were not made to run
+side by side, because several have tests that depend on real time. Most of the run is spent in tests that start real processes.
