@@ -160,7 +160,9 @@ final class FanInCollapse {
       // The root places the query, and has a little less time than the asker gave.
       this.precedence =
           Precedence.at(
-              asker.host().loop().wallClock(), Trial.TERMS.getDeadlineMillis() - RECOVERY_MILLIS);
+              asker.host().loop().wallClock(),
+              Trial.TERMS.getDeadlineMillis() - RECOVERY_MILLIS,
+              shape.plan());
       this.step = step;
       this.blow = blow;
     }
