@@ -108,7 +108,7 @@ class PlanMeaningsTest {
       try (LoadedPact pact = load(recording.logs())) {
         for (Pin pin : recording.pins()) {
           Query query = pin.parsed();
-          if (PlanVersion.CURRENT.canCompute(query, PlanParts.of(query))) {
+          if (PlanVersion.CURRENT.canCompute(query, PlanParts.of(query.toByteString()))) {
             PlanChecker.check(query.getPlan());
             List<String> result = resultOf(pact, query.getPlan());
             if (!result.equals(pin.result())) {
@@ -132,7 +132,7 @@ class PlanMeaningsTest {
     Set<String> pinned = new HashSet<>();
     for (int version = 1; version <= PlanVersion.CURRENT.number(); version++) {
       for (Pin pin : read(version).pins()) {
-        PlanParts parts = PlanParts.of(pin.parsed());
+        PlanParts parts = PlanParts.of(pin.parsed().toByteString());
         if (PlanVersion.CURRENT.canCompute(pin.parsed(), parts)) {
           pinned.addAll(parts.names());
         }

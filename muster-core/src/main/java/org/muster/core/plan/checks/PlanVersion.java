@@ -43,7 +43,7 @@ public record PlanVersion(int number) {
 
   /** The query, marked with the version that it needs when a peer of this version asks it. */
   public Query stamp(Query query) {
-    return query.toBuilder().setPlanVersion(leastFor(PlanParts.of(query))).build();
+    return query.toBuilder().setPlanVersion(leastFor(PlanParts.of(query.toByteString()))).build();
   }
 
   /** Whether a peer of this version computes exactly what the query's asker means. */

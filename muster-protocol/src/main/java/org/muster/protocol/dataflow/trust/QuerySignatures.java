@@ -108,7 +108,12 @@ public final class QuerySignatures {
       return Optional.empty();
     }
     Sound sound =
-        new Sound(signed, asker.get().publicKey(), query, PlanParts.of(query), isWellFormed(query));
+        new Sound(
+            signed,
+            asker.get().publicKey(),
+            query,
+            PlanParts.of(signed.getQuery()),
+            isWellFormed(query));
     SOUND.put(signed.getSignature(), sound);
     return Optional.of(sound);
   }

@@ -79,6 +79,6 @@ class PlanVersionTest {
   }
 
   private static boolean computes(PlanVersion site, Query query) {
-    return site.canCompute(query, PlanParts.of(query));
+    return site.canCompute(query, PlanParts.of(query.toByteString()));
   }
 }
