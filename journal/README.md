@@ -59,6 +59,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [long-questions.md](long-questions.md): keeping long questions from holding up short ones, and stopping cancelled work
 - [engine.md](engine.md), [sharing-between-queries.md](sharing-between-queries.md), [merging-and-packing.md](merging-and-packing.md): the cost of a query at a site and at a custodian
 - [halving-the-engine.md](halving-the-engine.md): the same again, for the surge at 3,000 sites
+- [a-fast-path-without-edges.md](a-fast-path-without-edges.md): a general in-memory engine, and what varied questions can share
 
 **A real site**
 - [real-logs.md](real-logs.md): formats, following and collecting
