@@ -7,6 +7,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -59,15 +60,34 @@ public final class Directory implements Supplier<Roster> {
   }
 
   /**
-   * Takes in another site's {@link #introduction}.
+   * Takes in the {@link #introduction} of a site that has not yet shown that it is a member.
+   *
+   * @return false if it is forged or malformed, or is news that only former stewards have signed
+   */
+  public boolean introduced(ByteString introduction) {
+    return learnIf(introduction, records -> !get().isNewsFromFormerStewards(records));
+  }
+
+  /**
+   * Takes in the introduction of a contact, which may have been admitted by any of the pact's
+   * stewards, past or present. A newcomer has to trust its contacts anyway.
    *
    * @return false if it is forged or malformed
    */
-  public boolean introduced(ByteString introduction) {
+  public boolean introducedByContact(ByteString introduction) {
+    return learnIf(introduction, _ -> true);
+  }
+
+  private boolean learnIf(ByteString introduction, Predicate<SiteRecords> acceptable) {
+    if (introduction.isEmpty()) {
+      return true;
+    }
     try {
-      if (!introduction.isEmpty()) {
-        learn(List.of(SiteRecords.parseFrom(introduction)));
+      SiteRecords records = SiteRecords.parseFrom(introduction);
+      if (!acceptable.test(records)) {
+        return false;
       }
+      learn(List.of(records));
       return true;
     } catch (InvalidProtocolBufferException | InvalidRecordException rejected) {
       return false;

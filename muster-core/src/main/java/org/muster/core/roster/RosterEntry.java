@@ -23,11 +23,13 @@ final class RosterEntry {
   /** A record and what it says. */
   record Entry(SignedRecord signed, Statement statement) {
     /**
-     * Returns the generation of an admission or the sequence of a move, and 0 for records that have
-     * no order.
+     * Returns the generation of an admission, the sequence of a move or the number of an amendment,
+     * and 0 for records that have no order.
      */
     long rank() {
-      return statement.getAdmission().getGeneration() + statement.getMove().getSequence();
+      return statement.getAdmission().getGeneration()
+          + statement.getMove().getSequence()
+          + statement.getAmendment().getNumber();
     }
   }
 
@@ -61,13 +63,19 @@ final class RosterEntry {
   private final @Nullable Entry resignation;
   private final @Nullable Entry expulsion;
 
+  /**
+   * Only the entry named {@link Stewards#ROSTER_NAME} has an amendment, and it has nothing else.
+   */
+  private final @Nullable Entry amendment;
+
   RosterEntry(
       String site,
       @Nullable SiteDetails details,
       @Nullable Entry admission,
       @Nullable Entry move,
       @Nullable Entry resignation,
-      @Nullable Entry expulsion) {
+      @Nullable Entry expulsion,
+      @Nullable Entry amendment) {
     this.site = site;
     this.id = Member.idOf(site);
     this.details = details;
@@ -75,13 +83,14 @@ final class RosterEntry {
     this.move = move;
     this.resignation = resignation;
     this.expulsion = expulsion;
+    this.amendment = amendment;
     boolean departed = resignation != null || expulsion != null;
     this.member = details == null || departed ? null : member(details);
     this.fingerprint = entries().findAny().isPresent() ? hashOfStatements() : 0;
   }
 
   static RosterEntry ofFounder(SiteDetails details) {
-    return new RosterEntry(details.getSite(), details, null, null, null, null);
+    return new RosterEntry(details.getSite(), details, null, null, null, null, null);
   }
 
   /**
@@ -103,7 +112,8 @@ final class RosterEntry {
             newer.admission,
             higher(newer.move, rival.move),
             higher(newer.resignation, rival.resignation),
-            higher(expulsion, other.expulsion));
+            higher(expulsion, other.expulsion),
+            higher(amendment, other.amendment));
     if (merged.fingerprint == fingerprint) {
       return this;
     }
@@ -138,7 +148,7 @@ final class RosterEntry {
   }
 
   private Stream<Entry> entries() {
-    return Stream.of(admission, move, resignation, expulsion).filter(Objects::nonNull);
+    return Stream.of(admission, move, resignation, expulsion, amendment).filter(Objects::nonNull);
   }
 
   private long hashOfStatements() {

@@ -11,8 +11,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import org.muster.core.runtime.Disk;
+import org.muster.core.runtime.Release;
 import org.muster.engine.LocalEngine;
 import org.muster.engine.SiteProfile;
 import org.muster.peer.access.Callers;
@@ -26,10 +28,12 @@ import org.muster.peer.api.Routes;
 import org.muster.peer.api.SiteCalls;
 import org.muster.peer.api.SourceCalls;
 import org.muster.peer.api.TableCalls;
+import org.muster.peer.audit.AuditFiles;
 import org.muster.peer.configuration.LogRetention;
 import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.peer.health.HealthCalls;
 import org.muster.peer.health.HealthMonitor;
+import org.muster.peer.health.SizeLimits;
 import org.muster.peer.http.HttpServer;
 import org.muster.peer.metrics.PeerMetrics;
 import org.muster.peer.policy.Bookkeeper;
@@ -42,10 +46,12 @@ import org.muster.protocol.answers.AnswerLimits;
 import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.transfer.Limits;
 import org.muster.protocol.dataflow.trust.Appointments;
+import org.muster.protocol.membership.Census;
 import org.muster.runtime.files.FannedDisk;
 import org.muster.runtime.files.FileDisk;
 import org.muster.runtime.loop.NettyLoop;
 import org.muster.runtime.transport.Credentials;
+import org.muster.runtime.transport.LinkReport;
 import org.muster.runtime.transport.LinkSettings;
 import org.muster.runtime.transport.NettyTransport;
 import org.muster.store.SiteStore;
@@ -82,7 +88,8 @@ final class Peer implements Closeable {
           new SiteProfile(
               configuration.site(), identity.kind(), identity.region(), identity.pseudonyms());
       engine = new LocalEngine(loop, commons.workers, store, profile);
-      Bookkeeper books = SiteRules.openBooks(configuration, loop);
+      AuditFiles audit = AuditFiles.under(configuration.stateDir());
+      Bookkeeper books = SiteRules.openBooks(configuration, loop, audit);
       closer.register(books::close);
       logs = closer.register(new PeerLogs(configuration, store, commons));
       WarmUp.run(commons.planner, loop, engine);
@@ -103,7 +110,13 @@ final class Peer implements Closeable {
           Objects.requireNonNullElse(configuration.links().contacts(), List.of());
       HealthMonitor monitor =
           new HealthMonitor(
-              loop, stack, transport, store, logs.statuses(), configuration.stateDir());
+              loop,
+              stack,
+              transport,
+              store,
+              logs.statuses(),
+              () -> new SizeLimits(logs.shareOfSizeLimit(), audit.isFillingTooFast()),
+              configuration.stateDir());
       loop.execute(() -> stack.start(contacts));
       loop.execute(monitor::start);
       logs.keepTidy(monitor::confirmedTime);
@@ -197,7 +210,7 @@ final class Peer implements Closeable {
     Pages.addTo(routes);
     SiteCalls.addTo(routes, site);
     HealthCalls.addTo(routes, monitor, site, metrics);
-    RosterCalls.addTo(routes, stack, transport);
+    RosterCalls.addTo(routes, stack, transport, startCensus(stack, transport));
     TableCalls.addTo(
         routes,
         metrics.measure(new PeerIntake(store, loop, stack.recovery(), commons), logs.statuses()));
@@ -212,6 +225,19 @@ final class Peer implements Closeable {
             Files.createDirectories(configuration.stateDir().resolve("uploads")),
             CLIENT_PATIENCE);
     closer.register(new HttpServer(commons.httpThreads, settings, routes)::close);
+  }
+
+  private Census startCensus(ProtocolStack stack, NettyTransport transport) throws IOException {
+    Census census =
+        new Census(
+            stack.overlay(),
+            disk("census"),
+            Release.VERSION,
+            () ->
+                transport.links().stream()
+                    .collect(Collectors.toMap(LinkReport::site, LinkReport::release)));
+    loop.execute(census::start);
+    return census;
   }
 
   private void serveSql(Callers callers, Questions logged) throws IOException {

@@ -56,11 +56,6 @@ final class Router {
     }
   }
 
-  /** Sends a small frame ahead of all queues. */
-  void sendUrgently(Route route, Frame frame) {
-    send(route, frame, Transport.URGENT, IGNORE);
-  }
-
   /** Passes on a frame for which this peer is the relay. */
   void forward(String origin, Frame.Relayed relayed) {
     Frame frame = Frame.newBuilder().setFromRelay(relayed.toBuilder().setSite(origin)).build();

@@ -1,6 +1,7 @@
 package org.muster.protocol.dataflow.root;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.Comparator;
 import java.util.HashSet;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.MissingSite.Reason;
@@ -44,6 +46,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   private final Set<String> silenced = new LinkedHashSet<>();
   private Assignment assignment = Assignment.getDefaultInstance();
 
+  private @Nullable Holder firstHolder;
   private long appointedAt;
   private int splitBits;
 
@@ -128,6 +131,16 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
         && silenced.stream().noneMatch(job.context().overlay().detector()::isLinkedDirectly);
   }
 
+  /**
+   * Whether the group's aggregator, or this peer if there is none, has not heard the member for
+   * minutes.
+   */
+  boolean isLongSilent(String site) {
+    return best()
+        .map(attempt -> attempt.report.getLongSilentList().contains(site))
+        .orElseGet(() -> job.context().overlay().detector().isLongSilent(site));
+  }
+
   /** Why a member of this group is missing, for as long as no report says so. */
   Reason reasonFor(String site) {
     if (outdated.contains(site)) {
@@ -189,12 +202,15 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
           .values()
           .removeIf(old -> old.holder.state() == Holder.State.ENDED && !old.isUsable(assignment));
       attempts.put(holder, new AggregatorAttempt(holder));
+      firstHolder = requireNonNullElse(firstHolder, holder);
       appointedAt = holder.since();
       job.context().counters().add(Counter.AGGREGATOR_FAILOVERS, put.appointed() > 1 ? 1 : 0);
     }
     return mandate
         .forAggregator(holder)
         .setGroup(group)
+        .setCountedElsewhere(
+            !holder.equals(firstHolder) || !Groups.isFirstOfCell(group, job.query().getCellBits()))
         .setAssignment(assignment)
         .setFrozen(requireNonNull(attempts.get(holder)).frozen)
         .build();
