@@ -103,7 +103,8 @@ The SQL fuzzer had never reached a site's rows in memory, because its scans had 
 gave no difference from PostgreSQL. `InMemoryEngineTest` demands the same bytes from a site with memory and one without, for every spelling of the hunt's
 questions while logs arrive, and the same failures for overflows. On four real peers, all 181 spellings gave the reference's rows.
 
-We planted 23 bugs, one at a time. Nineteen were caught. Three of the others got a test, and the fourth was in code that no plan reaches, which was removed.
+We planted 23 bugs, one at a time. Nineteen were caught. Two of the others now have a test that catches them, and one was in code that no plan reaches, which was removed.
+The last is still not caught: it is in `ip_in` of a network, which the planner never writes, because it casts that argument to an address.
 Our first harness reported all 23 as caught, because one test failed in it whatever the code did. A run with no bug showed that.
 
 Equal bytes needed two changes. A site now sorts what it sends as a whole, where it sorted runs of 16 MB, and it breaks ties at a `LIMIT` by the other columns.
