@@ -47,6 +47,9 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [versions.md](versions.md): exact answers while sites run different releases
 - [checking-contributions.md](checking-contributions.md): rejecting rows that no log could have produced
 - [witnesses.md](witnesses.md): noticing that a disk has gone back in time
+- [replacing-stewards.md](replacing-stewards.md): amendments, finding the sites that have vanished, and refusing without waiting for them
+- [backups.md](backups.md): copying a store while it is being written
+- [installing.md](installing.md): the package, and a rolling upgrade between two real builds
 
 **SQL and rows**
 - [sql-front-end.md](sql-front-end.md): why not Calcite

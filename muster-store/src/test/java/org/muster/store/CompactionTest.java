@@ -8,6 +8,7 @@ import static org.muster.store.SampleRows.flows;
 
 import com.google.common.hash.HashCode;
 import java.io.BufferedReader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -202,6 +203,31 @@ class CompactionTest {
     }
     try (SiteStore store = SiteStore.open(folder, "site")) {
       assertThat(number(store, "SELECT count(*) FROM segments")).isPositive();
+    }
+  }
+
+  @Test
+  void anotherProcessCanCopyTheStoreMeanwhile(@TempDir Path copies) throws Exception {
+    Process process = start();
+    try (BufferedReader replies = process.inputReader(UTF_8)) {
+      for (int round = 0; round < 3; round++) {
+        long acknowledged = Long.parseLong(replies.readLine());
+        Path copy = Files.createDirectory(copies.resolve("copy-" + round));
+        HotCopy.take(
+            folder,
+            (name, content) -> {
+              // The process goes on writing between the two files.
+              assertThat(replies.lines().limit(3).toList()).doesNotContain("refused");
+              Files.copy(content, copy.resolve(name));
+            });
+        try (SiteStore store = SiteStore.open(copy, "site")) {
+          assertThat(store.head().sequence()).isGreaterThanOrEqualTo(acknowledged);
+          assertThat(SampleRows.count(store, Table.FLOWS))
+              .isEqualTo(store.head().sequence() * ROWS);
+        }
+      }
+    } finally {
+      process.destroyForcibly().waitFor();
     }
   }
 

@@ -27,7 +27,7 @@ class VanishedSitesTest {
   void theRefusalComesAtOnceIfTheyHaveLongBeenGone(boolean cutOff) {
     world.runFor(30_000);
     if (cutOff) {
-      cutOff();
+      new Faults(pact).cutOff(absent, true, true);
     } else {
       absent.forEach(site -> site.stop(false));
     }
@@ -35,20 +35,27 @@ class VanishedSitesTest {
 
     for (Site asker : pact.sites().subList(0, 8)) {
       long sentAt = world.now();
-      assertThat(ask(asker)).isInstanceOf(Reply.Refused.class);
+      assertThat(ask(pact, asker)).isInstanceOf(Reply.Refused.class);
       assertThat(world.now() - sentAt).isLessThan(4_000);
     }
   }
 
+  /** In a small pact, so few peers are retrying that a healed cut can go unnoticed for seconds. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1_300, 2_600, 3_900, 5_200, 6_500})
-  void aLongPartitionThatHasJustHealedIsWaitedFor(int phaseMillis) {
-    world.runFor(30_000);
-    Cancellable cut = cutOff();
-    world.runFor(LONG_MILLIS + phaseMillis);
-    cut.cancel();
+  @ValueSource(ints = {3, 6, 40})
+  void aLongPartitionThatHasJustHealedIsWaitedFor(int sites) {
+    for (int phaseMillis = 0; phaseMillis < 8_000; phaseMillis += 1_100) {
+      Pact divided = new Pact(new World(sites), new PactSize(sites, 0.01, 1));
+      divided.world().runFor(30_000);
+      Cancellable cut =
+          new Faults(divided).cutOff(divided.sites().subList(sites * 4 / 5, sites), true, true);
+      divided.world().runFor(LONG_MILLIS + phaseMillis);
+      cut.cancel();
 
-    assertThat(ask(pact.sites().getFirst())).isInstanceOf(Reply.Answered.class);
+      assertThat(ask(divided, divided.sites().getFirst()))
+          .as("healed at phase %d", phaseMillis)
+          .isInstanceOf(Reply.Answered.class);
+    }
   }
 
   @Test
@@ -65,11 +72,8 @@ class VanishedSitesTest {
     assertThat(replies).singleElement().isInstanceOf(Reply.Answered.class);
   }
 
-  private Cancellable cutOff() {
-    return new Faults(pact).cutOff(absent, true, true);
-  }
-
-  private Reply ask(Site asker) {
+  private static Reply ask(Pact pact, Site asker) {
+    World world = pact.world();
     return world.await(
         30_000, done -> new SimulatedClients(world).ask(asker, Shape.HISTOGRAM, TERMS, done));
   }
