@@ -18,7 +18,7 @@ called themselves 0.1.0.
 ## What was seen
 
 `checks/install` boots a minimal Debian 12 under `systemd-nspawn`, with systemd as its first process and no Java. Four commands (`apt install`, `site init`, `site join` and
-`systemctl start`) made a member that answered with its Zeek log and a router's NetFlow after @SECONDS@ s, on four shared cores. The stewards' time is not counted. A log that only its own group can read needs a fifth command.
+`systemctl start`) made a member that answered with its Zeek log and a router's NetFlow after 27 s, on four shared cores. The stewards' time is not counted. A log that only its own group can read needs a fifth command.
 
 The container file was built and run with `buildah`, on that same minimal Debian in place of the public base image. The `podman` commands in the guide have not been run.
 
@@ -28,6 +28,6 @@ Until now the "older" sites of the tests were this build with a lower plan versi
 next release in which `reverse` really gives other results. It moves ten sites to it one at a time, and back, while eight analysts ask and every site takes in batches.
 
 In one run, all 2,051 answers were exact, none of 3,240 acknowledged batches was lost or doubled, and every ID could be fetched after the rollback. No question was refused;
-62 got no reply and 6 got a 429, as clients also ask the peer that is restarting. 36 answers to the changed question left out the other build's sites. @CONTROL@
+62 got no reply and 6 got a 429, as clients also ask the peer that is restarting. 36 answers to the changed question left out the other build's sites. As a control, we left the change out of the plan history. Twelve answers of a four-site run then mixed both meanings, and the drill failed.
 
 Both builds have the same formats on disk and on the wire, so this does not test a change of those.
