@@ -1,0 +1,211 @@
+package org.muster.sql.passes;
+
+import com.google.common.base.Suppliers;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.DoubleSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.muster.core.plan.Plan;
+import org.muster.sql.cost.Cost;
+import org.muster.sql.cost.CostEstimator;
+import org.muster.sql.distribute.Distributor;
+import org.muster.sql.rewrite.Optimizer;
+import org.muster.sql.tree.Node;
+import org.muster.sql.tree.QueryTree;
+
+/**
+ * Chooses by cost whether a question gets a scout, and which hints that looks for.
+ *
+ * @param rowsPerPass what one more pass costs, as the rows that each site could send instead
+ */
+public record PassPlanner(Margins margins, double rowsPerPass) {
+  public static final PassPlanner NEVER =
+      new PassPlanner(Margins.STANDARD, Double.POSITIVE_INFINITY);
+
+  /** From about here on, two passes take less processor time. See journal/hint-then-prove.md. */
+  private static final double ROWS_PER_PASS = 60_000;
+
+  /** In a busy pact thin links are the limit, so bytes count for more than a second's wait does. */
+  private static final double ROWS_PER_PASS_WHEN_BUSY = 12_000;
+
+  /** With less of the budget for disclosure left, a scout must save twice the usual rows. */
+  private static final double LOW_BUDGET = 0.6;
+
+  /** This much of that budget is kept for answers alone. */
+  private static final double RESERVED_BUDGET = 0.1;
+
+  /** Each hint makes the plans larger, and is one more proof that can fail. */
+  private static final int MOST_HINTS = 4;
+
+  /**
+   * A question, and what is known of its cost.
+   *
+   * @param query as {@link Optimizer#prepare} leaves it
+   * @param plain its plan in one pass
+   */
+  public record Question(QueryTree query, Plan plain, CostEstimator estimator, Instant asOf) {
+    double rowsPerSite(Plan plan) {
+      return estimator.estimate(plan, asOf).perSite().rows();
+    }
+  }
+
+  /**
+   * A scout's findings count as disclosure. So as the asker's hourly budget for that runs down,
+   * scouts are kept for the heaviest questions, and the rest of the budget for answers.
+   *
+   * @param disclosureLeft the share of that budget which is left
+   * @param isBusy whether work is queueing at some sites
+   */
+  public static PassPlanner suiting(double disclosureLeft, boolean isBusy) {
+    if (disclosureLeft < RESERVED_BUDGET) {
+      return NEVER;
+    }
+    double rows = isBusy ? ROWS_PER_PASS_WHEN_BUSY : ROWS_PER_PASS;
+    return new PassPlanner(
+        Margins.STANDARD, disclosureLeft < LOW_BUDGET ? 2 * ROWS_PER_PASS : rows);
+  }
+
+  /**
+   * The first pass for a question.
+   *
+   * @param checking applied to each new plan. If it rejects one, the plain plan is used
+   * @param finishing applied to each plan that can answer the question
+   */
+  public Pass first(
+      Question question, UnaryOperator<Plan> checking, UnaryOperator<Plan> finishing) {
+    var plain = new Pass.Plain(finishing.apply(question.plain()));
+    return Series.orPlain(
+        () -> {
+          List<Hint> hints = new Choice(question).hints();
+          return hints.isEmpty()
+              ? plain
+              : Series.of(question.query(), hints, margins, checking).scout(finishing, plain);
+        },
+        plain);
+  }
+
+  /** The texts for EXPLAIN: those of each pass's plan, under a heading if there are two. */
+  public List<String> explain(
+      Question question, UnaryOperator<Plan> checking, Function<Plan, List<String>> explain) {
+    List<Hint> hints = new Choice(question).hints();
+    if (hints.isEmpty()) {
+      return explain.apply(question.plain());
+    }
+    Series series = Series.of(question.query(), hints, margins, checking);
+    List<String> texts = new ArrayList<>();
+    texts.add(
+        String.format(
+            Locale.ROOT,
+            "Two passes, since in one the mean site would send about %,.0f rows",
+            new BigDecimal(question.rowsPerSite(question.plain()), new MathContext(2))));
+    hints.forEach(hint -> texts.add("  " + hint.describe(series.margins())));
+    texts.add("Pass 1 finds a hint, and is not stored");
+    texts.addAll(explain.apply(series.scoutingPlan()));
+    texts.add("Pass 2 answers. The hint's constants below are stand-ins");
+    texts.addAll(explain.apply(series.examplePlan()));
+    return texts;
+  }
+
+  /** Goes through one query from the top, and takes each hint that saves more than a pass costs. */
+  private final class Choice {
+    private final Question question;
+    private final Supplier<Double> plainRows;
+    private final List<Hint> hints = new ArrayList<>();
+
+    Choice(Question question) {
+      this.question = question;
+      plainRows = Suppliers.memoize(() -> question.rowsPerSite(question.plain()));
+    }
+
+    List<Hint> hints() {
+      if (rowsPerPass < Double.POSITIVE_INFINITY) {
+        visit(question.query().root());
+      }
+      return hints;
+    }
+
+    private void visit(Node node) {
+      if (hints.size() == MOST_HINTS) {
+        return;
+      }
+      Optional<RankingHint> ranking =
+          Leaders.at(node)
+              .map(leaders -> new RankingHint(leaders, question.estimator().sites()))
+              .filter(hint -> hint.mayHelp() && pays(hint, () -> rowsFor(Subtrees.asQuery(node))));
+      if (ranking.isPresent()) {
+        hints.add(ranking.get());
+        return;
+      }
+      Node below = belowLimit(node);
+      for (Sides sides : Sides.of(below)) {
+        Optional<Hint> hint =
+            JoinKeysHint.of(node, sides)
+                .filter(keys -> pays(keys, () -> hasFewKeys(keys) ? rowsOfLarge(sides) : 0))
+                .map(Hint.class::cast)
+                .or(
+                    () ->
+                        RangeHint.of(sides).filter(range -> pays(range, () -> rowsOfLarge(sides))));
+        if (hint.isPresent()) {
+          hints.add(hint.get());
+          visit(sides.small());
+          return;
+        }
+      }
+      (below instanceof Node.Join ? below : node).inputs().forEach(this::visit);
+    }
+
+    private static Node belowLimit(Node node) {
+      if (!(node instanceof Node.Sort sort) || sort.limit() == null) {
+        return node;
+      }
+      Node below = sort.input();
+      while (below instanceof Node.Project project) {
+        below = project.input();
+      }
+      return below;
+    }
+
+    /** The scout's rows are counted twice, since the second pass sends about as many again. */
+    private boolean pays(Hint hint, DoubleSupplier rowsKeptHome) {
+      if (plainRows.get() <= rowsPerPass) {
+        return false;
+      }
+      Plan scout = Series.of(question.query(), List.of(hint), margins, plan -> plan).scoutingPlan();
+      return rowsKeptHome.getAsDouble() - 2 * question.rowsPerSite(scout) > rowsPerPass;
+    }
+
+    /** What the large side sends depends on what is done with the join, so the whole is planned. */
+    private double rowsOfLarge(Sides sides) {
+      QueryTree query = question.query();
+      return plainRows.get() - rowsFor(query.withRoot(withoutLarge(query.root(), sides)));
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A hint is about one place in the tree.
+    private static Node withoutLarge(Node node, Sides sides) {
+      return node == sides.join()
+          ? sides.withLarge(new Node.Values(sides.large().outputs(), List.of()))
+          : node.mapInputs(input -> withoutLarge(input, sides));
+    }
+
+    private double rowsFor(QueryTree tree) {
+      return question.rowsPerSite(
+          Distributor.distribute(Optimizer.optimize(Optimizer.simplify(tree))));
+    }
+
+    private boolean hasFewKeys(JoinKeysHint hint) {
+      if (hint.mostFindings(margins) <= margins.joinKeys()) {
+        return true;
+      }
+      Plan keys = Distributor.distribute(Subtrees.asQuery(hint.likelyKeys(margins, Buckets.MOST)));
+      Cost cost = question.estimator().estimate(keys, question.asOf());
+      return cost.reducers().getLast().intake().rows() <= margins.joinKeys();
+    }
+  }
+}
