@@ -18,7 +18,7 @@ import org.duckdb.DuckDBConnection;
 /** Opens the databases in which recipes run. Their SQL can reach no file outside one folder. */
 final class PlainDuckDb {
   /** Peers may be running on the same machine. What does not fit is spilled to the folder. */
-  private static final int SHARE_OF_MEMORY = 8;
+  private static final int SHARE_OF_MEMORY = 16;
 
   private PlainDuckDb() {}
 
