@@ -28,27 +28,8 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
           "-XX:MetaspaceSize=128m",
           "-XX:TrimNativeHeapInterval=10000");
 
-  /** Below this, the optimising compiler takes longer to pay for itself than an attack lasts. */
-  private static final double LEAST_CPUS_TO_OPTIMISE = 0.25;
-
   private static final long LEAST_MEGABYTES = 512;
   private static final long MOST_YOUNG_MEGABYTES = 512;
-
-  /** A third of the compiling, for loops that run nearly as fast. */
-  private static final List<String> OPTIMISE_LIGHTLY =
-      List.of(
-          "-XX:PerMethodTrapLimit=0",
-          "-XX:PerBytecodeTrapLimit=0",
-          "-XX:FreqInlineSize=70",
-          "-XX:InlineSmallCode=600",
-          "-XX:MaxInlineLevel=5",
-          "-XX:LoopMaxUnroll=1",
-          "-XX:LoopOptsCount=8",
-          "-XX:-UseSuperWord",
-          "-XX:-DoEscapeAnalysis",
-          "-XX:-SplitIfBlocks",
-          "-XX:-LoopUnswitching",
-          "-XX:-PartialPeelLoop");
 
   /** Prints the options for the jar that is its argument, one to a line, for the script. */
   @SuppressWarnings("SystemOut")
@@ -56,7 +37,7 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
     Path jar = Path.of(arguments[0]).toAbsolutePath();
     try {
       parse(environment("MUSTER_CPUS"), environment("MUSTER_MEMORY"))
-          .options(jar, jar.resolveSibling("lib"))
+          .options(jar)
           .forEach(System.out::println);
     } catch (IllegalArgumentException mistake) {
       System.err.println(mistake.getMessage());
@@ -77,15 +58,10 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
         memory.isEmpty() ? OptionalLong.empty() : OptionalLong.of(megabytesIn(memory)));
   }
 
-  /**
-   * Options that follow these override them.
-   *
-   * @param jar the program that the peer runs
-   * @param libraries the folder {@code lib} of this build
-   */
-  public List<String> options(Path jar, Path libraries) {
+  /** For a peer that runs this jar. Options that follow these override them. */
+  public List<String> options(Path jar) {
     List<String> options = new ArrayList<>(ALWAYS);
-    options.addAll(compilers(libraries));
+    options.addAll(compilers());
     options.addAll(heap());
     // Even a fraction of a core needs two threads, so that a long task does not hold up a short
     // one.
@@ -97,25 +73,19 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
     return options;
   }
 
-  private List<String> compilers(Path libraries) {
-    double cores = cpus.orElse(1);
-    if (cores < LEAST_CPUS_TO_OPTIMISE) {
-      return List.of(
-          "-XX:TieredStopAtLevel=1",
-          // The usual size with both compilers. Filling a smaller one sets off full collections.
-          "-XX:ReservedCodeCacheSize=240m",
-          // Compiles what the cache's recording found hot while the peer starts.
-          "-XX:+UnlockExperimentalVMOptions",
-          "-XX:+AOTCompileEagerly");
+  /** With less than a core, the optimising compiler takes the CPU that questions need. */
+  private List<String> compilers() {
+    if (cpus.orElse(1) >= 1) {
+      // Otherwise whatever the cache's recording compiled would stay with the quick compiler.
+      return List.of("-XX:-AOTReplayTraining");
     }
-    // Otherwise whatever the cache's recording compiled would stay with the quick compiler for
-    // good.
-    List<String> options = new ArrayList<>(List.of("-XX:-AOTReplayTraining"));
-    if (cores < 1) {
-      options.add("-XX:CompilerDirectivesFile=" + libraries.resolve("compiler-directives.json"));
-      options.addAll(OPTIMISE_LIGHTLY);
-    }
-    return options;
+    return List.of(
+        "-XX:TieredStopAtLevel=1",
+        // The usual size with both compilers. Filling a smaller one sets off full collections.
+        "-XX:ReservedCodeCacheSize=240m",
+        // Compiles what the cache's recording found hot while the peer starts.
+        "-XX:+UnlockExperimentalVMOptions",
+        "-XX:+AOTCompileEagerly");
   }
 
   /**

@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -18,18 +17,17 @@ class PeerJvmTest {
   @Test
   void aPeerThatIsGivenNothingTakesNoMemoryAheadAndOptimisesEverything() {
     assertThat(options("", "").toString())
-        .doesNotContain("-Xmx", "PreTouch", "Directives", "TieredStop", "ActiveProcessorCount");
+        .doesNotContain("-Xmx", "PreTouch", "TieredStop", "ActiveProcessorCount");
   }
 
   @Test
   void theCpuDecidesTheCompilersAndTheMemoryDecidesTheHeap() {
     assertThat(options("0.33", "2G"))
-        .contains("-Xms1280m", "-Xmx1280m", "-XX:ActiveProcessorCount=2")
-        .anyMatch(option -> option.contains("compiler-directives.json"));
-    assertThat(options(".1", "")).contains("-XX:TieredStopAtLevel=1");
+        .contains(
+            "-Xms1280m", "-Xmx1280m", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1");
     assertThat(options("3.5", "").toString())
         .contains("ActiveProcessorCount=4")
-        .doesNotContain("Directives");
+        .doesNotContain("TieredStop");
   }
 
   @Test
@@ -51,21 +49,7 @@ class PeerJvmTest {
     assertThatThrownBy(() -> options("", "100m")).hasMessageContaining("MUSTER_MEMORY");
   }
 
-  /** A package that has been renamed would otherwise just run slowly. */
-  @Test
-  void theCompilerDirectivesNamePackagesThatExist() throws IOException {
-    String directives =
-        Files.readString(Path.of("muster-cli/src/main/jvm/compiler-directives.json"));
-
-    assertThat(Pattern.compile("org/muster/(\\w+)[a-z/]*/").matcher(directives).results())
-        .isNotEmpty()
-        .allMatch(
-            name ->
-                Files.isDirectory(
-                    Path.of("muster-" + name.group(1), "src/main/java", name.group())));
-  }
-
   private List<String> options(String cpus, String memory) {
-    return PeerJvm.parse(cpus, memory).options(folder.resolve("muster.jar"), folder);
+    return PeerJvm.parse(cpus, memory).options(folder.resolve("muster.jar"));
   }
 }

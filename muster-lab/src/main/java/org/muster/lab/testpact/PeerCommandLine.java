@@ -29,9 +29,6 @@ public final class PeerCommandLine {
   /** Sites in one process share their code and their threads. */
   private static final long MEGABYTES_OF_A_FURTHER_SITE = 320;
 
-  /** Sites with little data are run by the dozen on each core. */
-  private static final double CPUS_WITH_LITTLE_DATA = 0.1;
-
   /** They save a tenth of the CPU, but round each area of the JVM up to 2 MB. */
   private static final int SITES_WORTH_HUGE_PAGES = 5;
 
@@ -54,15 +51,15 @@ public final class PeerCommandLine {
   static List<String> of(Path configurations, int sites, PactDesign design) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    Path libraries = ownJar().resolveSibling("lib");
+
     if (design.logs() != null && design.logs().scale() >= 0.5) {
       long megabytes = MEGABYTES_OF_A_SITE + (sites - 1) * MEGABYTES_OF_A_FURTHER_SITE;
       PeerJvm given =
           new PeerJvm(OptionalDouble.of(sites * CPUS_OF_A_SITE), OptionalLong.of(megabytes));
-      command.addAll(given.options(jar(), libraries));
+      command.addAll(given.options(jar()));
     } else {
-      PeerJvm given = new PeerJvm(OptionalDouble.of(CPUS_WITH_LITTLE_DATA), OptionalLong.empty());
-      command.addAll(given.options(jar(), libraries));
+      PeerJvm given = new PeerJvm(OptionalDouble.of(CPUS_OF_A_SITE), OptionalLong.empty());
+      command.addAll(given.options(jar()));
       command.addAll(sharedHeap(sites));
     }
     command.addAll(design.javaOptions());

@@ -1,12 +1,12 @@
 package org.muster.lab.bench;
 
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,25 +64,26 @@ class ManyMachinesIT {
     assertThat(report.at("/phases/0/cost/megabytes_per_answer").asDouble()).isPositive();
     assertThat(output.lines().toList().getLast()).contains("steady p50", "surge p50", "wrong 0 of");
     assertThat(folder.resolve("waits.svg")).content().contains("<circle");
-aRunFailsIfARowIsWrongOrIfNoneWasChecked();
-}
+    aRunFailsIfARowIsWrongOrIfNoneWasChecked();
+  }
 
-private void aRunFailsIfARowIsWrongOrIfNoneWasChecked() throws IOException {
-String question = "SELECT count(*) FROM flows;\n";
-String offByOne = """
+  private void aRunFailsIfARowIsWrongOrIfNoneWasChecked() throws IOException {
+    String question = "SELECT count(*) FROM flows;\n";
+    String offByOne =
+"""
 --! sites parts
 SELECT count(*) AS n FROM flows;
 --! once total
 SELECT sum(n) + 1 FROM parts;
 """;
-assertThat(failureAlone(question + offByOne)).contains("WRONG: ", "wrong 1 of 1 checked");
-assertThat(failureAlone(question)).contains("NO ROWS CHECKED");
-}
+    assertThat(failureAlone(question + offByOne)).contains("WRONG: ", "wrong 1 of 1 checked");
+    assertThat(failureAlone(question)).contains("NO ROWS CHECKED");
+  }
 
-private String failureAlone(String shapes) throws IOException {
-Path file = Files.writeString(folder.resolve("shapes.sql"), shapes);
-return outputOf(start("bench", List.of("--out=" + folder, "--load=alone:" + file)), 1);
-}
+  private String failureAlone(String shapes) throws IOException {
+    Path file = Files.writeString(folder.resolve("shapes.sql"), shapes);
+    return outputOf(start("bench", List.of("--out=" + folder, "--load=alone:" + file)), 1);
+  }
 
   private void onBothMachines(String... more) throws IOException {
     List<Process> shares = new ArrayList<>();
@@ -107,9 +108,11 @@ return outputOf(start("bench", List.of("--out=" + folder, "--load=alone:" + file
     return new ProcessBuilder(words).redirectErrorStream(true).start();
   }
 
-  private static String outputOf(Process process) throws IOException { return outputOf(process, 0); }
+  private static String outputOf(Process process) throws IOException {
+    return outputOf(process, 0);
+  }
 
-private static String outputOf(Process process, int exitCode) throws IOException {
+  private static String outputOf(Process process, int exitCode) throws IOException {
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.onExit().join().exitValue()).as(output).isEqualTo(exitCode);
     return output;
