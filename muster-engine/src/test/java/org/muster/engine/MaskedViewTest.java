@@ -18,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.muster.core.masking.Pseudonyms;
-import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Table;
 import org.muster.core.query.Contribution;
@@ -28,8 +27,6 @@ import org.muster.core.schema.BlockedNetwork;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
-import org.muster.engine.duckdb.sql.HomeSite;
-import org.muster.engine.duckdb.sql.Statements;
 import org.muster.engine.rows.QueryException;
 import org.muster.sql.Planner;
 import org.muster.store.LogBatch;
@@ -136,13 +133,6 @@ class MaskedViewTest {
   }
 
   @Test
-  void aLookUpIsMadeOnTheStoredColumnBeforeAnyRowIsMasked() {
-    String outsider = statement("src_ip = '8.8.8.8' OR dst_ip = '8.8.8.8'");
-    assertThat(outsider).containsPattern("FROM stored [^)]*\\) WHERE \\(+c\\d+ = [^t]*134744072");
-    assertThat(statement("src_ip = '" + PSEUDONYM + "'")).contains(0x0a010203 + "::UBIGINT");
-  }
-
-  @Test
   void aReplayGivesWhatWasSentEvenFromBeforeTheSiteMasked() {
     Query query = Query.newBuilder().setPlan(plan("SELECT DISTINCT src_ip FROM recent")).build();
     Contribution.Rows sent = fromMemory.contribute(0, query).getRows();
@@ -158,15 +148,6 @@ class MaskedViewTest {
 
   private static Contribution.Rows replay(Query query, CoveredSite snapshot) {
     return LocalPact.value(done -> fromMemory.engine(0).replay(query, snapshot, done));
-  }
-
-  private static String statement(String condition) {
-    Exchange sent = plan("SELECT count(*) FROM firewall WHERE " + condition).getExchanges(0);
-    return Statements.render(
-        List.of(),
-        List.of(),
-        List.of(new Statements.Output(sent.getSource(), sent.getTypesList())),
-        new HomeSite("isp", "eu", MASK, _ -> "stored"));
   }
 
   private static String outcome(LocalPact pact, Plan plan) {

@@ -1,10 +1,12 @@
 package org.muster.store;
 
-import static java.util.stream.Collectors.joining;
-
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.duckdb.DuckDBConnection;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
@@ -30,6 +32,7 @@ public final class Retention {
   private final Duration maxAge;
   private final OptionalLong maxBytes;
   private long checkedCutoff = Head.NEVER;
+  private volatile double shareOfLimit;
 
   public Retention(SiteStore store, Duration maxAge, OptionalLong maxBytes) {
     this.store = store;
@@ -68,6 +71,13 @@ public final class Retention {
     }
   }
 
+  /**
+   * The share of the size limit that the logs took when it was last applied, or 0 without a limit.
+   */
+  public double shareOfLimit() {
+    return shareOfLimit;
+  }
+
   private static StoreException failure(SQLException cause) {
     return new StoreException("Cannot apply retention: " + cause.getMessage(), cause);
   }
@@ -79,6 +89,7 @@ public final class Retention {
       if (used > limit) {
         used = (long) (used * liveShare(snapshot));
       }
+      shareOfLimit = Math.min(1, (double) used / limit);
       if (used > limit) {
         double share = 1 - FILL_AFTER_DROPPING * limit / used;
         cutoff = overLogs(snapshot, "approx_quantile(epoch_ms(ts), " + share + "::FLOAT)", "true");
@@ -95,7 +106,8 @@ public final class Retention {
    * room would drop more rows every minute, for as long as queries overlap.
    */
   private static double liveShare(Snapshot snapshot) throws SQLException {
-    long stored = 0;
+    long stored =
+        Database.number(snapshot.connection(), "SELECT sum(row_count) FROM segments").orElse(0);
     for (Table table : StoredTables.LOGS) {
       String sql =
           "SELECT sum(count) FROM pragma_storage_info('%s') WHERE segment_type = 'TIMESTAMP'"
@@ -120,12 +132,19 @@ public final class Retention {
 
   private static OptionalLong overLogs(Snapshot snapshot, String value, String condition)
       throws SQLException {
-    String logs =
-        StoredTables.LOGS.stream()
-            .map(table -> "SELECT ts FROM " + snapshot.relation(table))
-            .collect(joining(" UNION ALL "));
-    return Database.number(
-        snapshot.connection(), "SELECT " + value + " FROM (" + logs + ") WHERE " + condition);
+    AtomicReference<OptionalLong> found = new AtomicReference<>(OptionalLong.empty());
+    snapshot.read(
+        reader -> {
+          List<String> logs = new ArrayList<>();
+          for (Table table : StoredTables.LOGS) {
+            logs.add("SELECT ts FROM " + reader.rows(table));
+          }
+          String sql =
+              "SELECT %s FROM (%s) WHERE %s"
+                  .formatted(value, String.join(" UNION ALL ", logs), condition);
+          found.set(Database.number(reader.connection(), sql));
+        });
+    return Objects.requireNonNull(found.get());
   }
 
   /** The file itself seldom shrinks: freed blocks are used again. */

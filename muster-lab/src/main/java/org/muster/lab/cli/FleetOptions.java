@@ -46,6 +46,11 @@ final class FleetOptions {
   private int historyMinutes;
 
   @Option(
+      names = "--history-gigabytes",
+      description = "A week of logs at site-0000, and long-window questions in the attack's mix.")
+  private double historyGigabytes;
+
+  @Option(
       names = "--flooded-sites",
       defaultValue = "3",
       description = "In the hunt: how many sites are under a flood (3).")
@@ -124,10 +129,14 @@ final class FleetOptions {
       throw new IOException(
           "With --hosts, give every machine the same --founded, in seconds since 1970.");
     }
+    if (historyGigabytes > 0 && profile.isHunt()) {
+      throw new IOException("The hunt's answers cannot be checked with --history-gigabytes.");
+    }
     long origin = foundedSeconds == null ? System.currentTimeMillis() : foundedSeconds * 1000;
     try {
       double size = requireNonNullElse(scale, usualScale);
-      return new LogDesign(seed, size, origin, historyMinutes, profile.twoWay(floodedSites, size));
+      return new LogDesign(
+          seed, size, origin, historyMinutes, profile.twoWay(floodedSites, size), historyGigabytes);
     } catch (IllegalArgumentException outOfRange) {
       throw new IOException(outOfRange.getMessage(), outOfRange);
     }

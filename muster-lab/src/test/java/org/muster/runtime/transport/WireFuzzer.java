@@ -102,7 +102,7 @@ public final class WireFuzzer {
         int kind = chunk.isReadable() ? chunk.readUnsignedByte() : Chunks.RETIRE;
         if (kind == Chunks.HELLO) {
           new Credentials(NOTARY, new Directory(SELF, TamperedPact.PACT.roster()))
-              .identify(Hello.parseFrom(chunk.nioBuffer()), ByteString.EMPTY);
+              .identify(Hello.parseFrom(chunk.nioBuffer()), ByteString.EMPTY, false);
         } else {
           Optional.ofNullable(reassembler.add(kind, chunk)).ifPresent(frames::add);
         }

@@ -23,8 +23,9 @@ import java.util.concurrent.TimeUnit;
 import org.muster.core.plan.Plan;
 import org.muster.core.roster.Charter;
 import org.muster.core.roster.Roster;
-import org.muster.engine.Lanes;
 import org.muster.engine.Workers;
+import org.muster.engine.lanes.Lanes;
+import org.muster.engine.lanes.ThreadPriority;
 import org.muster.engine.run.PhysicalPlanner;
 import org.muster.runtime.loop.EventLoops;
 import org.muster.runtime.transport.Tls;
@@ -39,6 +40,9 @@ final class Commons implements Closeable {
 
   /** The planner recurses as deep as a question is nested. */
   private static final long STACK_BYTES = 8 << 20;
+
+  /** Not the lowest priority, because batches wait while that thread commits. */
+  private static final int LOG_KEEPING_NICENESS = 12;
 
   private final Closer closer = Closer.create();
   private final Map<ByteString, Roster> foundingRosters = new HashMap<>();
@@ -70,12 +74,20 @@ final class Commons implements Closeable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("housekeeping").daemon().factory());
 
-  Commons(int peers, Path spillFolder) throws IOException {
-    this.sites = peers;
+  /** For retention and compaction, whose steps take seconds and yield to everything else. */
+  final ScheduledExecutorService logKeeping =
+      Executors.newSingleThreadScheduledExecutor(
+          work ->
+              Thread.ofPlatform()
+                  .name("log-keeping")
+                  .daemon()
+                  .unstarted(ThreadPriority.lowered(LOG_KEEPING_NICENESS, work)));
 
+  Commons(int peers, int scanCores, Path spillFolder) throws IOException {
+    this.sites = peers;
     int cores = Runtime.getRuntime().availableProcessors();
     tls = Tls.create();
-    workers = new Workers(cores, spillFolder);
+    workers = new Workers(cores, Math.min(cores, scanCores), spillFolder);
     loops = new EventLoops(peers);
     httpThreads =
         new MultiThreadIoEventLoopGroup(
@@ -88,6 +100,7 @@ final class Commons implements Closeable {
     var _ = housekeeping.scheduleWithFixedDelay(new OldGarbage(), 2, 2, TimeUnit.SECONDS);
     var _ = housekeeping.scheduleWithFixedDelay(workers::tidy, 30, 30, TimeUnit.SECONDS);
     closer.register(housekeeping::shutdown);
+    closer.register(logKeeping::shutdown);
     closer.register(planningThreads::close);
     closer.register(loops::close);
     closer.register(workers::close);

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.masking.Pseudonyms;
@@ -56,8 +57,16 @@ final class SiteRules {
     return new StoreLimits(megabytes, usual.threads(), usual.reservedDiskBytes());
   }
 
-  static Bookkeeper openBooks(SiteConfiguration site, Loop loop) throws IOException {
-    AuditFiles files = AuditFiles.under(site.stateDir());
+  /** The sites of one process share their threads, so the lowest limit holds for all. */
+  static int scanCores(List<SiteConfiguration> sites) {
+    return sites.stream()
+        .mapToInt(site -> requireNonNullElse(rules(site).scanCores(), Integer.MAX_VALUE))
+        .min()
+        .orElseThrow();
+  }
+
+  static Bookkeeper openBooks(SiteConfiguration site, Loop loop, AuditFiles files)
+      throws IOException {
     return new Bookkeeper(
         loop, new FileDisk(files.folder()), files, auditBytes(site), policy(site));
   }
