@@ -80,6 +80,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 
 **Testing, and what it found**
 - [simulator.md](simulator.md), [simulator-findings.md](simulator-findings.md)
+- [hunt.md](hunt.md): a load of everyday questions, a check of rows on many machines, and what the first dataflow made of it
 - [synthetic-load.md](synthetic-load.md), [fault-runs.md](fault-runs.md), [builds-and-test-pacts.md](builds-and-test-pacts.md)
 - [overload-runs.md](overload-runs.md): the overload drill, with the cores and the speed that it really got
 - [outside-check.md](outside-check.md): the promises, checked from outside

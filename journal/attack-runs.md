@@ -121,7 +121,7 @@ doubled its time, and at everything made it five times as much; the loops gained
 We guessed that code which is barred from the optimiser stays in its slow, counting form, and that lower
 thresholds would help the loops. They made no difference that we could see.
 
-All this is the price of a test that lasts minutes. `./muster peer` keeps the JVM's own settings.
+All this is the price of a test that lasts minutes. These options were [later removed](peer-footprint.md#what-ships).
 
 ### At 3,000 sites, and where a slow question waits
 

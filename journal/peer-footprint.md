@@ -2,7 +2,7 @@
 
 A test runs 48 to 3,000 peers on one machine, and the target gives each site a third of a core. So
 whatever the JVM spends on itself is multiplied, and is taken from the queries. The options are in
-`testpact.PeerCommandLine`.
+`cli.launching.PeerJvm`. [The last section](#what-ships) says which remain; the others are history.
 
 All figures are from one 32-core machine that other work kept at a load of 40 to 150. CPU time is
 more telling than wall time there. Each figure is from a single run.
@@ -152,3 +152,51 @@ did not try 100 to a process.
 After the engine's loops over rows moved into Java, the quick compiler alone was no longer best for
 full-size sites, and a growing heap cost a quarter of their CPU in page faults. They now get a fixed
 heap and the optimising compiler for those loops only. The runs are in [attack-runs.md](attack-runs.md).
+
+## What ships
+
+All the options above were for test peers alone, so a benchmark measured a peer that no user had. Now `PeerJvm` chooses the options for
+`muster peer` and for test pacts, from the CPU and memory that the peer is given. Each option had to earn its place again.
+
+The variants ran side by side, as pacts of three full-size sites on four cores of a shared machine. Each line gives three seeds. The figures are
+cores for each site, at a fixed rate of questions, so less is better.
+
+| | `attack`, first 120 s, 3 a second (6b2b7e8) | `hunt`, first 40 s, 1.5 a second (b00a5cf4) | `hunt`, the next 100 s |
+| --- | --- | --- | --- |
+| what `muster peer` had: both compilers, a growing heap, no cache | 0.213, 0.214, 0.214 | 0.320, 0.302, 0.315 | 0.143, 0.147, 0.126 |
+| what test peers had: light optimising of row loops, a fixed heap, the cache | 0.133, 0.131, 0.132 | 0.177, 0.162, 0.179 | 0.097, 0.105, 0.090 |
+| that, with both compilers for everything | 0.190, 0.190, 0.194 | | |
+| that, with the usual optimising of row loops | 0.149, 0.146, 0.148 | | |
+| that, with a growing heap and no huge pages | 0.145, 0.144, 0.150 | 0.198, 0.182, 0.182 | 0.108, 0.118, 0.098 |
+| that, with no cache | 0.138, 0.131, 0.137 | | |
+| **that, with the quick compiler alone** | **0.117, 0.114, 0.118** | **0.142, 0.125, 0.132** | **0.092, 0.100, 0.087** |
+
+The `hunt` runs left out the floods and the classes `heavy` and `two_steps`. The `attack` runs filled the cores, and some of their questions missed.
+
+I expected the optimised row loops to win once the peers were warm and had no CPU to spare, as they had [on real machines](attack-runs.md#what-the-compilers-cost).
+So I gave each site exactly a third of a core, and kept a question in flight for each site. These are answers a second:
+
+| | light optimising of row loops | quick compiler alone |
+| --- | --- | --- |
+| `hunt`, 6 sites, first 100 s (b00a5cf4) | 5.66, 4.95, 4.95 | 5.80, 4.98, 4.95 |
+| `hunt`, 3 sites, first 90 s (6a1ee2ab) | 6.08, 5.68 | 6.88, 6.53 |
+| `attack`, 3 sites, first 75 s (6a1ee2ab) | 8.84, 8.70, 8.60, 8.51 | 9.88, 10.23, 10.24, 9.97 |
+| the same, the next 75 s | 13.13, 12.96, 12.85, 12.65 | 12.80, 13.37, 13.21, 13.13 |
+
+**They never won**, and they lost a seventh in the first minute, when an attack finds the peers cold. So the compiler directives and twelve tuning
+options are gone; 20cc3250 has them. A peer with less than a core gets the quick compiler alone. These runs lasted under three minutes, in pacts too small
+for much merging. A peer that has been busy for hours may do better with both compilers, and that was not measured.
+
+The cache does little for a peer that is running, and much for one that is starting. In CPU seconds for each peer, with four small sites and the quick compiler:
+
+| | until ready | the first ten questions | wait for the first, s |
+| --- | --- | --- | --- |
+| no cache | 3.75, 3.83, 3.91 | 0.63, 0.61, 0.58 | 0.42, 0.42, 0.40 |
+| the cache | 2.40, 2.47, 2.42 | 0.51, 0.55, 0.52 | 0.18, 0.19, 0.18 |
+| **the cache, compiled eagerly** | 3.17, 3.15, 3.15 | 0.33, 0.36, 0.34 | 0.15, 0.16, 0.16 |
+
+A cache fits only the JVM that made it, so a release cannot bring one. `muster prepare` records it from a throw-away pact, in 11 s.
+`ArchiveRelocationMode=0` is gone, since a real site should keep its address randomisation.
+
+Memory is taken at the start only if `MUSTER_MEMORY` sets it aside. A container's limit will not do as the sign, since several programs may share it.
+**The rest of the memory is not bounded by that setting.** Peers that were given 1,365 MB had about 1,200 MB resident under `attack`, and up to 1,925 MB under `hunt`.

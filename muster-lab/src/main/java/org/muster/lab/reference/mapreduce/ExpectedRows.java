@@ -27,7 +27,7 @@ public final class ExpectedRows {
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSS'Z'");
 
-  /** The values are texts, booleans, numbers without trailing zeros, or null. */
+  /** The values are texts, booleans, numbers with no needless decimals, or null. */
   private record Row(long rank, List<@Nullable Object> values) {}
 
   private final List<Row> rows;
@@ -125,13 +125,18 @@ public final class ExpectedRows {
     return switch (value) {
       case null -> null;
       case JsonNode json when json.isNull() -> null;
-      case JsonNode json when json.isNumber() -> json.decimalValue().stripTrailingZeros();
+      case JsonNode json when json.isNumber() -> plain(json.decimalValue());
       case JsonNode json when json.isBoolean() -> json.booleanValue();
       case JsonNode json -> json.asText();
-      case Number number -> new BigDecimal(number.toString()).stripTrailingZeros();
+      case Number number -> plain(new BigDecimal(number.toString()));
       case LocalDateTime time -> TIME.format(time);
       case String text -> AddressText.decode(text);
       default -> value;
-    };
-  }
+};
+}
+
+private static BigDecimal plain(BigDecimal number) {
+BigDecimal shortest = number.stripTrailingZeros();
+return shortest.setScale(Math.max(0, shortest.scale()));
+}
 }
