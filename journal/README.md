@@ -34,6 +34,9 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [failover.md](failover.md): twins, hedging, and who gets a role
 - [admission.md](admission.md): who gets a 429, and telling a surge from a flood
 - [needless-429s.md](needless-429s.md): cold peers, analysts who arrive one by one, and a query that was judged twice
+- [one-admission-rule.md](one-admission-rule.md): load reports that cost no frames, a crowd that is learned, and look-ups first
+- [ablation.md](ablation.md): what each mechanism is worth when it alone is switched off
+- [failure-detector.md](failure-detector.md): seven classes made into one state machine, with the same traces
 - [growth.md](growth.md): the tail from 300 to 10,000 sites: rounds that start ahead, and deputies
 - [hot-keys.md](hot-keys.md): a join whose rows crowd on a few keys
 - [keeping-answers.md](keeping-answers.md): IDs, keepers and repair
@@ -51,6 +54,8 @@ words and paths that have since changed, and [a table](#old-words) translates th
 **SQL and rows**
 - [sql-front-end.md](sql-front-end.md): why not Calcite
 - [plans-that-send-little.md](plans-that-send-little.md): the planner's rewrites
+- [one-pass-rewrites.md](one-pass-rewrites.md): extremes, series, ranks, moments and band joins, and why bitmaps lost
+- [estimating-costs.md](estimating-costs.md): estimates from the asking site's own logs, and when a question is too expensive
 - [agreeing-with-postgres.md](agreeing-with-postgres.md), [unseen-questions.md](unseen-questions.md): what fuzzing and fresh questions found
 - [wrong-values.md](wrong-values.md): answering as PostgreSQL does, or rejecting, where values differed
 - [site-store.md](site-store.md): batches and snapshots

@@ -37,22 +37,28 @@ public final class Optimizer {
   }
 
   /**
-   * Moves filters down and drops unused columns. Joins and aggregates stay as they were written.
+   * Moves filters down, drops unused columns, and frees a ranking from the ranks and totals that
+   * are shown with it. Other joins and aggregates stay as they were written.
    */
   public static QueryTree simplify(QueryTree query) {
     Node node = query.root();
     for (int pass = 0; pass < 2; pass++) {
       node = PruneColumns.prune(repeat(node, FILTERING), query.columns());
     }
+    node = once(node, new JoinToTotals());
+    node = once(node, new TotalRowsRatherThanGroups());
+    node = once(node, new TakeFirstRowsEarly());
     return query.withRoot(node);
   }
 
   /** Rewrites a prepared query so that less leaves the sites. */
   public static QueryTree optimize(QueryTree query) {
-    Node node = once(query.root(), new CompareWithExtremes());
+    Node node = once(query.root(), new TestBeforeJoining());
+    node = once(node, new CompareWithExtremes());
     node = upward(node, new SearchEndsOfBuckets());
     node = upward(node, new KeepLocalExtremes());
     node = upward(node, new CutOffAtOwnMatches());
+    node = upward(node, new CutOffAtOwnLeaders());
     node = upward(node, new JoinOnCoarseTimes());
     node = once(node, new RestrictToListedRows());
     node = repeat(node, List.of(new PushListTestThroughAggregate(), new MergeProjects()));
