@@ -98,7 +98,7 @@ public record BenchRun(
         fleet.founders(),
         fleet.foundingProcesses(),
         fleet.isLocal() ? 1 : fleet.hosts().size(),
-        Runtime.getRuntime().availableProcessors(),
+        machines.coresEach(),
         scenario.scale(),
         fleet.emulatedLinks(),
         seconds,

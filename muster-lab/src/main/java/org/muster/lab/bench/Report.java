@@ -8,7 +8,7 @@ public record Report(Size size, List<Phase> phases, Exactness exactness) {
   /**
    * What a figure must be quoted with.
    *
-   * @param coresPerMachine of the machine that drove the load
+   * @param coresPerMachine of those that run the sites
    * @param secondsUntilReady from the driver's start
    */
   public record Size(

@@ -17,4 +17,7 @@ public interface Machines extends Closeable {
 
   /** The reference's workers, by their numbers. No site is asked anything after this. */
   Map<Integer, Worker> workers() throws IOException, InterruptedException;
+
+  /** How many cores a machine of sites has, in the mean. */
+  int coresEach() throws IOException;
 }

@@ -1,5 +1,6 @@
 package org.muster.lab.fleet;
 
+import com.google.common.math.Stats;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -13,6 +14,10 @@ import org.muster.lab.reference.mapreduce.Worker;
 
 /** A fleet whose machines each run {@code muster share --serve}. It outlives the driver. */
 public record ManyMachines(Fleet fleet, PrintWriter progress) implements Machines {
+  private interface Call<T> {
+    T make(ShareClient machine) throws IOException;
+  }
+
   @Override
   public int awaitReady(Duration limit) throws InterruptedException {
     return Survey.awaitReady(fleet, fleet::founderSites, limit).cardinality();
@@ -30,11 +35,25 @@ public record ManyMachines(Fleet fleet, PrintWriter progress) implements Machine
   }
 
   @Override
+  public int coresEach() throws IOException {
+    return (int) Math.round(Stats.meanOf(callAll(ShareClient::cores).values()));
+  }
+
+  @Override
   public void close() {}
 
   /** Returns the machines that took the schedule. */
   private Map<Integer, Worker> tellAll(List<Fault> schedule) throws IOException {
-    SortedMap<Integer, Worker> reached = new ConcurrentSkipListMap<>();
+    return callAll(
+        machine -> {
+          machine.inject(schedule);
+          return machine;
+        });
+  }
+
+  /** The replies, by machine. It warns of each machine that gave none. */
+  private <T> Map<Integer, T> callAll(Call<T> call) throws IOException {
+    SortedMap<Integer, T> reached = new ConcurrentSkipListMap<>();
     SortedMap<Integer, String> failures = new ConcurrentSkipListMap<>();
     try (ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int machine = 0; machine < fleet.hosts().size(); machine++) {
@@ -42,8 +61,7 @@ public record ManyMachines(Fleet fleet, PrintWriter progress) implements Machine
         callers.execute(
             () -> {
               try {
-                client.inject(schedule);
-                reached.put(client.machine(), client);
+                reached.put(client.machine(), call.make(client));
               } catch (IOException failure) {
                 failures.put(client.machine(), failure.toString());
               }

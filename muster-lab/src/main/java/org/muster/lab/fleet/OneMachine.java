@@ -53,6 +53,11 @@ public final class OneMachine implements Machines {
   }
 
   @Override
+  public int coresEach() {
+    return Runtime.getRuntime().availableProcessors();
+  }
+
+  @Override
   public void close() throws IOException {
     closer.register(this::stopSites);
     closer.close();

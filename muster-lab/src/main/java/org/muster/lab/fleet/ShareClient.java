@@ -23,6 +23,10 @@ public record ShareClient(Fleet fleet, int machine) implements Worker {
     call("/faults", schedule).close();
   }
 
+  int cores() throws IOException {
+    return JSON.readValue(call("/cores", ""), Integer.class);
+  }
+
   @Override
   public void load(Map<Integer, Long> snapshots) throws IOException {
     call("/load", snapshots).close();

@@ -74,6 +74,9 @@ public final class ShareServer {
         return text(
             JSON.writeValueAsString(worker.run(JSON.readValue(request, Worker.Task.class))));
       }
+      case "/cores" -> {
+        return text(Integer.toString(Runtime.getRuntime().availableProcessors()));
+      }
       case "/read" -> {
         return worker.read(JSON.readValue(request, String.class));
       }

@@ -18,6 +18,9 @@ import org.muster.testkit.synthetic.QuestionKind;
 
 /** Two loopback addresses stand for two machines that share nothing but a command line. */
 class ManyMachinesIT {
+  /** The client is unlikely to have as many. */
+  private static final int CORES_OF_A_MACHINE = 5;
+
   private final List<String> pact =
       List.of(
           "--hosts=" + String.join(",", Hosts.loopback(2)),
@@ -58,6 +61,7 @@ class ManyMachinesIT {
                     "--churn=0")));
 
     JsonNode report = new ObjectMapper().readTree(folder.resolve("report.json").toFile());
+    assertThat(report.at("/size/cores_per_machine").asInt()).isEqualTo(CORES_OF_A_MACHINE);
     assertThat(report.at("/exactness/wrong")).isEmpty();
     assertThat(report.at("/exactness/checked")).hasSize(QuestionKind.ofAttack().size());
     assertThat(report.at("/phases/0/cost/peers_measured").asInt()).isEqualTo(12);
@@ -105,7 +109,13 @@ SELECT sum(n) + 1 FROM parts;
     List<String> words = new ArrayList<>(List.of("./muster", command));
     words.addAll(pact);
     words.addAll(options);
-    return new ProcessBuilder(words).redirectErrorStream(true).start();
+    ProcessBuilder program = new ProcessBuilder(words).redirectErrorStream(true);
+    if (command.equals("share")) {
+      program
+          .environment()
+          .put("MUSTER_JAVA_OPTIONS", "-XX:ActiveProcessorCount=" + CORES_OF_A_MACHINE);
+    }
+    return program.start();
   }
 
   private static String outputOf(Process process) throws IOException {

@@ -132,11 +132,11 @@ public final class ExpectedRows {
       case LocalDateTime time -> TIME.format(time);
       case String text -> AddressText.decode(text);
       default -> value;
-};
-}
+    };
+  }
 
-private static BigDecimal plain(BigDecimal number) {
-BigDecimal shortest = number.stripTrailingZeros();
-return shortest.setScale(Math.max(0, shortest.scale()));
-}
+  private static BigDecimal plain(BigDecimal number) {
+    BigDecimal shortest = number.stripTrailingZeros();
+    return shortest.setScale(Math.max(0, shortest.scale()));
+  }
 }
