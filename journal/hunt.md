@@ -42,7 +42,7 @@ What it has been seen to do:
 
 From the last two I expect 125 machines of 8 cores to load in under a minute, and then to check about one answer a second or two. That is an extrapolation: neither trial had a real network.
 
-**A wrong guess.** I expected regenerating the rows to be the cost of loading. Most of it was DuckDB's compression, and waiting for the largest site. Dealing batches to the threads, instead of sites,
+**A wrong guess.** I expected regenerating the rows to be the cost of loading. Most of it was DuckDB's writing them, and waiting for the largest site. Dealing batches to the threads, instead of sites,
 took four sites from 15.0 to 9.4 s. Turning compression off gave 6.8 s, but needed five times the disk, so it stays on.
 
 ## What the first dataflow made of it
