@@ -42,6 +42,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [keeping-answers.md](keeping-answers.md): IDs, keepers and repair
 - [spreading-answers.md](spreading-answers.md): replicas over the whole pact, signed receipts, quotas and the reserve, and what they cost
 - [convoys.md](convoys.md): getting a surge through thin links
+- [hint-then-prove.md](hint-then-prove.md): rankings and selective joins in two passes that share no state, and why there is no leased filter
 - [filter-pass.md](filter-pass.md): a first pass that only filters, built and left out
 - [healing.md](healing.md): spreading the end of a partition, in eight forms
 - [links.md](links.md): TLS, framing and pacing
@@ -134,6 +135,7 @@ Entries keep the words of their day. This table gives the present ones. Some of 
 | `Convener`, `Delegate`, `Gathering` | `RollCallCoordinator`, `CellRollCall`, `ScatterGather` |
 | `Pulls`, `Vetting`, `Strays` | `RepairFetcher`, `CopyValidator`, `HandoffCleanup` |
 | `Dossier` | `RosterEntry` |
+| `Commons`, `Bookkeeper` | `SharedResources`, `PolicyLedger` |
 | greeting | handshake |
 | `Checkup`, `Vitals`, `Pulse` | `HealthMonitor`, `HealthReport`, `PauseDetector` |
 | `data/sql`, `data/engine`, `data/store`, `data/ingest` | the modules `muster-sql`, `muster-engine`, `muster-store`, `muster-ingest` |

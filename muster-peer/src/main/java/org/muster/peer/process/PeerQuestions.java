@@ -50,7 +50,10 @@ import org.muster.sql.passes.PassPlanner;
 final class PeerQuestions implements Questions {
   private static final long PROGRESS_EVERY_MILLIS = 200;
 
-  /** After the loop should have had an outcome. A reply may be a second late; the rest is slack. */
+  /**
+   * How long after the loop's own time limit the client is answered regardless. A reply may be a
+   * second late, and the rest of that second is slack.
+   */
   private static final long BACKSTOP_MILLIS = 100;
 
   /** The most that a question is taken to have waited before it was read. */
@@ -61,7 +64,7 @@ final class PeerQuestions implements Questions {
 
   private final Loop loop;
   private final ProtocolStack stack;
-  private final Commons commons;
+  private final SharedResources resources;
   private final Supplier<SiteStatistics> statistics;
   private final DoubleSupplier disclosureLeft;
   private final boolean announcesRows;
@@ -72,14 +75,14 @@ final class PeerQuestions implements Questions {
    * Takes the questions of one peer.
    *
    * @param disclosureLeft the share of its budget for disclosure that this site has left as an
-   *     asker, by its own books. It is read on the loop
+   *     asker, by its own ledger. It is read on the loop
    * @param announcesRows whether to tell the sites how long an answer should be, which is needless
    *     in a pact without limits. See {@link AnnouncedRows}
    */
   PeerQuestions(
       Loop loop,
       ProtocolStack stack,
-      Commons commons,
+      SharedResources resources,
       Supplier<SiteStatistics> statistics,
       DoubleSupplier disclosureLeft,
       boolean announcesRows) {
@@ -88,7 +91,7 @@ final class PeerQuestions implements Questions {
     this.announcesRows = announcesRows;
     this.loop = loop;
     this.stack = stack;
-    this.commons = commons;
+    this.resources = resources;
   }
 
   @Override
@@ -110,7 +113,7 @@ final class PeerQuestions implements Questions {
   public CompletableFuture<Optional<ByteString>> fetch(String id) {
     CompletableFuture<Optional<PackedAnswer>> packed = new CompletableFuture<>();
     loop.execute(() -> stack.fetch(id, packed::complete));
-    return packed.thenApplyAsync(found -> found.map(AnswerCodec::open), commons.answerThreads);
+    return packed.thenApplyAsync(found -> found.map(AnswerCodec::open), resources.answerThreads);
   }
 
   /** Takes no more questions. Completes when those that were taken have ended. */
@@ -149,10 +152,11 @@ final class PeerQuestions implements Questions {
       this.question = question;
       this.watcher = watcher;
       long allowed = question.terms().getDeadlineMillis();
-      // It may as well have come at the standstill's end, so it keeps most of its time.
+      // The request may have arrived at the end of the pause, so it keeps most of its time.
       long waited =
           Math.min(
-              commons.pauseDetector.standstillMillis(), Math.min(allowed / 2, MOST_WAITED_MILLIS));
+              resources.pauseDetector.standstillMillis(),
+              Math.min(allowed / 2, MOST_WAITED_MILLIS));
       this.deadline = loop.now() + allowed - waited;
     }
 
@@ -162,9 +166,10 @@ final class PeerQuestions implements Questions {
         return verdict;
       }
       open.add(verdict);
-      // On the thread that will send the reply, so that it waits for no loop, planner or worker.
+      // The timer runs on the thread that will send the reply, so that it waits for no loop,
+      // planner or worker.
       Future<?> backstop =
-          commons.httpThreads.schedule(
+          resources.httpThreads.schedule(
               this::runOutOfTime,
               Asking.longestMillis(deadline - loop.now()) + BACKSTOP_MILLIS,
               TimeUnit.MILLISECONDS);
@@ -194,7 +199,7 @@ final class PeerQuestions implements Questions {
     private void startPlanning() {
       PassPlanner passes = PassPlanner.suiting(disclosureLeft.getAsDouble(), stack.seesQueues());
       plan(
-          estimator -> commons.planner.firstPass(question.sql(), asOf(), estimator, passes),
+          estimator -> resources.planner.firstPass(question.sql(), asOf(), estimator, passes),
           Outcome.getDefaultInstance());
     }
 
@@ -205,7 +210,7 @@ final class PeerQuestions implements Questions {
     private void plan(Function<CostEstimator, Pass> planner, Outcome previous) {
       if (!verdict.isDone()) {
         int members = Math.max(1, stack.overlay().roster().members().size());
-        planning = commons.planningThreads.submit(0, 0, new Planning(members, planner, previous));
+        planning = resources.planningThreads.submit(0, 0, new Planning(members, planner, previous));
       }
     }
 
@@ -265,7 +270,10 @@ final class PeerQuestions implements Questions {
         return;
       }
       isPut = true;
-      Terms terms = question.terms().toBuilder().setAnnouncedRows(announced).build();
+      Terms terms =
+          PassRules.termsFor(pass, question.terms()).toBuilder()
+              .setAnnouncedRows(announced)
+              .build();
       var planned =
           new PlannedQuestion(
               question.sql(),
@@ -274,7 +282,8 @@ final class PeerQuestions implements Questions {
               terms,
               question.analyst(),
               pass instanceof Pass.Scout);
-      // Negative if planning ran over, so that its grace and the dataflow's do not add up.
+      // The time left is negative if planning ran over, so that the two grace periods do not add
+      // up.
       long millis = PassRules.millisFor(pass, deadline - loop.now());
       Asking asking = stack.ask(planned, millis, outcome -> afterPass(pass, outcome));
       query = asking;
@@ -283,7 +292,10 @@ final class PeerQuestions implements Questions {
       }
     }
 
-    /** The next request waits for the reply to the last, or for long enough to call it lost. */
+    /**
+     * Polls for progress. The next request waits for the reply to the last one, or until that reply
+     * counts as lost.
+     */
     private void watch(Asking asking, Consumer<Progress> listener) {
       timer = loop.schedule(10 * PROGRESS_EVERY_MILLIS, () -> watch(asking, listener));
       asking.progress(
@@ -310,7 +322,7 @@ final class PeerQuestions implements Questions {
       switch (outcome.getKindCase()) {
         case ANSWER ->
             offTheLoop(
-                commons.answerThreads,
+                resources.answerThreads,
                 () ->
                     verdict.complete(new Verdict.Answered(AnswerCodec.open(outcome.getAnswer()))));
         case REFUSAL -> verdict.complete(new Verdict.Refused(explained(outcome.getRefusal())));
