@@ -111,3 +111,23 @@ telling the neighbours, and convoys where thin links are the limit. Sparing does
 The simulator does not charge for the protocol's own callbacks, or for cold code. So it cannot show what fewer frames are worth, or timeouts that
 stretch on a busy machine, and it probably undervalues the newcomer's grace and the warm successor. At 200 sites a peer also has links to
 a larger part of the pact than at 3,000, so the mechanisms that save a dial may be worth more there.
+
+## The new dataflow
+
+The same steady load ran on 1de3ad0b. With everything on, the p50 was 1,645 ms (standard deviation 64) and the p99 3,328 ms (391), with no miss.
+
+| off | p50, ms | p99, ms | frames, % |
+| --- | --- | --- | --- |
+| *a placebo* | -16 ± 13 | -137 ± 139 | -0.1 |
+| sealing while a few sites lag | +2 ± 10 | +29 ± 88 | -1.1 |
+| slots go to senior members | -12 ± 11 | -28 ± 79 | +1.2 |
+| the penalty for an owner that has just started | +6 ± 19 | -70 ± 142 | +2.0 |
+| the newcomer's grace | +5 ± 7 | -94 ± 97 | -0.3 |
+| probing several successors at once | +11 ± 8 | -102 ± 133 | +0.2 |
+| drawing the key again | -17 ± 14 | -103 ± 166 | +1.0 |
+| reducers avoid sites that did not contribute | +6 ± 7 | -116 ± 55 | +0.4 |
+| aggregators stop once the manifest is chosen | -19 ± 10 | -122 ± 152 | +0.9 |
+| the backup for an overdue probe | -10 ± 9 | -212 ± 115 | +0.7 |
+
+None can be told from the placebo, not even the two that were worth most to the old dataflow. We have not found out why. They should be measured
+at 3,000 sites before they are removed. [docs/mechanisms.md](../docs/mechanisms.md) has the fault tests that fail without each mechanism.

@@ -23,7 +23,7 @@ it past the deadline. It passed every case of the old unit test, whose pact is o
 and 1,148 to analysts who arrived over 6 s. A real queue delivers its first answers late, so the rate is far too low just then. [The old design](needless-429s.md) had found the same, and had answered it with the 224.
 
 **Against what the pact has carried (kept).** The crowd is now learned: it is the longest queue that has stood, in the last 30 to 60 s, without queries running out of time.
-Growth counts only beyond that, and a wait is extrapolated at most twofold from one that was measured. With 2.5 instead, analysts who arrived over 10 and 20 s got 10 and 125 429s.
+Growth counts only beyond that, and a wait is extrapolated at most twofold from one that was measured. With 2.5 instead, and no demand that the growth be even, analysts who arrived over 10 and 20 s got 10 and 125 429s.
 
 **The price.** A flood that meets an idle pact looks exactly like analysts who arrive one by one, until real waits are long. In the unit test's model it is seen
 within 15 s, when up to 27 s of work are queued, so some of its questions are refused at their deadlines. The old rule held that case to 12 s, and gave 25 429s in a surge that this one admits whole.
@@ -32,7 +32,7 @@ We chose the surge, because it is the main job. After heavy use, a flood is held
 ## Wrong turns
 
 - **Backups were counted as queries.** A cell with one slow site saw 387 open queries in a surge of 200, and growing. The root now says which aggregator counts a query.
-- **Look-ups hid the queue.** They end quickly, so they raised the rate and lowered the mean wait: a flood from idle got 219 slow misses, against none without them. They now count only once they are overdue.
+- **Look-ups hid the queue.** They end quickly, so they raised the rate and lowered the mean wait: a flood from idle got 219 slow misses. They now count only once they are overdue.
 - **Some peers never saw the flood.** Those who saw it first stopped its growth, and the rest admitted everything. A peer with a full queue now joins when a third of those it hears say so.
 - **Failures were counted as service.** A burst that expired together looked like a high rate, and let the next burst in (308 slow misses at 12 sites).
 - **The root judged too.** On real peers 3 of 4,896 429s took over 2 s, and we put that down to the root's. Only the asking peer judges now. A hostile asker could always skip the root's check.
@@ -56,8 +56,26 @@ a /24, that the plan names. Measured work was the other option. `Lanes` already 
 All 37 spellings of the hunt's look-ups qualify, and none of its rankings or flagships.
 
 In a surge on 100 sites with half a core each, the look-ups' p99 fell from 11.3 to 2.2 s, and the flagship's p50 stayed at 15.7 to 15.9 s. There the thin links
-set the pace. Where processors do, Little's law says that the others must lose what the look-ups gain.
+set the pace. Where processors do, the others lose what the look-ups gain. At 40 sites with 0.4 of a core, on two seeds, the look-ups' p99 fell from 15.1 and 15.9 s to 2.6 and 2.4 s.
+The flagship's p50 rose from about 14.9 to 15.6 s, which is past the ceiling for sealing, so **coverage of the healthy sites fell from 99.6% to 97.7%**. That pact was at its limit.
 
+## Results
+
+- **Analysts who arrive over 6, 10 or 20 s**, at 24 sites, with large questions waiting 15 s: no 429 in eight runs. While growth of 6% a step counted as steady, rather than 10%, those who arrived over 20 s got 20 to 77.
+- **`simulate overload --sites 12 --seconds 60`**: 15.5 answers a second of 15.9 at best, and every miss a prompt 429. A flood that met an idle pact of 24 sites got 39 refusals beside 536 429s.
+- **3,000 sites** with 0.39 of a core each, on one seed and a slightly earlier build. The whole scenario would take hours, so 100 analysts set the rate, at 10.9 a second, and a threefold flood followed for 50 s.
+  It got 590 answers, and all 1,038 misses were 429s within a second. From 10 s into the flood the rate was 10.1 a second, though it fell to 7.2 in the last 5 s. The look-ups' p99 was 2.7 s.
+
+**`chaos overload` does not pass yet.** It ran three times, on 12 real peers and four cores of a shared machine. Every other check of the drill held each time.
+
+| build | answers a second in the flood, of the best | misses that were no 429 within 2 s |
+| --- | --- | --- |
+| the root judges too; one pass for every question | 26.1 of 25.2 | 3 of 4,896, all slow 429s |
+| only the asking peer judges; questions may take two passes | 23.9 of 23.6 | 48 of 2,565 |
+| a scout does not count as an end, and its time counts in its question's wait | 23.9 of 21.6 | 5 of 2,351, all refusals at the deadline |
+
+In the second run the flood was seen after 7.5 s, and admissions then came in bursts of about 60 a second, with waits of up to 20 s. A question is counted only once it reaches
+its aggregators, so those that are still being planned are unseen. Counting them is the next thing to try.
 ## Known limits
 
 - A member can still flood the pact with real queries, and all members' clients then share the 429s.

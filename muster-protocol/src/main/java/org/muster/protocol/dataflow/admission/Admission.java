@@ -71,8 +71,12 @@ public final class Admission {
    */
   public Cancellable aggregating(Query query) {
     long deadline = deadlineOf(query);
+    // A question in several passes ends only once, and its wait includes the earlier passes.
+    if (query.getScout()) {
+      return own.hold(1, deadline);
+    }
     if (!LookUps.isLookUp(query.getPlan())) {
-      return own.begin(deadline);
+      return own.begin(deadline, Math.clamp(query.getWaitedMillis(), 0, deadline / 2));
     }
     Scope counted = new Scope();
     counted.add(
@@ -80,7 +84,7 @@ public final class Admission {
             .loop()
             .schedule(
                 Precedence.LOOK_UP_MILLIS,
-                () -> counted.add(own.begin(deadline - Precedence.LOOK_UP_MILLIS))));
+                () -> counted.add(own.begin(deadline - Precedence.LOOK_UP_MILLIS, 0))));
     return counted;
   }
 

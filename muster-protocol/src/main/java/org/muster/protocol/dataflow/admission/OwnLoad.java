@@ -47,12 +47,12 @@ final class OwnLoad {
    * Counts a query as open until the result is cancelled, and then as having ended. One that is
    * running out of time is reported as late at once, before its analyst is refused and asks again.
    */
-  Cancellable begin(long deadlineMillis) {
-    long since = loop.now();
+  Cancellable begin(long deadlineMillis, long waitedMillis) {
+    long since = loop.now() - waitedMillis;
 
     Scope counted = new Scope();
     counted.add(hold(1, deadlineMillis));
-    counted.add(loop.schedule(lateMillis(deadlineMillis), counted::cancel));
+    counted.add(loop.schedule(lateMillis(deadlineMillis) - waitedMillis, counted::cancel));
     counted.add(() -> ends.add(new End(loop.now(), loop.now() - since, deadlineMillis)));
     return counted;
   }

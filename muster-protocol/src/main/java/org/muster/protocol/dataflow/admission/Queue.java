@@ -16,7 +16,7 @@ final class Queue {
   private static final double ENOUGH_ENDS = 20;
 
   /** A queue that grows by less than this share in a step has merely fluctuated. */
-  private static final double LEAST_GROWTH = 0.06;
+  private static final double LEAST_GROWTH = 0.1;
 
   /** A false sum beyond this would swamp the others' digits, and could not be taken out again. */
   private static final long LARGEST_SUM = 1L << 36;

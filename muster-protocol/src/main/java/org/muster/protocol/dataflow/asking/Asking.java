@@ -122,6 +122,8 @@ public final class Asking implements Cancellable {
             .setSql(question.sql())
             .setAsOfMillis(question.asOfMillis())
             .setTerms(question.terms())
+            .setScout(isScout)
+            .setWaitedMillis(isScout ? 0 : question.terms().getDeadlineMillis() - remainingMillis)
             .build();
     this.query = context.engine().planVersion().stamp(unstamped);
     this.signed = context.signatures().sign(query);

@@ -224,7 +224,7 @@ class FloodRuleTest {
       return;
     }
     long since = world.now();
-    world.schedule(LAG_MILLIS, () -> queue.add(new Waiting(since, own.begin(DEADLINE_MILLIS))));
+    world.schedule(LAG_MILLIS, () -> queue.add(new Waiting(since, own.begin(DEADLINE_MILLIS, 0))));
   }
 
   private void serve(int perSecond, int atATime, Runnable afterEach) {
