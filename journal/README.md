@@ -42,6 +42,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [keeping-answers.md](keeping-answers.md): IDs, keepers and repair
 - [spreading-answers.md](spreading-answers.md): replicas over the whole pact, signed receipts, quotas and the reserve, and what they cost
 - [convoys.md](convoys.md): getting a surge through thin links
+- [hint-then-prove.md](hint-then-prove.md): rankings and selective joins in two passes that share no state, and why there is no leased filter
 - [filter-pass.md](filter-pass.md): a first pass that only filters, built and left out
 - [healing.md](healing.md): spreading the end of a partition, in eight forms
 - [links.md](links.md): TLS, framing and pacing
@@ -64,6 +65,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [long-questions.md](long-questions.md): keeping long questions from holding up short ones, and stopping cancelled work
 - [engine.md](engine.md), [sharing-between-queries.md](sharing-between-queries.md), [merging-and-packing.md](merging-and-packing.md): the cost of a query at a site and at a custodian
 - [halving-the-engine.md](halving-the-engine.md): the same again, for the surge at 3,000 sites
+- [a-fast-path-without-edges.md](a-fast-path-without-edges.md): a general in-memory engine, and what varied questions can share
 
 **A real site**
 - [real-logs.md](real-logs.md): formats, following and collecting
@@ -133,6 +135,7 @@ Entries keep the words of their day. This table gives the present ones. Some of 
 | `Convener`, `Delegate`, `Gathering` | `RollCallCoordinator`, `CellRollCall`, `ScatterGather` |
 | `Pulls`, `Vetting`, `Strays` | `RepairFetcher`, `CopyValidator`, `HandoffCleanup` |
 | `Dossier` | `RosterEntry` |
+| `Commons`, `Bookkeeper` | `SharedResources`, `PolicyLedger` |
 | greeting | handshake |
 | `Checkup`, `Vitals`, `Pulse` | `HealthMonitor`, `HealthReport`, `PauseDetector` |
 | `data/sql`, `data/engine`, `data/store`, `data/ingest` | the modules `muster-sql`, `muster-engine`, `muster-store`, `muster-ingest` |
