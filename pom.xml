@@ -246,6 +246,8 @@
         <version>3.5.4</version>
         <configuration>
           <workingDirectory>${checkout}</workingDirectory>
+          <!-- One JVM for every eight cores. Tests that start real peers still run one at a time. -->
+          <forkCount>0.125C</forkCount>
           <!-- Simulated peers would warn of thousands of faults. -->
           <argLine>${test.jvm.options} -Dorg.slf4j.simpleLogger.log.org.muster.protocol=error</argLine>
         </configuration>

@@ -158,7 +158,7 @@ public final class EngineBenchmark {
         add(Figure.QUESTIONS, 1);
         try {
           PassPlanner passes =
-              Boolean.getBoolean("passes") ? PassPlanner.suiting(1, true) : PassPlanner.NEVER;
+              Boolean.getBoolean("passes") ? PassPlanner.suiting(1) : PassPlanner.NEVER;
           ask(
               planner.firstPass(
                   question.sql(), Instant.ofEpochMilli(now), CostEstimator.TYPICAL, passes));

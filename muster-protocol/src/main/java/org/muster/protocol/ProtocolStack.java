@@ -124,11 +124,6 @@ public final class ProtocolStack {
         .or(() -> dataflow.turnAway(remainingMillis));
   }
 
-  /** Whether this peer has heard that work is queueing in the pact. */
-  public boolean seesQueues() {
-    return dataflow.seesQueues();
-  }
-
   public Asking ask(PlannedQuestion question, long remainingMillis, Consumer<Outcome> done) {
     return dataflow.ask(question, remainingMillis, done);
   }

@@ -197,7 +197,7 @@ final class PeerQuestions implements Questions {
     }
 
     private void startPlanning() {
-      PassPlanner passes = PassPlanner.suiting(disclosureLeft.getAsDouble(), stack.seesQueues());
+      PassPlanner passes = PassPlanner.suiting(disclosureLeft.getAsDouble());
       plan(
           estimator -> resources.planner.firstPass(question.sql(), asOf(), estimator, passes),
           Outcome.getDefaultInstance());

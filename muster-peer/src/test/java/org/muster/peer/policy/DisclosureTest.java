@@ -57,8 +57,7 @@ class DisclosureTest {
     var scout =
         (Pass.Scout)
             new Planner()
-                .firstPass(
-                    sql, SampleQuestions.NOW, CostEstimator.TYPICAL, PassPlanner.suiting(1, false));
+                .firstPass(sql, SampleQuestions.NOW, CostEstimator.TYPICAL, PassPlanner.suiting(1));
     Plan hinted = scout.next().apply(List.of(7, 65_536 + 2_400)).plan();
 
     // As addresses, its 280 candidates would cost 280 rows.

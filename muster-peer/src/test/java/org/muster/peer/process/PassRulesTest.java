@@ -31,7 +31,7 @@ class PassRulesTest {
   private static final Outcome UNPROVED =
       Outcome.newBuilder().setFailure(Proofs.FAILED + " (reported by site-0003)").build();
 
-  private final Pass.Scout scout = (Pass.Scout) first(PassPlanner.suiting(1, false));
+  private final Pass.Scout scout = (Pass.Scout) first(PassPlanner.suiting(1));
 
   @Test
   void aMemberThatFailsEveryProofCostsFourPassesBeforeThePlainPlan() {
@@ -105,7 +105,7 @@ class PassRulesTest {
 
   @Test
   void anAskerThatIsShortOfBudgetKeepsItForAnswers() {
-    assertThat(first(PassPlanner.suiting(0.05, true))).isInstanceOf(Pass.Plain.class);
+    assertThat(first(PassPlanner.suiting(0.05))).isInstanceOf(Pass.Plain.class);
   }
 
   private static Pass first(PassPlanner passes) {

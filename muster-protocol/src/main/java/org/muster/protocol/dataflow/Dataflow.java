@@ -107,11 +107,6 @@ public final class Dataflow {
     return Optional.of(Roots.OVERLOADED);
   }
 
-  /** Gives an outcome within half a second of the remaining time, unless it is cancelled. */
-  public boolean seesQueues() {
-    return context.admission().isBusy();
-  }
-
   public Asking ask(PlannedQuestion question, long remainingMillis, Consumer<Outcome> done) {
     Asking asking = new Asking(context, answerCheck, archive, question, remainingMillis, done);
     asking.start();

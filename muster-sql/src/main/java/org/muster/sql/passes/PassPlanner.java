@@ -32,9 +32,6 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
   /** From about here on, two passes take less processor time. See journal/hint-then-prove.md. */
   private static final double ROWS_PER_PASS = 60_000;
 
-  /** In a busy pact thin links are the limit, so bytes count for more than a second's wait does. */
-  private static final double ROWS_PER_PASS_WHEN_BUSY = 12_000;
-
   /** With less of the budget for disclosure left, a scout must save twice the usual rows. */
   private static final double LOW_BUDGET = 0.6;
 
@@ -61,15 +58,14 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
    * scouts are kept for the heaviest questions, and the rest of the budget for answers.
    *
    * @param disclosureLeft the share of that budget which is left
-   * @param isBusy whether work is queueing at some sites
    */
-  public static PassPlanner suiting(double disclosureLeft, boolean isBusy) {
+  public static PassPlanner suiting(double disclosureLeft) {
     if (disclosureLeft < RESERVED_BUDGET) {
       return NEVER;
     }
-    double rows = isBusy ? ROWS_PER_PASS_WHEN_BUSY : ROWS_PER_PASS;
+
     return new PassPlanner(
-        Margins.STANDARD, disclosureLeft < LOW_BUDGET ? 2 * ROWS_PER_PASS : rows);
+        Margins.STANDARD, disclosureLeft < LOW_BUDGET ? 2 * ROWS_PER_PASS : ROWS_PER_PASS);
   }
 
   /**
