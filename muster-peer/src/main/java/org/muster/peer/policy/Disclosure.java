@@ -3,7 +3,8 @@ package org.muster.peer.policy;
 import java.util.EnumMap;
 import java.util.Map;
 import org.muster.core.plan.Plan;
-import org.muster.core.plan.Type;
+import org.muster.core.plan.Project;
+import org.muster.core.plan.Sort;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
@@ -53,8 +54,7 @@ final class Disclosure {
     double rows = Math.min(bounds.result().rows(), MOST_RESULT_ROWS);
     int announced = query.getTerms().getAnnouncedRows();
     rows = announced > 0 ? Math.min(rows, announced) : rows;
-    Size row = rowOf(bounds.result());
-    result = (isSortedIntegers(query.getPlan()) ? inOrder(row, rows) : row).times(rows);
+    result = inOrder(rowOf(bounds.result()), rows, sortedValues(query.getPlan())).times(rows);
     showsNoRecords = bounds.isStatistics() || WidespreadKeys.areAllThatShow(query.getPlan());
     boolean analysed = query.getPlan().getExplanationsCount() > 0;
     outcome = OUTCOME.times(analysed ? 1 + query.getPlan().getStagesCount() : 1);
@@ -102,11 +102,17 @@ final class Disclosure {
     return sent;
   }
 
-  /** Whether the result is one column of integers, in an order that their values decide. */
-  private static boolean isSortedIntegers(Plan plan) {
-    return plan.getColumnsCount() == 1
-        && plan.getColumns(0).getType().getKind() == Type.Kind.INTEGER
-        && plan.getResult().getSort().getKeysCount() > 0;
+  /**
+   * How many values are possible, if the result is one column that has just been masked and then
+   * sorted. Infinite otherwise. The column's weight cannot say this: a stored text counts as 16
+   * bits, but the asker can put millions of different ones in its own logs.
+   */
+  private static double sortedValues(Plan plan) {
+    Sort sort = plan.getResult().getSort();
+    Project columns = sort.getInput().getProject();
+    return sort.getKeysCount() > 0 && columns.getExpressionsCount() == 1
+        ? ExpressionBounds.valuesLeftByMask(columns.getExpressions(0).getCall())
+        : Double.POSITIVE_INFINITY;
   }
 
   /**
@@ -114,8 +120,8 @@ final class Disclosure {
    * values there are C(v + n, n) results, which is at most (e (v + n) / n)^n. A scout's result is
    * like this.
    */
-  private static Size inOrder(Size row, double rows) {
-    double bits = Weight.log2(Math.E * (Math.pow(2, row.bits()) + rows) / rows);
+  private static Size inOrder(Size row, double rows, double values) {
+    double bits = Weight.log2(Math.E * (values + rows) / rows);
     Weight packed = Weight.packed(bits, Weight.Detail.IDENTITY);
     return bits < row.bits()
         ? new Size(bits, Math.min(row.identifying(), packed.identifying()))

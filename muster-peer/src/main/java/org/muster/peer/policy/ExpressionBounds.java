@@ -100,16 +100,20 @@ final class ExpressionBounds {
     if (arguments.size() > 1) {
       value = value.atMost(Weight.computed(columnsOf(expression, input), type));
     }
-    if (call.getOperator() == Operator.BIT_AND && isMask(call.getArguments(1).getLiteral())) {
-      long mask = call.getArguments(1).getLiteral().getInteger();
-      // Two more values than the mask, since the result can also be zero or NULL.
-      value = value.atMost(Weight.packed(Weight.log2(mask + 2.0), value.detail()));
-    }
+    value = value.atMost(Weight.packed(Weight.log2(valuesLeftByMask(call)), value.detail()));
     return WHOLE.contains(type.getKind()) ? withSums(value, call, arguments) : value;
   }
 
-  private static boolean isMask(Literal literal) {
-    return literal.hasInteger() && literal.getInteger() >= 0;
+  /** How many values a call can have that applies a constant bit mask. Infinite for any other. */
+  static double valuesLeftByMask(Call call) {
+    if (call.getOperator() != Operator.BIT_AND) {
+      return Double.POSITIVE_INFINITY;
+    }
+    Literal mask = call.getArguments(1).getLiteral();
+    // Two more values than the mask, since the result can also be zero or NULL.
+    return mask.hasInteger() && mask.getInteger() >= 0
+        ? mask.getInteger() + 2.0
+        : Double.POSITIVE_INFINITY;
   }
 
   /** Says how wide a sum of the call's values can be, where that can be told. */

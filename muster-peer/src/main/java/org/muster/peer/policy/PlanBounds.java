@@ -214,13 +214,15 @@ final class PlanBounds {
       // Measures by exact time can pair a site's rows with a list of times that the asker knows.
       columns.forEach(expressions::examine);
     }
+    // A merge is exempt, since its NULL stands for a NULL that the sites have sent.
+    boolean mayBeEmpty = aggregate.getKeysCount() == 0 && !aggregate.getInput().hasReceive();
     for (Measure measure : aggregate.getMeasuresList()) {
-      columns.add(measure(measure, input));
+      columns.add(measure(measure, input, mayBeEmpty || measure.hasFilter()));
     }
     return new RowBound(aggregate.getKeysCount() == 0 ? 1 : input.rows(), columns);
   }
 
-  private Weight measure(Measure measure, RowBound input) throws Declined {
+  private Weight measure(Measure measure, RowBound input, boolean mayBeEmpty) throws Declined {
     examine(measure.getOrderByList(), input);
     if (measure.hasFilter()) {
       expressions.examine(input.column(measure.getFilter()));
@@ -234,7 +236,10 @@ final class PlanBounds {
     }
     Weight argument = input.column(measure.getArguments(0));
     return switch (measure.getFunction()) {
-      case MIN, MAX, BOOL_AND, BOOL_OR -> argument.aggregated().orNull();
+      case MIN, MAX, BOOL_AND, BOOL_OR ->
+          mayBeEmpty || argument.bits() < 1
+              ? argument.aggregated().orNull()
+              : argument.aggregated();
       case SUM -> argument.summed(measure.getType());
       case STRING_AGG -> Weight.packed(RowBound.UNLIMITED, argument.detail());
       default -> Weight.packed(Weight.capacity(measure.getType()), argument.aggregated().detail());
@@ -322,7 +327,7 @@ final class PlanBounds {
       arguments.forEach(expressions::examine);
       Weight value =
           switch (call.getFunction()) {
-            case MEASURE -> measure(call.getMeasure(), input);
+            case MEASURE -> measure(call.getMeasure(), input, true);
             case LAG, LEAD, FIRST_VALUE, LAST_VALUE, NTH_VALUE ->
                 Weight.computed(arguments, call.getType()).fromOneOf(2);
             default -> Weight.packed(Weight.COUNT_BITS, Detail.SUMMARY);

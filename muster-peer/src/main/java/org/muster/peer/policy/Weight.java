@@ -73,6 +73,8 @@ record Weight(
    */
   private static final double PACKING = 2;
 
+  private static final double WIDE_BITS = 16;
+
   static final Weight CONSTANT = new Weight(0, 0, 0, 0, false, Detail.SUMMARY);
   static final Weight COUNT = new Weight(COUNT_BITS, 0, COUNT_BITS, 0, true, Detail.SUMMARY);
   static final Weight SITE = new Weight(12, 0, 0, 0, false, Detail.SUMMARY);
@@ -158,9 +160,12 @@ record Weight(
         detail);
   }
 
-  /** This value or NULL. Even a constant then tells one bit. */
+  /**
+   * This value or NULL. That is one more value each time, because the plan can have replaced an
+   * earlier NULL by a constant. For a wide value, one more is negligible.
+   */
   Weight orNull() {
-    return bits < 1 ? fromOneOf(2) : this;
+    return bits < WIDE_BITS ? fromOneOf(1 + Math.pow(2, -bits)) : this;
   }
 
   /** A value that comes from one of several places, each with a value like this one. */

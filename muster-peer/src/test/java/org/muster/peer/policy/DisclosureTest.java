@@ -70,13 +70,48 @@ class DisclosureTest {
   /** The order of a thousand bytes can spell as much again, unless their values decide it. */
   @Test
   void onlyIntegersThatAreSortedByThemselvesAreChargedAsASet() throws Declined {
-    String bytes = "SELECT (" + OCTET + " & 255)::integer AS n FROM flows ORDER BY %s LIMIT 1000";
+    String bytes =
+        "SELECT " + OCTET + " & 255 AS n FROM (SELECT * FROM flows LIMIT 1000) f ORDER BY %s";
 
     assertThat(cost(plan(bytes.formatted("ts")), MANY).get(Resource.DISCLOSED_BYTES))
         .isGreaterThanOrEqualTo(1_000);
     // There are C(1256, 256) such results, which is 114 bytes.
     assertThat(cost(plan(bytes.formatted("n")), MANY).get(Resource.DISCLOSED_BYTES))
         .isBetween(114L, 250L);
+  }
+
+  /** The asker's own logs give a number to each of four million addresses. */
+  @Test
+  void aSetIsChargedForAllTheValuesThatItsMaskAllows() throws Declined {
+    String sql =
+        """
+        SELECT rule::integer & 4194303 FROM (
+          SELECT rule FROM firewall WHERE src_ip IN (SELECT src_ip FROM flows) LIMIT 50000) w
+        ORDER BY 1""";
+
+    // There are more than C(2^22, 50,000) results, which is 48,900 bytes.
+    assertThat(cost(plan(sql), MANY).get(Resource.DISCLOSED_BYTES)).isGreaterThan(48_900);
+  }
+
+  /** Each step makes some rows NULL, and turns that NULL into one more value of the column. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT a, coalesce(max(n) FILTER (WHERE a %% 8 <> %1$d), %1$d) AS n FROM (%2$s) t GROUP BY a",
+        "SELECT a, coalesce(max(n) FILTER (WHERE a %% 8 <> %1$d) OVER (PARTITION BY a), %1$d) AS n FROM (%2$s) t",
+        "SELECT f.a, coalesce(n, %1$d) AS n FROM f LEFT JOIN (%2$s) t ON t.a = f.a AND t.a %% 8 <> %1$d"
+      })
+  void aColumnThatIsMadeNullAgainAndAgainIsChargedForAllItsValues(String step) throws Declined {
+    String rows = "SELECT a, 0 AS n FROM f";
+    for (int value = 1; value < 8; value++) {
+      rows = step.formatted(value, rows);
+    }
+    String sql =
+        "WITH f AS (SELECT %s AS a FROM flows) SELECT n FROM (%s) t ORDER BY a / 8 LIMIT 1000"
+            .formatted(OCTET, rows);
+
+    // Each row shows three bits of an address.
+    assertThat(cost(plan(sql), MANY).get(Resource.DISCLOSED_BYTES)).isGreaterThanOrEqualTo(375);
   }
 
   @Test
