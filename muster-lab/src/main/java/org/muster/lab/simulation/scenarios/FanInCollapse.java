@@ -83,6 +83,8 @@ final class FanInCollapse {
         }
       }
     }
+    // Only in this shape do reducers send rows to one another before the last stage.
+    new FanInCollapse(trial, Role.REDUCER, Shape.REGROUPED).strikeAtEveryStep();
     return trial.healAndFinish();
   }
 

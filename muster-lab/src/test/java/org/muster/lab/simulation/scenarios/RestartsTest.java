@@ -86,7 +86,7 @@ class RestartsTest {
     trial.ask(trial.pact.sites().getFirst(), Shape.FLAGSHIP);
 
     assertThat(frames).filteredOn("its contribute"::equals).hasSizeGreaterThan(1);
-    assertThat(frames.subList(frames.lastIndexOf("reduce report"), frames.size()))
+    assertThat(frames.subList(frames.indexOf("reduce report"), frames.size()))
         .doesNotContain("its contribute");
   }
 
