@@ -55,6 +55,7 @@ and picks 2N + 60 candidates. T is half the gap between the Nth group and the la
 
 A hint is disclosure. As addresses, 280 candidate pairs would cost 280 of an asker's 12,000 rows an hour, and an analyst asks some 45 rankings in that time. So the scout returns only sorted
 hash buckets, with 128 buckets or more for each key, and the threshold on a logarithmic scale. The policy now knows that a mask limits a number's bits, and that sorted numbers carry no order.
+At first it took the number of possible values from the column's weight. A review showed that this charged 16,569 bytes for a result that can hold 48,900, made from texts in the asker's own logs. It now takes that number from the mask.
 That comes to about 0.3 rows a candidate. One other key in 128 gets through by chance, and is simply exact as well.
 
 The test for a bucket is one operator that gives a boolean. Written as `IN` over a hash, it would have counted as turning addresses into numbers, for which the policy charges every column of the result.
