@@ -11,7 +11,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 | [Seal each cell, then choose the manifest](sealed-cells.md) | a manifest fixed first | that had 19% of queries in time at 3,000 sites (in a model) |
 | [One owner in each cell for each track](tracks.md) | any peer owns any key | 13 hops for about 22 (counted) |
 | [Hedge on a custodian](failover.md) | two custodians in every cell | a p99 of 3.9 s against 19.1 s (simulated) |
-| [Send a backlog as differences](convoys.md) | a first pass that only filters | 2 to 6 times less on the thinnest link, against about 1.8 |
+| [Push sealed rows in chunks, to reducers of their own](pushed-dataflow.md) | pulling whole cells | no limit on size, at the same speed |
 | [DuckDB's parser and our own binder](sql-front-end.md) | Calcite | of 30 queries it parsed 29, and Calcite 12 or 19 |
 | [A snapshot is a condition on rows](site-store.md) | a transaction for each | it costs 0.2 µs; as first built it [gave wrong answers](snapshot-race.md) |
 | [Two witnesses write before they reply](witnesses.md) | none, or all eight | 16 kB written for a batch against 42, and it outlasts a blackout |
@@ -25,10 +25,12 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [main-job.md](main-job.md): the target, and what the arithmetic said beforehand
 - [attack-runs.md](attack-runs.md): following the bottleneck on real machines, up to 3,000 sites
 - [the-burst.md](the-burst.md): where the surge's misses are; a window that lost, and the run that met the target
+- [rehearsing-the-surge.md](rehearsing-the-surge.md): five builds in a surge on 188 sites, and where the processor goes
 - [pier.md](pier.md): what comes from PIER, and what does not
 - [libraries.md](libraries.md): what is taken from libraries, and why no existing engine or DHT serves
 
 **The protocol**
+- [pushed-dataflow.md](pushed-dataflow.md): the present dataflow, what it gained over the first, and what was lost
 - [sealed-cells.md](sealed-cells.md): exact answers while sites fail
 - [tracks.md](tracks.md): making every hop direct
 - [failover.md](failover.md): twins, hedging, and who gets a role

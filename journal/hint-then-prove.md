@@ -80,8 +80,8 @@ The rows of both ways were the same. This was before large rankings got their fu
 On eight real peers, an earlier build took 25 ms a site for the top talkers in one pass and 32 ms in two, and put 274 and 22 kB on the network. For the conversations it took 296 and 218 ms, and 4,250 and 66 kB.
 
 So where the proof holds, bytes fall by 8 to over 7,000 times. **Processor time does not fall for a ranking of 40,000 groups**, and falls little for a larger one, because each site groups its logs twice. It falls a lot where the hint filters a scan.
-A pass also adds about a second. The planner therefore asks for a saving of 60,000 rows a site in a calm pact. While work is queueing it asks for 12,000, since thin links are then the limit.
-Those two figures are judgements from this table, and the second has not been tried in a surge.
+A pass also adds about a second. The planner therefore asks for a saving of 60,000 rows a site, which is a judgement from this table.
+At first it asked for only 12,000 while work was queueing. That [lost a quarter of a surge's answers](rehearsing-the-surge.md), and was removed.
 
 Ten real peers at three tenths of full size, under the default policy, answered 111 questions of 12 such shapes while 30% of them a minute failed. The planner took every hint that saved anything.
 The reference found none wrong. That run showed a scout waiting 12 s for coverage, and then falling back to the heavy plan. A scout now needs only half the coverage.
