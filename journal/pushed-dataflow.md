@@ -26,7 +26,7 @@ A stage still runs only when all of its blocks are there. Reducers that merge bl
 
 ## Old against new, simulated
 
-`./muster simulate growth`, on the attack's steady load. The old side is `9d06441`, and the new one is `168c9416` with the two commits that follow it. Their models of the flagship differ a little,
+`./muster simulate growth`, on the attack's steady load. The old side is `9d06441`, and the new one is `4ab3aeaa`. Their models of the flagship differ a little,
 because the new one has the stages of the real plan.
 
 | sites | seeds | p50 old, s | p50 new | p99 old, s | p99 new | links of the mean peer, old | new |
@@ -69,7 +69,7 @@ it held no role, which the new design forbids. Where links are the limit, convoy
 three of its four cases had tested an outcome: that a surge of 200 analysts at 48 simulated sites leaves out no healthy site. **Those three now fail.** Answers stay exact, but some name two or three thin sites as late.
 Differences against what the same aggregator was sent before would keep to the rule. They have not been tried.
 
-Backup reducers are gone too. If a whole cell is lost together with its reducer, its sites are now named as missing, and the query takes 3 to 7 s longer while the root tries each of them.
+Backup reducers are gone too. If a whole cell is lost together with its reducer, its sites are now named as missing, and the query takes 4 to 7 s longer while the root tries each of them.
 
 ## What failed, and wrong guesses
 
