@@ -102,6 +102,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [speaking-for-oneself.md](speaking-for-oneself.md): a member that forges, replays and takes rows without a role
 - [mute-members.md](mute-members.md): a member that is linked and says nothing
 - [reviewing-the-fast-paths.md](reviewing-the-fast-paths.md): a second reader on the work for the surge
+- [first-reading.md](first-reading.md): a newcomer follows a query and two failovers through the new dataflow
 
 **What is missing.** Some choices were argued and never measured against another. Their entries say so:
 sealed cells (whose figures come from an earlier timing model), tracks and keeping answers (but for how many
@@ -132,7 +133,9 @@ Entries keep the words of their day. This table gives the present ones. Some of 
 | `CellSeat`, `Seats` | `CellTracker` and `CellTrackers`, since replaced by `GroupTracker` |
 | `Appointee` | `AggregatorAttempt`, since replaced by `Holder` |
 | `Turnout` | `ContributionTracker` |
-| `Lineup` | `ShuffleAttempt` |
+| `Lineup`, `ShuffleAttempt` | `RoundTracker` |
+| `Mandate` | `RootContext` |
+| `Summons` | `RollCallRequest` |
 | slice | block: the rows that one step has for one partition |
 | `DuckDbEngine` | `LocalEngine` |
 | `Convener`, `Delegate`, `Gathering` | `RollCallCoordinator`, `CellRollCall`, `ScatterGather` |

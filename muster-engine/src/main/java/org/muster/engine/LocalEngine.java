@@ -95,16 +95,16 @@ public final class LocalEngine implements Engine {
   public Cancellable reduce(
       Query query,
       int stage,
-      List<Bundle> slices,
+      List<Bundle> blocks,
       Layout layout,
       Consumer<Computed<List<Bundle>>> done) {
-    List<Bundle> copy = List.copyOf(slices);
+    List<Bundle> copy = List.copyOf(blocks);
     return submit(query, computation -> computation.reduce(stage, copy, layout), done);
   }
 
   @Override
-  public Cancellable finish(Query query, List<Bundle> slices, Consumer<Computed<ByteString>> done) {
-    List<Bundle> copy = List.copyOf(slices);
+  public Cancellable finish(Query query, List<Bundle> blocks, Consumer<Computed<ByteString>> done) {
+    List<Bundle> copy = List.copyOf(blocks);
     return submit(query, computation -> computation.finish(copy), done);
   }
 

@@ -279,13 +279,13 @@ public final class EngineBenchmark {
     Bundle seal =
         timed(Figure.MERGE_MS, () -> computation.merge(contributions, Batches.Inspector.NONE));
     add(Figure.SEAL_BYTES, seal.getSerializedSize());
-    List<Bundle> slices = new ArrayList<>(List.of(seal));
+    List<Bundle> blocks = new ArrayList<>(List.of(seal));
     timed(Figure.SPLIT_MS, () -> computation.split(seal, MANY));
     for (int stage = 1; stage < plan.getStagesCount() - 1; stage++) {
       int number = stage;
-      slices.addAll(timed(Figure.LATER_STAGES_MS, () -> computation.reduce(number, slices, ONE)));
+      blocks.addAll(timed(Figure.LATER_STAGES_MS, () -> computation.reduce(number, blocks, ONE)));
     }
-    return timed(Figure.LATER_STAGES_MS, () -> computation.finish(slices));
+    return timed(Figure.LATER_STAGES_MS, () -> computation.finish(blocks));
   }
 
   private <T> T timed(Figure figure, Callable<T> step) throws Exception {

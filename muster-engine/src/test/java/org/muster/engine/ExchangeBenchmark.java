@@ -85,9 +85,9 @@ public final class ExchangeBenchmark {
       Plan plan = plan(QUESTIONS.get(number), 0);
       Computation computation = new Computation(plan, workspace, Spools.TEMPORARY);
       List<Bundle> cell = whole.get(number);
-      List<Bundle> slices = new ArrayList<>();
+      List<Bundle> blocks = new ArrayList<>();
       for (List<List<Bundle>> share : shares) {
-        slices.add(computation.merge(share.get(number), Batches.Inspector.NONE));
+        blocks.add(computation.merge(share.get(number), Batches.Inspector.NONE));
         workspace.tidy();
       }
       String shape = QUESTIONS.get(number).shape().label();
@@ -106,15 +106,15 @@ public final class ExchangeBenchmark {
               shape + ", unchecked",
               cell,
               () -> computation.merge(cell, Batches.Inspector.NONE).getSerializedSize()));
-      steps.add(new Step(shape + ", reduce", slices, () -> reduce(plan, computation, slices)));
+      steps.add(new Step(shape + ", reduce", blocks, () -> reduce(plan, computation, blocks)));
     }
     measure(steps, rounds);
   }
 
   /** Gives a digest of the answer, which no change to the engine may alter. */
-  private static int reduce(Plan plan, Computation computation, List<Bundle> slices)
+  private static int reduce(Plan plan, Computation computation, List<Bundle> blocks)
       throws SQLException {
-    List<Bundle> inbox = new ArrayList<>(slices);
+    List<Bundle> inbox = new ArrayList<>(blocks);
     for (int stage = 1; stage < plan.getStagesCount() - 1; stage++) {
       inbox.addAll(computation.reduce(stage, inbox, ONE));
     }

@@ -135,10 +135,10 @@ class LocalEngineTest {
             .setPartitions(4)
             .addHotKeys(HotKey.newBuilder().setHash(sealed.getBatches(0).getHeavyKeys(0).getHash()))
             .build();
-    List<Bundle> slices =
+    List<Bundle> blocks =
         LocalPact.value(done -> pact.engine(0).split(query, sealed, layout, done));
-    assertThat(slices)
-        .allSatisfy(slice -> assertThat(slice.getBatches(0).getRows()).isBetween(19_000L, 21_000L));
+    assertThat(blocks)
+        .allSatisfy(block -> assertThat(block.getBatches(0).getRows()).isBetween(19_000L, 21_000L));
     assertThat(pact.run(plan, layout)).isEqualTo("[[" + SITES * SITES * FLOWS / 4 + "]]");
   }
 

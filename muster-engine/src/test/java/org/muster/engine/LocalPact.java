@@ -117,7 +117,7 @@ public final class LocalPact implements AutoCloseable {
           plan.getStages(stage).getSingle() ? inboxes.subList(0, 1) : inboxes) {
         outputs.add(value(done -> engine.reduce(query, number, inbox, layout, done)));
       }
-      outputs.forEach(slices -> deliver(slices, inboxes));
+      outputs.forEach(blocks -> deliver(blocks, inboxes));
     }
     ByteString rows = value(done -> engine.finish(query, inboxes.getFirst(), done));
     return rows.toStringUtf8();
@@ -170,9 +170,9 @@ public final class LocalPact implements AutoCloseable {
     return result.orTimeout(2, TimeUnit.MINUTES).join();
   }
 
-  private static void deliver(List<Bundle> slices, List<List<Bundle>> inboxes) {
-    for (int partition = 0; partition < slices.size(); partition++) {
-      inboxes.get(partition).add(slices.get(partition));
+  private static void deliver(List<Bundle> blocks, List<List<Bundle>> inboxes) {
+    for (int partition = 0; partition < blocks.size(); partition++) {
+      inboxes.get(partition).add(blocks.get(partition));
     }
   }
 

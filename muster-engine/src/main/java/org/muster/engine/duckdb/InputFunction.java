@@ -40,7 +40,7 @@ final class InputFunction implements DuckDBTableFunction<Integer, InputFunction.
     return Execution.current().inFunction(() -> info.<Cursor>getInitData().fill(chunk));
   }
 
-  /** Fills whole chunks, because DuckDB pays for each and slices are often a few rows. */
+  /** Fills whole chunks, because DuckDB pays for each and blocks are often a few rows. */
   static final class Cursor {
     private final Iterator<Rows> pages;
     private final int[] wanted;

@@ -51,15 +51,15 @@ final class Buckets {
    * The batches of each partition. A partition is a range of hashes, so its buckets are adjacent.
    */
   static List<List<Batch>> handOut(Batches merged, Layout layout) {
-    List<List<Batch>> slices = new ArrayList<>();
+    List<List<Batch>> blocks = new ArrayList<>();
     for (int partition = 0; partition < layout.getPartitions(); partition++) {
-      slices.add(new ArrayList<>());
+      blocks.add(new ArrayList<>());
     }
     for (Batch batch : merged.list()) {
       QueryException.checkPlan(
           batch.getBucket() >= 0 && batch.getBucket() < COUNT, "no such bucket");
-      slices.get(batch.getBucket() * slices.size() / COUNT).add(batch);
+      blocks.get(batch.getBucket() * blocks.size() / COUNT).add(batch);
     }
-    return slices;
+    return blocks;
   }
 }

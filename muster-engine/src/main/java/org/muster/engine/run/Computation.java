@@ -171,10 +171,10 @@ public final class Computation {
       }
       outputs.add(sender.finish());
     }
-    return slices(outputs, layout);
+    return blocks(outputs, layout);
   }
 
-  public List<Bundle> reduce(int stage, List<Bundle> slices, Layout layout) throws SQLException {
+  public List<Bundle> reduce(int stage, List<Bundle> blocks, Layout layout) throws SQLException {
     checkPlan(stage > 0 && stage < plan.getStagesCount(), "no such stage");
     List<Sender> senders = new ArrayList<>();
     List<Target> targets = new ArrayList<>();
@@ -184,11 +184,11 @@ public final class Computation {
       targets.add(
           new Target(exchange.getSource(), exchange.getTypesList(), senders.getLast().sink));
     }
-    run(plan.getStages(stage), slices, targets);
-    return slices(senders.stream().map(Sender::finish).toList(), layout);
+    run(plan.getStages(stage), blocks, targets);
+    return blocks(senders.stream().map(Sender::finish).toList(), layout);
   }
 
-  public ByteString finish(List<Bundle> slices) throws SQLException {
+  public ByteString finish(List<Bundle> blocks) throws SQLException {
     List<Type> types = plan.getColumnsList().stream().map(Column::getType).toList();
     JsonRows rows = new JsonRows(types);
     Target target = new Target(plan.getResult(), types, rows);
@@ -200,7 +200,7 @@ public final class Computation {
         };
     run(
         plan.getStagesList().getLast(),
-        slices,
+        blocks,
         plan.hasCounterexamples()
             ? List.of(new Target(plan.getCounterexamples(), ONE_BOOLEAN, failing), target)
             : List.of(target));
@@ -245,17 +245,17 @@ public final class Computation {
   }
 
   /** Each exchange gives its batches for partitions 0, 1 and so on. */
-  private static List<Bundle> slices(List<List<List<Batch>>> exchanges, Layout layout) {
-    List<List<Batch>> slices = new ArrayList<>();
+  private static List<Bundle> blocks(List<List<List<Batch>>> exchanges, Layout layout) {
+    List<List<Batch>> blocks = new ArrayList<>();
     for (int partition = 0; partition < layout.getPartitions(); partition++) {
-      slices.add(new ArrayList<>());
+      blocks.add(new ArrayList<>());
     }
     for (List<List<Batch>> batches : exchanges) {
       for (int partition = 0; partition < batches.size(); partition++) {
-        slices.get(partition).addAll(batches.get(partition));
+        blocks.get(partition).addAll(batches.get(partition));
       }
     }
-    return slices.stream().map(Batches::bundle).toList();
+    return blocks.stream().map(Batches::bundle).toList();
   }
 
   private List<Integer> producedBy(int stage) {

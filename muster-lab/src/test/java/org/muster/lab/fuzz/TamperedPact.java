@@ -177,7 +177,7 @@ public final class TamperedPact {
     public Cancellable reduce(
         Query query,
         int stage,
-        List<Bundle> slices,
+        List<Bundle> blocks,
         Layout layout,
         Consumer<Computed<List<Bundle>>> done) {
       return split(query, bundle(), layout, done);
@@ -185,7 +185,7 @@ public final class TamperedPact {
 
     @Override
     public Cancellable finish(
-        Query query, List<Bundle> slices, Consumer<Computed<ByteString>> done) {
+        Query query, List<Bundle> blocks, Consumer<Computed<ByteString>> done) {
       return give(ByteString.copyFromUtf8("[]"), done);
     }
 

@@ -88,14 +88,14 @@ public final class GuardedEngine extends ContributionFilter {
   public Cancellable reduce(
       Query query,
       int stage,
-      List<Bundle> slices,
+      List<Bundle> blocks,
       Layout layout,
       Consumer<Computed<List<Bundle>>> done) {
-    return engine.reduce(query, stage, slices, layout, censoring(done));
+    return engine.reduce(query, stage, blocks, layout, censoring(done));
   }
 
   @Override
-  public Cancellable finish(Query query, List<Bundle> slices, Consumer<Computed<ByteString>> done) {
+  public Cancellable finish(Query query, List<Bundle> blocks, Consumer<Computed<ByteString>> done) {
     int announced = query.getTerms().getAnnouncedRows();
     Scope scope = new Scope();
     Consumer<Computed<ByteString>> counting =
@@ -113,7 +113,7 @@ public final class GuardedEngine extends ContributionFilter {
             done.accept(computed);
           }
         };
-    scope.add(engine.finish(query, slices, censoring(counting)));
+    scope.add(engine.finish(query, blocks, censoring(counting)));
     return scope;
   }
 

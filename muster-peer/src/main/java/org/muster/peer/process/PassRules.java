@@ -16,7 +16,7 @@ import org.muster.sql.passes.Pass;
 
 /** How the asking peer goes from one pass of a question to the next. */
 final class PassRules {
-  /** A scout must leave time for the passes after it, even if it gets no answer. */
+  /** The share of the remaining time that a scout may take. The rest is for the later passes. */
   private static final double SCOUTS_SHARE_OF_TIME = 0.6;
 
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -51,7 +51,8 @@ final class PassRules {
           Optional.of(outcome.hasAnswer() ? () -> following(scout, outcome) : scout::plain);
       case Pass.Hinted hinted when outcome.getFailure().startsWith(Proofs.FAILED) ->
           Optional.of(hinted.retry());
-      // The plain plan may be charged to another budget, and is the judge of any other failure.
+      // After any other failure, or if sites declined, ask without the hint. The hint may have
+      // caused the failure, and sites may charge the plain plan to another of their budgets.
       case Pass.Hinted hinted ->
           outcome.hasFailure() || wasDeclined(outcome)
               ? Optional.of(hinted::plain)
@@ -59,6 +60,7 @@ final class PassRules {
     };
   }
 
+  /** Whether most of a refusal's missing sites declined the query under their policies. */
   private static boolean wasDeclined(Outcome outcome) {
     List<MissingSite> missing = outcome.getRefusal().getMissingList();
     return 2
@@ -68,7 +70,10 @@ final class PassRules {
         > missing.size();
   }
 
-  /** The scout's rows are on the word of other members, and may be anything. */
+  /**
+   * Plans the pass after a scout from the scout's rows. Other members computed those, so they may
+   * be malformed.
+   */
   private static Pass following(Pass.Scout scout, Outcome outcome) {
     JsonNode rows;
     try {

@@ -45,7 +45,10 @@ import org.muster.sql.explain.TooExpensive;
 import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
 
-/** Takes a client's question through the planner, onto the loop, and back. */
+/**
+ * Answers a client's question: plans it off the loop, runs one query on the loop for each pass, and
+ * turns the last outcome into a {@link Verdict}.
+ */
 @SuppressWarnings("UndefinedEquals") // A future is equal only to itself, which is what is meant.
 final class PeerQuestions implements Questions {
   private static final long PROGRESS_EVERY_MILLIS = 200;
@@ -135,6 +138,7 @@ final class PeerQuestions implements Questions {
     return refusal.toBuilder().setMessage(String.join(" ", sentences)).build();
   }
 
+  /** One question, from its arrival to its verdict, through all of its passes. */
   private final class Inquiry {
     private final Question question;
     private final @Nullable Consumer<Progress> watcher;
@@ -152,7 +156,8 @@ final class PeerQuestions implements Questions {
       this.question = question;
       this.watcher = watcher;
       long allowed = question.terms().getDeadlineMillis();
-      // The request may have arrived at the end of the pause, so it keeps most of its time.
+      // If this process has just been paused, the request may have waited unread for that long.
+      // It may also have arrived at the end of the pause, so it keeps at least half of its time.
       long waited =
           Math.min(
               resources.pauseDetector.standstillMillis(),

@@ -106,18 +106,18 @@ final class Rehearsal {
     List<List<Bundle>> outputs = new ArrayList<>();
     outputs.add(compute(done -> engine.split(query, merged, TWO_PARTITIONS, done)));
     for (int stage = 1; stage < query.getPlan().getStagesCount() - 1; stage++) {
-      for (List<Bundle> slices : List.of(slicesOf(outputs, 0), slicesOf(outputs, 1))) {
-        outputs.add(reduce(query, stage, slices));
+      for (List<Bundle> blocks : List.of(blocksOf(outputs, 0), blocksOf(outputs, 1))) {
+        outputs.add(reduce(query, stage, blocks));
       }
     }
-    return compute(done -> engine.finish(query, slicesOf(outputs, 0), done));
+    return compute(done -> engine.finish(query, blocksOf(outputs, 0), done));
   }
 
-  private List<Bundle> reduce(Query query, int stage, List<Bundle> slices) {
-    return compute(done -> engine.reduce(query, stage, slices, TWO_PARTITIONS, done));
+  private List<Bundle> reduce(Query query, int stage, List<Bundle> blocks) {
+    return compute(done -> engine.reduce(query, stage, blocks, TWO_PARTITIONS, done));
   }
 
-  private static List<Bundle> slicesOf(List<List<Bundle>> outputs, int partition) {
+  private static List<Bundle> blocksOf(List<List<Bundle>> outputs, int partition) {
     return outputs.stream().map(output -> output.get(partition)).toList();
   }
 

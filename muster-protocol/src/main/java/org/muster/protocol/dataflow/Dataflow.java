@@ -36,7 +36,10 @@ import org.muster.protocol.dht.Dht;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.RosterSync;
 
-/** One peer's part in all queries. It takes up whichever role it is called to. */
+/**
+ * One peer's part in all queries. It starts the queries that are asked here, and subscribes to the
+ * items by which other peers give it a role.
+ */
 public final class Dataflow {
   private final Context context;
 
@@ -88,7 +91,9 @@ public final class Dataflow {
     dht.subscribe(Procedures.PROGRESS, roots::progress);
   }
 
-  /** For a queue outside the dataflow that queries wait in. */
+  /**
+   * Counts a queue outside the dataflow, which queries also wait in, as part of this peer's load.
+   */
   public void countBacklog(LongSupplier millis) {
     context.admission().watch(millis);
   }
@@ -107,11 +112,15 @@ public final class Dataflow {
     return Optional.of(Roots.OVERLOADED);
   }
 
-  /** Gives an outcome within half a second of the remaining time, unless it is cancelled. */
+  /** Whether queries are now waiting in queues across the pact, rather than running at once. */
   public boolean seesQueues() {
     return context.admission().isBusy();
   }
 
+  /**
+   * Starts a query. Unless it is cancelled, {@code done} gets an outcome within {@link
+   * Asking#longestMillis}.
+   */
   public Asking ask(PlannedQuestion question, long remainingMillis, Consumer<Outcome> done) {
     Asking asking = new Asking(context, answerCheck, archive, question, remainingMillis, done);
     asking.start();

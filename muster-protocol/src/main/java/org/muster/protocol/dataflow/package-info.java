@@ -1,5 +1,5 @@
 /**
- * A query's way through the pact. Each role has a package, and {@link
+ * Runs queries across the pact. Each role has a package, and {@link
  * org.muster.protocol.dataflow.Dataflow} puts them together at one peer.
  *
  * <ol>

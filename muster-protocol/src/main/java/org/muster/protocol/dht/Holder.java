@@ -1,8 +1,9 @@
 package org.muster.protocol.dht;
 
 /**
- * One owner's tenure of a {@link Put}. A site that has lost the item and is given it again is a new
- * holder, so a holder stands for one unbroken run of that site's work on it.
+ * A site that has been given the item of a {@link Put}, for as long as it keeps it. A site that has
+ * lost the item and is given it again is a new holder, so a holder stands for one unbroken run of
+ * that site's work on it.
  */
 public final class Holder {
   /** A holder moves between the first two states, and stays in the last. */
@@ -32,7 +33,7 @@ public final class Holder {
     return site;
   }
 
-  /** A random number that names this tenure. */
+  /** A random number that names this holder. */
   public long id() {
     return id;
   }

@@ -24,9 +24,16 @@ import org.slf4j.LoggerFactory;
  *
  * <p>When no {@link Holder} is live, the item is put at the next owner. Earlier holders keep it,
  * since a suspicion may be wrong, so it is up to the listener to take one holder's results.
+ *
+ * <p>A failover runs from {@code HolderListener.silent} through {@link #review} to {@code
+ * addHolder}. The <em>last resort</em> is a site that gets the item only if no other owner can. In
+ * a query it is the asking peer.
  */
 public final class Put<Q extends MessageLite, R extends MessageLite> implements Cancellable {
-  /** A peer also turns an item down while it is starting, and a whole cell may start at once. */
+  /**
+   * How long before a site that declined the item may be offered it again. It may only have been
+   * starting, as a whole cell can at once.
+   */
   private static final long ASK_AGAIN_MILLIS = 200;
 
   /** How many suspected owners are dialled afresh when no other is left. */
@@ -48,7 +55,8 @@ public final class Put<Q extends MessageLite, R extends MessageLite> implements 
     void replied(Holder holder, R reply);
 
     /**
-     * A holder has been added or has changed its state or is overdue, or a second look has ended.
+     * A holder has ended, changed its state or become overdue, or the redialling of a suspected
+     * owner has ended.
      */
     void changed();
   }
@@ -106,7 +114,7 @@ public final class Put<Q extends MessageLite, R extends MessageLite> implements 
         && !detector.hasHeardSince(holder.site(), holder.overdueAt - 1);
   }
 
-  /** Whether every owner is suspected, and some are being given a last chance. */
+  /** Whether there is no live holder, and some suspected owners are being dialled again. */
   public boolean isSeeking() {
     return !isHeld() && openLooks > 0;
   }
@@ -146,8 +154,8 @@ public final class Put<Q extends MessageLite, R extends MessageLite> implements 
     return !cancelled && addHolder("backup");
   }
 
-  /** Sends each holder its item again, if that has changed. */
-  public void renew() {
+  /** Sends each holder its item again, if that has changed. Renewals need no call. */
+  public void update() {
     sessions.forEach((holder, session) -> session.update(listener.itemFor(holder)));
   }
 
@@ -285,7 +293,8 @@ public final class Put<Q extends MessageLite, R extends MessageLite> implements 
 
     @Override
     public void forgotten() {
-      // Once is a lost frame or a restart. A site that never holds the item must not keep its turn.
+      // The first time may be a lost frame or a restart, so the site may get the item again at
+      // once. After that it waits until the other owners have had their turn.
       if (hasForgotten.add(holder.site())) {
         release(holder);
         changed();

@@ -149,7 +149,7 @@ final class Bootstrap {
         overlay,
         site,
         CellRollCall.CALL_MEMBER,
-        Summons.getDefaultInstance(),
+        RollCallRequest.getDefaultInstance(),
         reply -> {
           if (reply.getEstablishedCount() == 0) {
             noteAnswer(site, false);

@@ -20,10 +20,12 @@ import org.muster.protocol.overlay.RenewalPolicy;
  * is the cell's <em>delegate</em>.
  */
 final class CellRollCall {
-  static final Procedure<Summons, Attendance> CALL_CELL =
-      new Procedure<>("roll.cell", Summons.parser(), Attendance.parser(), RenewalPolicy.NORMAL);
-  static final Procedure<Summons, Attendance> CALL_MEMBER =
-      new Procedure<>("roll.member", Summons.parser(), Attendance.parser(), RenewalPolicy.NORMAL);
+  static final Procedure<RollCallRequest, Attendance> CALL_CELL =
+      new Procedure<>(
+          "roll.cell", RollCallRequest.parser(), Attendance.parser(), RenewalPolicy.NORMAL);
+  static final Procedure<RollCallRequest, Attendance> CALL_MEMBER =
+      new Procedure<>(
+          "roll.member", RollCallRequest.parser(), Attendance.parser(), RenewalPolicy.NORMAL);
 
   /**
    * The pause after a round in which a large cell had to store records. It lets sites that join at
@@ -64,7 +66,7 @@ final class CellRollCall {
   }
 
   private void callCell(Cell cell, List<Waiter<Attendance>> waiters, Runnable finished) {
-    Summons request = requests.summonsFor(waiters);
+    RollCallRequest request = requests.requestFor(waiters);
     List<ScatterGather.Party> parties = new ArrayList<>();
     for (Member member : new Cells(overlay.roster(), cell.bits()).members(cell.number())) {
       parties.add(new Candidates(List.of(member).iterator(), request));

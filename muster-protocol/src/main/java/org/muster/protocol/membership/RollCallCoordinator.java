@@ -17,8 +17,9 @@ import org.muster.protocol.overlay.RenewalPolicy;
 
 /** Holds a roll call of the whole pact, through one {@link CellRollCall} in each cell. */
 final class RollCallCoordinator {
-  static final Procedure<Summons, Tally> COORDINATE =
-      new Procedure<>("roll.convene", Summons.parser(), Tally.parser(), RenewalPolicy.NORMAL);
+  static final Procedure<RollCallRequest, Tally> COORDINATE =
+      new Procedure<>(
+          "roll.convene", RollCallRequest.parser(), Tally.parser(), RenewalPolicy.NORMAL);
 
   /**
    * The slot whose owners serve as delegates. They keep links to one another, so a roll call dials
@@ -61,7 +62,7 @@ final class RollCallCoordinator {
       return;
     }
     pactCalledAt = overlay.loop().now();
-    Summons request = requests.summonsFor(waiters);
+    RollCallRequest request = requests.requestFor(waiters);
     List<ScatterGather.Party> parties = new ArrayList<>();
     for (int cell = 0; cell < cells.count(); cell++) {
       Stream<Member> delegates =

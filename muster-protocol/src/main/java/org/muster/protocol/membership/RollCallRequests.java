@@ -23,9 +23,10 @@ final class RollCallRequests {
 
   private static final long PASSED_OVER_MILLIS = 600_000;
 
-  record Waiter<R>(Summons request, Responder<R> responder) {}
+  record Waiter<R>(RollCallRequest request, Responder<R> responder) {}
 
-  record Candidates(Iterator<Member> members, Summons request) implements ScatterGather.Party {
+  record Candidates(Iterator<Member> members, RollCallRequest request)
+      implements ScatterGather.Party {
     @Override
     public Optional<String> nextSite() {
       return members.hasNext() ? Optional.of(members.next().site()) : Optional.empty();
@@ -46,7 +47,8 @@ final class RollCallRequests {
     this.gossip = gossip;
   }
 
-  ScatterGather gathering(Procedure<Summons, Attendance> procedure, Consumer<Attendance> report) {
+  ScatterGather gathering(
+      Procedure<RollCallRequest, Attendance> procedure, Consumer<Attendance> report) {
     return new ScatterGather(overlay, gossip, procedure, this::noteOverdue, report);
   }
 
@@ -54,9 +56,9 @@ final class RollCallRequests {
    * Builds a request that carries this peer's newest records of every site that any of the waiters
    * named.
    */
-  <R> Summons summonsFor(List<Waiter<R>> waiters) {
+  <R> RollCallRequest requestFor(List<Waiter<R>> waiters) {
     Roster roster = overlay.roster();
-    return Summons.newBuilder()
+    return RollCallRequest.newBuilder()
         .setDigest(gossip.digest())
         .addAllRecords(
             waiters.stream()

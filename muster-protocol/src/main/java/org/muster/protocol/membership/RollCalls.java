@@ -62,7 +62,7 @@ final class RollCalls {
             overlay,
             coordinator,
             RollCallCoordinator.COORDINATE,
-            Summons.newBuilder().addAllRecords(records).setDigest(gossip.digest()).build(),
+            RollCallRequest.newBuilder().addAllRecords(records).setDigest(gossip.digest()).build(),
             tally ->
                 gossip.absorb(
                     coordinator,
@@ -77,7 +77,7 @@ final class RollCalls {
    * round for others.
    */
   private <R extends MessageLite> void serve(
-      Procedure<Summons, R> procedure, R refusal, Consumer<Waiter<R>> handler) {
+      Procedure<RollCallRequest, R> procedure, R refusal, Consumer<Waiter<R>> handler) {
     overlay
         .calls()
         .serve(

@@ -18,7 +18,7 @@ final class ScatterGather {
   interface Party {
     Optional<String> nextSite();
 
-    Summons request();
+    RollCallRequest request();
   }
 
   /** How long stragglers are awaited while they are at most a fifth, or half, of the parties. */
@@ -32,7 +32,7 @@ final class ScatterGather {
 
   private final Overlay overlay;
   private final Gossip gossip;
-  private final Procedure<Summons, Attendance> procedure;
+  private final Procedure<RollCallRequest, Attendance> procedure;
   private final Consumer<String> overdue;
   private final Consumer<Attendance> done;
   private final Attendance.Builder attendance = Attendance.newBuilder();
@@ -46,7 +46,7 @@ final class ScatterGather {
   ScatterGather(
       Overlay overlay,
       Gossip gossip,
-      Procedure<Summons, Attendance> procedure,
+      Procedure<RollCallRequest, Attendance> procedure,
       Consumer<String> overdue,
       Consumer<Attendance> done) {
     this.overlay = overlay;

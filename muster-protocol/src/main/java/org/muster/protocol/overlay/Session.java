@@ -16,8 +16,9 @@ public interface Session<Q> extends Cancellable {
     void reported(R report);
 
     /**
-     * The callee does not hold the session: it has restarted, put the session off, or never got it.
-     * The session is over. It is not opened again, since the callee's state would not be the same.
+     * The callee does not hold the session: it has restarted, dropped the request as one that it
+     * cannot serve yet, or never got it. The session is over. It is not opened again, since the
+     * callee's state would not be the same.
      */
     void forgotten();
   }

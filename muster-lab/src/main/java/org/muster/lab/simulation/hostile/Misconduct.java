@@ -19,7 +19,7 @@ public enum Misconduct {
   /** Passes other members' queries on to every site, and asks for their rows. */
   STOLEN_CONTRIBUTIONS,
   /** As a reducer, poses as the root, and tells each aggregator to push it all of a cell's rows. */
-  STOLEN_SLICES,
+  STOLEN_BLOCKS,
 
   /**
    * As a reducer, pushes blocks to the other reducers under the names of the seals, and one of its

@@ -61,7 +61,7 @@ final class Thefts {
   int saw(Frame.Request request, Set<Misconduct> misconduct) throws InvalidProtocolBufferException {
     if (request.getProcedure().equals(Procedures.REDUCE.name())) {
       ReduceRequest role = ReduceRequest.parseFrom(request.getBody());
-      return (misconduct.contains(Misconduct.STOLEN_SLICES) ? askForWholeCells(role) : 0)
+      return (misconduct.contains(Misconduct.STOLEN_BLOCKS) ? askForWholeCells(role) : 0)
           + (misconduct.contains(Misconduct.FORGED_BLOCKS) ? pushForgedBlocks(role) : 0);
     }
     if (request.getProcedure().equals(Procedures.CHUNK.name())

@@ -82,27 +82,27 @@ public final class ModelEngine implements Engine {
   @Override
   public Cancellable split(
       Query query, Bundle merged, Layout layout, Consumer<Computed<List<Bundle>>> done) {
-    Supplier<List<Bundle>> slices =
+    Supplier<List<Bundle>> blocks =
         () -> {
           ModelPartitioner partitioner = new ModelPartitioner(query, layout, loop.random());
           for (Batch batch : merged.getBatchesList()) {
             Parcel parcel = Parcel.decode(batch.getData());
             partitioner.deal(batch.getExchange(), parcel.provenance(), parcel.volume());
           }
-          return partitioner.slices();
+          return partitioner.blocks();
         };
-    return compute(query, rows(List.of(merged)) * MILLIS_PER_DEALT_ROW, slices, done);
+    return compute(query, rows(List.of(merged)) * MILLIS_PER_DEALT_ROW, blocks, done);
   }
 
   @Override
   public Cancellable reduce(
       Query query,
       int stage,
-      List<Bundle> slices,
+      List<Bundle> blocks,
       Layout layout,
       Consumer<Computed<List<Bundle>>> done) {
     Shape shape = Shape.of(query.getSql());
-    Total input = input(shape, stage, slices);
+    Total input = input(shape, stage, blocks);
     if (stage == 1) {
       site.countRehashed(input.volume().rows());
     }
@@ -116,15 +116,15 @@ public final class ModelEngine implements Engine {
               partitioner.deal(exchange, input.provenance().through(exchange), survivors);
             }
           }
-          return partitioner.slices();
+          return partitioner.blocks();
         };
     return compute(query, input.volume().rows() * MILLIS_PER_ROW, outputs, done);
   }
 
   @Override
-  public Cancellable finish(Query query, List<Bundle> slices, Consumer<Computed<ByteString>> done) {
+  public Cancellable finish(Query query, List<Bundle> blocks, Consumer<Computed<ByteString>> done) {
     Shape shape = Shape.of(query.getSql());
-    Total input = input(shape, shape.lastStage(), slices);
+    Total input = input(shape, shape.lastStage(), blocks);
     return compute(query, input.volume().rows() * MILLIS_PER_ROW, input.provenance()::toJson, done);
   }
 
@@ -206,9 +206,9 @@ public final class ModelEngine implements Engine {
     return merged.build();
   }
 
-  private static Total input(Shape shape, int stage, List<Bundle> slices) {
+  private static Total input(Shape shape, int stage, List<Bundle> blocks) {
     ModelExchange.Reader reader = shape.reader(stage);
-    Total total = total(slices, reader.reads()::contains);
+    Total total = total(blocks, reader.reads()::contains);
     checkArgument(
         !reader.single() || ModelPartitioner.isForPartitionZero(total.destination()),
         "A single stage was given another partition's rows");

@@ -11,7 +11,7 @@ import org.muster.core.query.Layout;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 
-/** Makes a query's batches, and deals them into one slice for each partition. */
+/** Makes a query's batches, and deals them into one block for each partition. */
 final class ModelPartitioner {
   private static final int BATCH_HEADER_BYTES = 200;
 
@@ -19,7 +19,7 @@ final class ModelPartitioner {
   private final Shape shape;
   private final Layout layout;
   private final RandomGenerator random;
-  private final List<Bundle.Builder> slices = new ArrayList<>();
+  private final List<Bundle.Builder> blocks = new ArrayList<>();
 
   ModelPartitioner(Query query, Layout layout, RandomGenerator random) {
     this.query = query;
@@ -27,7 +27,7 @@ final class ModelPartitioner {
     this.random = random;
     shape = Shape.of(query.getSql());
     for (int partition = 0; partition < layout.getPartitions(); partition++) {
-      slices.add(Bundle.newBuilder());
+      blocks.add(Bundle.newBuilder());
     }
   }
 
@@ -58,23 +58,23 @@ final class ModelPartitioner {
   void deal(int exchange, Provenance provenance, Volume volume) {
     ModelExchange flow = shape.flows().get(exchange);
     Exchange.Distribution distribution = flow.distribution();
-    int partitions = distribution == Exchange.Distribution.GATHER ? 1 : slices.size();
+    int partitions = distribution == Exchange.Distribution.GATHER ? 1 : blocks.size();
     List<Provenance> shares = provenance.deal(partitions, random);
     long first = destination(0, layout);
     for (int partition = 0; partition < partitions; partition++) {
       Volume part =
           distribution == Exchange.Distribution.HASH ? hashed(exchange, volume, partition) : volume;
       Parcel parcel = parcel(query, flow, shares.get(partition), part, first + partition);
-      slices.get(partition).addBatches(parcel.toBatch(exchange, 0));
+      blocks.get(partition).addBatches(parcel.toBatch(exchange, 0));
     }
   }
 
-  List<Bundle> slices() {
-    return slices.stream().map(Bundle.Builder::build).toList();
+  List<Bundle> blocks() {
+    return blocks.stream().map(Bundle.Builder::build).toList();
   }
 
   private Volume hashed(int exchange, Volume volume, int partition) {
-    int partitions = slices.size();
+    int partitions = blocks.size();
     long perKey = volume.hot() / Volume.HOT_KEYS;
     long hot = 0;
     for (int key = 0; key < Volume.HOT_KEYS && perKey > 0; key++) {
@@ -86,14 +86,14 @@ final class ModelPartitioner {
   private long hotRowsAt(int exchange, long hash, long rows, int partition) {
     for (HotKey hot : layout.getHotKeysList()) {
       if (hot.getHash() == hash && hot.getExchange() == exchange) {
-        return rows / slices.size();
+        return rows / blocks.size();
       }
       if (hot.getHash() == hash
           && query.getPlan().getExchanges(hot.getExchange()).getSpreadAgainst() == exchange) {
         return rows;
       }
     }
-    return hash % slices.size() == partition ? rows : 0;
+    return hash % blocks.size() == partition ? rows : 0;
   }
 
   private static long hash(int key) {

@@ -37,7 +37,7 @@ class DeliberateBugsTest {
     /** The signed chain of steps would stop most wrong answers before a checker could see them. */
     Bug unchained() {
       return and(
-              "dataflow/root/ShuffleAttempt.java",
+              "dataflow/root/RoundTracker.java",
               "!hasReadWhatWasWritten(step.get(), byStage, dismissal)",
               "false")
           .and("verification/ManifestRules.java", "rules.checkChain();", "");
@@ -59,8 +59,8 @@ class DeliberateBugsTest {
                 "a seal is offered twice, and there is no disjointness check",
                 "counted once",
                 "dataflow/root/Root.java",
-                "groups.add(new GroupTracker(mandate, Groups.of(query.getCellBits(), cell)));",
-                "groups.add(new GroupTracker(mandate, Groups.of(query.getCellBits(), cell)));"
+                "groups.add(new GroupTracker(rootContext, Groups.of(query.getCellBits(), cell)));",
+                "groups.add(new GroupTracker(rootContext, Groups.of(query.getCellBits(), cell)));"
                     .repeat(2))
             .and("dataflow/root/Root.java", "== choice.manifest().getCoveredCount()", "> 0")
             .and("dataflow/root/Choice.java", "covered.containsKey(site.getSite())))", "false))")
@@ -79,7 +79,7 @@ class DeliberateBugsTest {
             "merged.rows()",
             "seals.isEmpty() ? merged.rows() : store.get(context.self(), seals.getFirst().seal().getId())"),
         Bug.of(
-            "each reducer's slice comes from another execution",
+            "each reducer's block comes from another execution",
             "exact over the manifest",
             "dataflow/aggregator/SealedRows.java",
             "blocks -> partitioned(layout, blocks)",
@@ -257,7 +257,7 @@ first -> job.<List<Bundle>>compute(
             Bug.of(
                     "nobody compares what a reducer read with what was written",
                     "exact over the manifest|counted once",
-                    "dataflow/root/ShuffleAttempt.java",
+                    "dataflow/root/RoundTracker.java",
                     "!hasReadWhatWasWritten(step.get(), byStage, dismissal)",
                     "false")
                 .and("verification/ManifestRules.java", "rules.checkChain();", ""),

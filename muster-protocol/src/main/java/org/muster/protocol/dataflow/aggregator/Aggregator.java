@@ -45,15 +45,18 @@ import org.slf4j.LoggerFactory;
 public final class Aggregator implements BlockStore.Listener {
   /** The aggregator's states. ARCHITECTURE.md draws them. */
   private enum State {
-    /** It is complete whenever it has sealed every site that is alive. */
+    /** It is waiting for sites. Its report is complete whenever every live site is sealed. */
     COLLECTING,
-    /** It has stopped waiting, and is complete for good once it has sealed what it had by then. */
+    /** It has stopped waiting. Its report is complete once what had arrived by then is sealed. */
     CLOSED,
     /** It has asked the root to divide the group, and does no more. */
     SPLITTING
   }
 
-  /** An aggregator that is appointed after the ceiling still has to give its sites a moment. */
+  /**
+   * The least time that sites are given, even if the aggregator is appointed after the time to seal
+   * has passed.
+   */
   private static final long SHORTEST_COLLECTION_MILLIS = 600;
 
   /** The shortest pause in arrivals after which what has come is sealed without the rest. */
@@ -169,7 +172,8 @@ public final class Aggregator implements BlockStore.Listener {
       return;
     }
     if (frozen) {
-      // A site that is behind would otherwise spend its link on this query rather than the next.
+      // The root has chosen its manifest. Cancel the open requests, so that slow sites can spend
+      // their links on the next query.
       sites.cancel();
       state = State.CLOSED;
       owed = 0;
@@ -243,7 +247,10 @@ public final class Aggregator implements BlockStore.Listener {
         && job.hasReached(last + Math.max(SHORTEST_PAUSE_MILLIS, (last - startedAt) / 2));
   }
 
-  /** The engine merges a seal's worth in memory, and any more than that many times more slowly. */
+  /**
+   * The arrivals for the next merge: about {@code sealBytes} of them, which the engine can merge in
+   * memory. A larger merge would be many times slower.
+   */
   private List<ContributionTracker.Arrival> firstSealOf(
       List<ContributionTracker.Arrival> arrivals) {
     long room = context.transfers().limits().sealBytes();

@@ -104,7 +104,7 @@ final class ContributionTracker implements Cancellable {
   void askTheRest() {
     if (job.hasReached(askAgainAt)) {
       members().forEach(name -> sites.computeIfAbsent(name, Site::new).ask());
-      // The nearer the ceiling, the more often: by then, every moment may decide a refusal.
+      // Ask more often as the time to seal nears, when one more site may avert a refusal.
       long gap = Math.clamp((ceiling - job.now()) / 10, SHORTEST_GAP_MILLIS, LONGEST_GAP_MILLIS);
       askAgainAt = job.now() + gap;
       var _ = job.hasReached(askAgainAt);
@@ -294,7 +294,8 @@ final class ContributionTracker implements Cancellable {
         job.reviewSoon();
         return;
       }
-      // Invented members would lower every answer's coverage, so the site must prove them.
+      // The site names members that are unknown here, so fetch their signed records from it first.
+      // Invented members would lower every answer's coverage.
       job.learnFrom(
           name,
           learnt -> {
@@ -315,7 +316,7 @@ final class ContributionTracker implements Cancellable {
 
     @Override
     public void silent() {
-      // The query shows that its asker has just been alive, whatever this peer saw of it before.
+      // A suspected asking peer is dialled again first, since it was alive when it sent the query.
       FailureDetector detector = job.context().overlay().detector();
       if (!name.equals(job.query().getAskingSite())
           || !detector.takeSecondLook(name, this::giveUpIfSuspected)) {
@@ -383,7 +384,10 @@ final class ContributionTracker implements Cancellable {
       reply.getOtherMembersList().stream().filter(roster::knows).forEach(otherMembers::add);
     }
 
-    /** Late means awaited here, and a site that has replied is not. */
+    /**
+     * The reason for the manifest. A site cannot call itself late, because that tells the root to
+     * go on waiting for it.
+     */
     private static Reason reasonOf(Contribution contribution) {
       Reason given = contribution.hasAbsent() ? contribution.getAbsent() : Reason.FAILED;
       return given == Reason.LATE || given == Reason.UNRECOGNIZED ? Reason.FAILED : given;

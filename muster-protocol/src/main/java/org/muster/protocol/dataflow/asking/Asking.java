@@ -47,12 +47,15 @@ import org.slf4j.LoggerFactory;
 public final class Asking implements Cancellable {
   private static final Logger LOG = LoggerFactory.getLogger(Asking.class);
 
-  /** For the root's refusal, which can name who is missing, to get here before this peer's own. */
+  /**
+   * How long this peer waits after the root's deadline before it refuses by itself. The root's
+   * refusal is better, because it can name the missing sites.
+   */
   private static final long GRACE_MILLIS = 400;
 
   /**
-   * The grace comes out of the query's own time, but for this much when that is short. The rest of
-   * the second that the contract allows beyond the deadline is left for a machine that stalls.
+   * How far the grace period may run past the client's deadline. A reply may be a second late, and
+   * the rest of that second is left for a machine that stalls.
    */
   private static final long MOST_OVERRUN_MILLIS = 100;
 
@@ -143,7 +146,7 @@ public final class Asking implements Cancellable {
                     new RootListener()));
   }
 
-  /** How soon there is an outcome, if the loop is on time. */
+  /** The longest that a query with this much time left takes to give an outcome. */
   public static long longestMillis(long remainingMillis) {
     return Math.min(
         rootsMillis(remainingMillis) + GRACE_MILLIS, remainingMillis + MOST_OVERRUN_MILLIS);
@@ -153,7 +156,7 @@ public final class Asking implements Cancellable {
     return remainingMillis - Math.min(GRACE_MILLIS, remainingMillis / 5);
   }
 
-  /** For when nothing has come of a query. It reads nothing but its arguments. */
+  /** The refusal for a query to which no root has replied. It may be called from any thread. */
   public static Outcome.Refusal refusal(Roster roster, Predicate<String> isLinked) {
     var refusal =
         Outcome.Refusal.newBuilder()
@@ -243,7 +246,10 @@ public final class Asking implements Cancellable {
     }
   }
 
-  /** A root that only answers probes would never be suspected, so it must also show a start. */
+  /**
+   * Whether a live root has accepted the query, or still has time to. Being live is not enough,
+   * since a root that only answers probes would never be suspected.
+   */
   private boolean hasWorkingRoot() {
     long patience = Math.max(SHORTEST_PATIENCE_MILLIS, (deadline - startedAt) / 6);
     return roots.holders().stream()
@@ -286,7 +292,10 @@ public final class Asking implements Cancellable {
     roots.dismiss(root);
   }
 
-  /** If so, a lie costs no more than it would cost to ask a second root. */
+  /**
+   * Whether this outcome only makes the question go on to another pass. One root is then believed,
+   * because a lie costs no more than asking a second root would.
+   */
   private boolean leadsToAnotherPass(Outcome outcome) {
     return isScout || (outcome.hasFailure() && query.getPlan().hasCounterexamples());
   }

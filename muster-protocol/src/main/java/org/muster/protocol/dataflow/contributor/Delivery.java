@@ -80,7 +80,8 @@ final class Delivery implements Cancellable {
   }
 
   /**
-   * A relay can read what it carries, so it is a recipient too. If it may not be, this declines.
+   * Whether the site's policy lets the rows pass through the relay, which could read them. If not,
+   * this also sends the aggregator a reply that declines.
    */
   private boolean mayPass(Query query, Contribution.Rows rows, Optional<String> relay) {
     boolean allowed = relay.isEmpty() || context.engine().release(query, rows, relay.get());

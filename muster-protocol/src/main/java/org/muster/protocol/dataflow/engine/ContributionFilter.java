@@ -40,15 +40,15 @@ public abstract class ContributionFilter implements Engine {
   public Cancellable reduce(
       Query query,
       int stage,
-      List<Bundle> slices,
+      List<Bundle> blocks,
       Layout layout,
       Consumer<Computed<List<Bundle>>> done) {
-    return engine.reduce(query, stage, slices, layout, done);
+    return engine.reduce(query, stage, blocks, layout, done);
   }
 
   @Override
-  public Cancellable finish(Query query, List<Bundle> slices, Consumer<Computed<ByteString>> done) {
-    return engine.finish(query, slices, done);
+  public Cancellable finish(Query query, List<Bundle> blocks, Consumer<Computed<ByteString>> done) {
+    return engine.finish(query, blocks, done);
   }
 
   @Override

@@ -45,23 +45,23 @@ public interface Engine {
    */
   Cancellable merge(Query query, List<Submission> submissions, Consumer<Computed<Merged>> done);
 
-  /** Deals a merged bundle into one slice for each partition. */
+  /** Splits a merged bundle into one block for each partition. */
   Cancellable split(
       Query query, Bundle merged, Layout layout, Consumer<Computed<List<Bundle>>> done);
 
   /**
-   * Runs one partition of a stage between the first and the last, and gives one slice for each
+   * Runs one partition of a stage between the first and the last, and gives one block for each
    * partition. Batches of exchanges that the stage does not read are ignored.
    */
   Cancellable reduce(
       Query query,
       int stage,
-      List<Bundle> slices,
+      List<Bundle> blocks,
       Layout layout,
       Consumer<Computed<List<Bundle>>> done);
 
   /** Runs the last stage, and gives the answer's rows as a JSON array of arrays. */
-  Cancellable finish(Query query, List<Bundle> slices, Consumer<Computed<ByteString>> done);
+  Cancellable finish(Query query, List<Bundle> blocks, Consumer<Computed<ByteString>> done);
 
   /**
    * Gives the same rows, held in a temporary file instead of on the heap. The file goes away once

@@ -23,7 +23,7 @@ import org.muster.protocol.overlay.SessionResponder;
  * keeps each seal's apart, since only the root's {@link Round} says which of them count.
  */
 public final class Reducer implements BlockStore.Listener {
-  /** An older round is left running, since it may finish first, but only the newest few are. */
+  /** How many rounds run at once. An older round is left running, since it may finish first. */
   private static final int MOST_ROUNDS = 3;
 
   private final Context context;
@@ -73,7 +73,7 @@ public final class Reducer implements BlockStore.Listener {
     held.start(reducer.job, root);
   }
 
-  /** Which aggregators count is not known until there is a round, and their blocks come first. */
+  /** Takes blocks from any member, because they arrive before the round that says whose count. */
   @Override
   public boolean accepts(String sender) {
     return true;

@@ -76,8 +76,9 @@ public final class Job implements Cancellable {
   }
 
   /**
-   * Whether that moment has come. If not, there will be a review by then, provided that every
-   * review until then asks again.
+   * Whether that moment has come. If not, this also sets a timer for a review at that moment, so
+   * callers that only want the timer ignore the result. Only the earliest timer is kept, so each
+   * review must ask again.
    */
   public boolean hasReached(long moment) {
     if (moment > now() && moment < alarmAt && !scope.isCancelled()) {
@@ -111,12 +112,15 @@ public final class Job implements Cancellable {
             }));
   }
 
-  /** The same for the digests of some rows. */
+  /** Hashes the rows, gives {@code done} the digests, and then reviews the role. */
   public void digest(List<Bundle> bundles, Consumer<List<ByteString>> done) {
     context.transfers().digest(context.loop(), bundles, digests -> finish(done, digests));
   }
 
-  /** The same for learning a site's roster. {@code done} hears whether that worked. */
+  /**
+   * Copies what is new in a site's roster, tells {@code done} whether that worked, and then reviews
+   * the role.
+   */
   public void learnFrom(String site, Consumer<Boolean> done) {
     context.rosterSync().learnFrom(site, learnt -> finish(done, learnt));
   }
@@ -140,7 +144,8 @@ public final class Job implements Cancellable {
   }
 
   /**
-   * A broken invariant, or any other bug, fails this one query rather than leave it half changed.
+   * Runs a step unless the job has ended. If it throws, this one query fails rather than go on with
+   * half-changed state.
    */
   private void guarded(Runnable step) {
     try {

@@ -11,8 +11,8 @@ import org.muster.protocol.dht.Dht;
 import org.muster.protocol.overlay.Overlay;
 
 /**
- * The cell-mates that an aggregator waits for only briefly, since they would set the pace of every
- * query. They are still asked, and covered if they keep up with the others.
+ * Remembers which sites of this cell an aggregator should wait for only briefly, since they would
+ * otherwise slow every query. They are still asked, and covered if they keep up with the others.
  *
  * <p>A site that has just started runs cold code on a cold cache, and with churn there is always
  * one somewhere. A <em>mute</em> site answers probes, but has sat out whole collections without a
@@ -21,13 +21,15 @@ import org.muster.protocol.overlay.Overlay;
 public final class Stragglers {
   private static final long WARMING_UP_MILLIS = 20_000;
 
-  /** Once may be one heavy question at a large site. */
+  /**
+   * A site is mute after this many misses. One miss may only be a heavy question at a large site.
+   */
   private static final int MISSES_WHEN_MUTE = 2;
 
   /** A question that allows this many times as long as those it missed waits for it after all. */
   private static final double CLEARLY_LONGER = 1.25;
 
-  /** Since its last reply. */
+  /** The collections that one site has missed since its last reply. */
   private static final class Misses {
     int count;
     long longestMillis;
@@ -96,8 +98,9 @@ public final class Stragglers {
   }
 
   /**
-   * If many are new, it is this peer that has arrived, or the whole pact. Looking twice as far back
-   * keeps the last of them from standing out.
+   * Whether the site has just started, and most of its cell has not. If many seem new, it is this
+   * peer or the whole pact that has started. The others are counted over twice the period, so that
+   * the last of them to start does not stand out.
    */
   private boolean isWarmingUp(String site, Supplier<List<String>> cell) {
     var detector = overlay.detector();

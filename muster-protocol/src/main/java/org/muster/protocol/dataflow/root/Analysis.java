@@ -23,7 +23,7 @@ final class Analysis {
   private Analysis() {}
 
   /** The answer's rows: the round's own, or the explanation with figures below each heading. */
-  static ByteString rows(Plan plan, ShuffleAttempt.Result result) {
+  static ByteString rows(Plan plan, RoundTracker.Result result) {
     if (!Efforts.areWanted(plan)) {
       return result.rows();
     }

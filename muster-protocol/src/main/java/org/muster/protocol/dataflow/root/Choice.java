@@ -30,10 +30,11 @@ record Choice(List<Offer> offers, Manifest manifest) {
   record Offer(GroupTracker group, AggregatorAttempt attempt, AggregateReport report) {}
 
   /**
-   * The members are the root's, and all that any covered site knew. A newcomer is ready only once a
-   * majority knows it, so a manifest that covers a majority names every site that was ready.
+   * Makes the manifest from one offer for each group. It names every member in the root's roster,
+   * and every one that a covered site knew. A newcomer is ready only once a majority knows it, so a
+   * manifest that covers a majority names every site that was ready.
    *
-   * @param unsealed why a member is missing that no report names
+   * @param unsealed gives the reason for a missing member that no report names
    */
   static Choice of(Roster roster, List<Offer> offered, Function<Member, Reason> unsealed) {
     Map<String, CoveredSite> covered = new HashMap<>();
@@ -88,25 +89,23 @@ record Choice(List<Offer> offers, Manifest manifest) {
     return sources;
   }
 
-  /** Why this manifest will not do, if it will not. */
+  /** Why this manifest does not meet the terms. Empty if it does. */
   Optional<String> objection(Terms terms) {
     return objection(terms, _ -> false);
   }
 
-  /** Whether it would not do even if every site that has not said no were to contribute. */
+  /** Whether the terms would be unmet even if every site that may yet contribute did so. */
   boolean isHopeless(Terms terms) {
     return objection(terms, Choice::mayYetContribute).isPresent();
   }
 
-  /**
-   * Whether it would not do even if every site but these, that has not said no, were to contribute.
-   */
+  /** Like {@link #isHopeless}, but assumes that these sites will never contribute. */
   boolean isHopelessWithout(Set<String> sites, Terms terms) {
     return objection(terms, site -> mayYetContribute(site) && !sites.contains(site.getSite()))
         .isPresent();
   }
 
-  /** Whether every missing site has said no. */
+  /** Whether no missing site may yet contribute. */
   boolean isWidestPossible() {
     return manifest.getMissingList().stream().noneMatch(Choice::mayYetContribute);
   }
@@ -132,7 +131,7 @@ record Choice(List<Offer> offers, Manifest manifest) {
     return site.getReason() == Reason.UNRECOGNIZED ? Reason.FAILED : site.getReason();
   }
 
-  /** A site says that it is recovering also while it is merely starting. */
+  /** Whether waiting could help. A recovering site counts, because it may merely be starting. */
   private static boolean mayYetContribute(MissingSite site) {
     return site.getReason() == Reason.UNREACHABLE
         || site.getReason() == Reason.LATE

@@ -33,11 +33,11 @@ import org.muster.protocol.dht.Key;
 import org.muster.protocol.dht.Put;
 
 /**
- * The root's hold on one group of sites, which is nearly always a whole cell. It keeps the
+ * The root's state for one group of sites, which is nearly always a whole cell. It keeps the
  * aggregator's role put at a live member, checks each report, and says whose seals to use.
  */
 final class GroupTracker implements Role, Put.Listener<AggregateRequest, AggregateReport> {
-  private final Mandate mandate;
+  private final RootContext rootContext;
   private final Job job;
   private final Group group;
   private final Put<AggregateRequest, AggregateReport> put;
@@ -50,12 +50,12 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   private long appointedAt;
   private int splitBits;
 
-  GroupTracker(Mandate mandate, Group group) {
-    this.mandate = mandate;
-    this.job = mandate.job();
+  GroupTracker(RootContext rootContext, Group group) {
+    this.rootContext = rootContext;
+    this.job = rootContext.job();
     this.group = group;
     Key key = RoleKeys.aggregator(job.query().getKey(), job.query().getCellBits(), group);
-    this.put = mandate.put(key, Procedures.AGGREGATE, this);
+    this.put = rootContext.put(key, Procedures.AGGREGATE, this);
   }
 
   Group group() {
@@ -67,7 +67,8 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     put.review();
     boolean hasEarlier = false;
     for (AggregatorAttempt attempt : attempts.values()) {
-      // A burst makes many seem silent for a moment, and each of their cells would be sent twice.
+      // An earlier aggregator is back, and this one has sealed nothing yet. A burst of load makes
+      // many seem silent for a moment, and each of their cells would otherwise send its rows twice.
       if (hasEarlier && attempt.holder.isLive() && attempt.progress(assignment) == 0) {
         put.release(attempt.holder);
       }
@@ -83,7 +84,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   void assign(Assignment reducers) {
     if (reducers.getNumber() != assignment.getNumber()) {
       assignment = reducers;
-      put.renew();
+      put.update();
     }
   }
 
@@ -91,7 +92,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   void freeze(AggregatorAttempt attempt) {
     if (attempt.isAsking()) {
       attempt.frozen = true;
-      put.renew();
+      put.update();
     }
   }
 
@@ -99,7 +100,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   void thaw() {
     if (attempts.values().stream().anyMatch(attempt -> attempt.frozen)) {
       attempts.values().forEach(attempt -> attempt.frozen = false);
-      put.renew();
+      put.update();
     }
   }
 
@@ -206,7 +207,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
       appointedAt = holder.since();
       job.context().counters().add(Counter.AGGREGATOR_FAILOVERS, put.appointed() > 1 ? 1 : 0);
     }
-    return mandate
+    return rootContext
         .forAggregator(holder)
         .setGroup(group)
         .setCountedElsewhere(
@@ -216,7 +217,10 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
         .build();
   }
 
-  /** A report may name members that this peer has not heard of, but its sender must prove them. */
+  /**
+   * Checks a report. If it names members that this peer has not heard of, their signed records are
+   * first fetched from its sender.
+   */
   @Override
   public void reported(Holder holder, AggregateReport report) {
     AggregatorAttempt attempt = requireNonNull(attempts.get(holder));
@@ -238,7 +242,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     if (reply.getEnding().hasOutdated()) {
       outdated.add(holder.site());
     }
-    mandate.ended(put, holder, reply.getEnding());
+    rootContext.ended(put, holder, reply.getEnding());
   }
 
   @Override
@@ -249,7 +253,10 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     job.reviewSoon();
   }
 
-  /** The other sites give the asker no rows, so as an aggregator it can cover only itself. */
+  /**
+   * Whether the aggregator is the asking peer. It can then cover only itself, because the other
+   * sites give it no rows.
+   */
   private boolean isAsker(AggregatorAttempt attempt) {
     return attempt.holder.site().equals(job.query().getAskingSite());
   }
@@ -265,7 +272,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
       attempt.report = report;
       int bitsLeft = Groups.bitsLeft(group, job.query().getCellBits());
       splitBits = Math.max(splitBits, Math.min(report.getSplitBits(), bitsLeft));
-      mandate.heard(report);
+      rootContext.heard(report);
     }
   }
 

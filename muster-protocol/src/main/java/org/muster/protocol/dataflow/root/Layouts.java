@@ -16,13 +16,16 @@ import org.muster.core.query.Layout;
  * the seals of some sites, and takes the others to be like those.
  */
 final class Layouts {
-  /** With fewer, a reducer's fixed costs outweigh its work. */
+  /** The fewest rows worth a partition. With fewer, a reducer's fixed costs outweigh its work. */
   private static final long ROWS_PER_PARTITION = 16_000;
 
-  /** Each partition also costs a block from every cell, which should be worth its frames. */
+  /** The fewest rows worth a block. Each partition costs one block from every cell. */
   private static final long ROWS_PER_BLOCK = 1_000;
 
-  /** With more, a second of dialling is worth it to have several reducers in a cell. */
+  /**
+   * Beyond this many rows in a partition, a cell gets several reducers, although they need a second
+   * to open their links.
+   */
   private static final long MOST_ROWS_PER_PARTITION = 2_000_000;
 
   /** A large pact has at most two reducers in a cell. A small one may always have this many. */
@@ -60,7 +63,7 @@ final class Layouts {
   }
 
   /**
-   * @param share of the members that the sizes stand for
+   * @param share the fraction of the members that the sizes stand for
    */
   static Layout choose(Plan plan, List<Bundle> sizes, double share, int cells, int members) {
     Layouts layouts = new Layouts(plan, sizes);
@@ -73,7 +76,10 @@ final class Layouts {
     return layout.build();
   }
 
-  /** A power of two, since the engine has dealt large merges into such a number of buckets. */
+  /**
+   * The number of partitions. It is a power of two, so that each is made of whole buckets of a
+   * large merge.
+   */
   private int partitions(double share, int cells, int members) {
     double rehashed = 0;
     for (int exchange = 0; exchange < plan.getExchangesCount(); exchange++) {

@@ -26,9 +26,9 @@ import org.muster.protocol.dht.Key;
 import org.muster.protocol.dht.Put;
 import org.muster.protocol.overlay.Cells;
 
-/** The root's hold on one partition. It keeps the reducer's role put at a live peer. */
+/** The root's state for one partition. It keeps the reducer's role put at a live peer. */
 final class PartitionTracker implements Role, Put.Listener<ReduceRequest, ReduceReport> {
-  private final Mandate mandate;
+  private final RootContext rootContext;
   private final Job job;
   private final Layout layout;
   private final int partition;
@@ -41,9 +41,10 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
   /**
    * @param isReducer whether a site is the reducer of any of the layout's partitions
    */
-  PartitionTracker(Mandate mandate, Layout layout, int partition, Predicate<String> isReducer) {
-    this.mandate = mandate;
-    this.job = mandate.job();
+  PartitionTracker(
+      RootContext rootContext, Layout layout, int partition, Predicate<String> isReducer) {
+    this.rootContext = rootContext;
+    this.job = rootContext.job();
     this.layout = layout;
     this.partition = partition;
     Query query = job.query();
@@ -51,12 +52,12 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
     this.initialProgress = Topology.progress(topology.stageAfter(0, partition), false);
     int home = Cells.prefixOf(Member.idOf(job.context().self()), query.getCellBits());
     Key key = RoleKeys.reducer(query.getKey(), query.getCellBits(), home, partition);
-    this.put = mandate.put(key, Procedures.REDUCE, this);
+    this.put = rootContext.put(key, Procedures.REDUCE, this);
     // The first partition runs the last stage, whose rows are needed here.
     put.avoid(
         partition == 0
             ? site -> !site.equals(job.context().self())
-            : isReducer.or(mandate::seemsUnfit));
+            : isReducer.or(rootContext::seemsUnfit));
     // This peer can always be the reducer, so the asker never has to see other sites' rows.
     if (!query.getAskingSite().equals(job.context().self())) {
       put.exclude(query.getAskingSite());
@@ -75,7 +76,7 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
   /** Has the present reducer run this round. Earlier ones go on with the rounds that they have. */
   void run(Round round) {
     rounds.put(requireNonNull(chosen), round);
-    put.renew();
+    put.update();
   }
 
   boolean isAt(String site) {
@@ -134,7 +135,7 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
     if (reports.putIfAbsent(holder, ReduceReport.getDefaultInstance()) == null) {
       job.context().counters().add(Counter.REDUCER_FAILOVERS, put.appointed() > 1 ? 1 : 0);
     }
-    return mandate
+    return rootContext
         .forReducer(holder)
         .setLayout(layout)
         .setPartition(partition)
@@ -161,7 +162,7 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
 
   @Override
   public void replied(Holder holder, ReduceReport reply) {
-    mandate.ended(put, holder, reply.getEnding());
+    rootContext.ended(put, holder, reply.getEnding());
   }
 
   @Override

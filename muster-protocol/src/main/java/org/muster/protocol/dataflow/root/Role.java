@@ -5,10 +5,10 @@ interface Role {
   /** Whether a live peer holds it. */
   boolean isHeld();
 
-  /** How far its furthest holder has got. Only its fellows' progress can be compared with this. */
+  /** How far its furthest holder has got. It is comparable only among roles of one kind. */
   int progress();
 
-  /** Whether every live holder is late with a sign of life. */
+  /** Whether every live holder is late in answering a probe. */
   boolean isOverdue();
 
   /** When its newest holder was appointed. */

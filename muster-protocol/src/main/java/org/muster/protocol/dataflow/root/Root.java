@@ -57,15 +57,21 @@ final class Root implements Cancellable {
   private static final int MOST_UNDERESTIMATE = 4;
 
   /**
-   * When a cut heals, links come back one by one, each at its next retry. A query that had too few
-   * sites waits this long for the rest, or it would answer with just enough of them.
+   * How long a query that had too few sites waits for more, once it has enough. After a network
+   * partition, links come back one by one, and it would otherwise answer with the bare minimum.
    */
   private static final long HEALING_MILLIS = 5_000;
 
-  /** When this share of the other cells has gone silent, the fault is more likely here. */
+  /**
+   * The root resigns when this share of the other cells is silent, since it is then probably the
+   * one that is cut off.
+   */
   private static final double CUT_OFF_SHARE = 0.75;
 
-  /** A split group's old aggregator keeps its sites computing until the new ones have asked. */
+  /**
+   * How long a split group's old aggregator is kept, so that its sites go on computing until the
+   * new aggregators have asked.
+   */
   private static final long HANDOVER_MILLIS = 1_500;
 
   private final Context context;
@@ -73,7 +79,7 @@ final class Root implements Cancellable {
   private final Query query;
   private final Job job;
   private final Timetable timetable;
-  private final Mandate mandate;
+  private final RootContext rootContext;
   private final Consumer<Outcome> done;
   private final boolean mayResign;
   private final List<GroupTracker> groups = new ArrayList<>();
@@ -94,7 +100,7 @@ final class Root implements Cancellable {
     this.done = done;
     this.job = new Job(context, query, this::review, ending -> fail(ending.getFailure()));
     this.timetable = Timetable.of(job.now(), request.getRemainingMillis(), query.getCellBits());
-    this.mandate = new Mandate(job, request, timetable, this::fail);
+    this.rootContext = new RootContext(job, request, timetable, this::fail);
     this.mayResign = request.getMayResign();
     this.forAggregators = new Speculation(job, timetable.replyBy());
     this.vanished = new VanishedSites(job);
@@ -104,7 +110,7 @@ final class Root implements Cancellable {
   void start() {
     context.counters().add(Counter.QUERIES_ROOTED, 1);
     for (int cell = 0; cell < 1 << query.getCellBits(); cell++) {
-      groups.add(new GroupTracker(mandate, Groups.of(query.getCellBits(), cell)));
+      groups.add(new GroupTracker(rootContext, Groups.of(query.getCellBits(), cell)));
     }
     if (!Layouts.needSizes(query.getPlan())) {
       useLayout(layoutFor(List.of()));
@@ -131,8 +137,7 @@ final class Root implements Cancellable {
       runOutOfTime();
     } else if (state != State.PACKING) {
       var _ = job.hasReached(job.now() + REVIEW_GAP_MILLIS);
-      Optional<ShuffleAttempt.Result> result =
-          shuffle == null ? Optional.empty() : shuffle.result();
+      Optional<RoundTracker.Result> result = shuffle == null ? Optional.empty() : shuffle.result();
       if (result.isPresent()) {
         pack(result.get());
       } else if (mayResign && isCutOff()) {
@@ -143,6 +148,10 @@ final class Root implements Cancellable {
     }
   }
 
+  /**
+   * Takes the steps that are due: splits groups, fixes the layout, replaces lost reducers and
+   * aggregators, and chooses a manifest unless a round is under way.
+   */
   private void lead() {
     splitGroups();
     if (state == State.SAMPLING && shareOf(offers()) >= SAMPLE) {
@@ -198,7 +207,7 @@ final class Root implements Cancellable {
         context.counters().add(Counter.GROUPS_SPLIT, 1);
         groups.remove(group);
         job.own(context.loop().schedule(HANDOVER_MILLIS, group::close));
-        group.parts().forEach(part -> groups.add(new GroupTracker(mandate, part)));
+        group.parts().forEach(part -> groups.add(new GroupTracker(rootContext, part)));
       }
     }
   }
@@ -207,7 +216,7 @@ final class Root implements Cancellable {
     if (shuffle != null) {
       shuffle.close();
     }
-    shuffle = new Shuffle(mandate, forReducers, layout, assignment);
+    shuffle = new Shuffle(rootContext, forReducers, layout, assignment);
     state = State.COLLECTING;
   }
 
@@ -253,7 +262,7 @@ final class Root implements Cancellable {
     return silent > 2 && silent >= CUT_OFF_SHARE * (groups.size() - 1);
   }
 
-  private void pack(ShuffleAttempt.Result result) {
+  private void pack(RoundTracker.Result result) {
     Choice choice = result.choice();
     checkState(choice.objection(query.getTerms()).isEmpty(), "The manifest breaks the terms");
     checkState(

@@ -11,28 +11,34 @@ import org.muster.protocol.dataflow.wire.Assignment;
 import org.muster.protocol.dataflow.wire.Topology;
 import org.muster.protocol.dht.Holder;
 
-/** The root's reducers for one layout, and the rounds that they run. */
+/**
+ * The root's reducers for one layout, and the rounds that they run.
+ *
+ * <p>When a reducer is lost, {@link #review} makes a new {@link Assignment} with its successor. The
+ * aggregators then push their blocks to that one, and the root starts a new round, because the last
+ * is no longer {@linkplain #isUnderWay under way}.
+ */
 final class Shuffle {
   private final Job job;
   private final Layout layout;
   private final List<PartitionTracker> partitions;
   private final Speculation speculation;
-  private final List<ShuffleAttempt> rounds = new ArrayList<>();
+  private final List<RoundTracker> rounds = new ArrayList<>();
   private List<Holder> reducers = List.of();
   private Assignment assignment;
 
   /**
    * @param before the assignment that the aggregators have now, if this replaces an earlier layout
    */
-  Shuffle(Mandate mandate, Speculation speculation, Layout layout, Assignment before) {
-    this.job = mandate.job();
+  Shuffle(RootContext rootContext, Speculation speculation, Layout layout, Assignment before) {
+    this.job = rootContext.job();
     this.speculation = speculation;
     this.layout = layout;
     this.assignment = before;
     this.partitions =
         IntStream.range(0, layout.getPartitions())
             .mapToObj(
-                partition -> new PartitionTracker(mandate, layout, partition, this::isReducer))
+                partition -> new PartitionTracker(rootContext, layout, partition, this::isReducer))
             .toList();
   }
 
@@ -72,13 +78,13 @@ final class Shuffle {
       job.context().counters().add(Counter.ROUNDS, 1);
       job.context().counters().add(Counter.ROUND_PARTITIONS, partitions.size());
       rounds.add(
-          new ShuffleAttempt(
+          new RoundTracker(
               rounds.size() + 1, job.query().getPlan(), choice, assignment, partitions, reducers));
       rounds.getLast().start();
     }
   }
 
-  Optional<ShuffleAttempt.Result> result() {
+  Optional<RoundTracker.Result> result() {
     return rounds.stream().flatMap(round -> round.result().stream()).findFirst();
   }
 

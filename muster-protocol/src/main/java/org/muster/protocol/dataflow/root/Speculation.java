@@ -9,21 +9,23 @@ import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.role.Job;
 
 /**
- * The one rule for a peer that answers probes but does not get on with its role: a role that stays
- * behind its fellows gets one backup, within a budget, and the first result wins.
+ * Speculative execution, for a peer that answers probes but does not get on with its role. A role
+ * that stays behind the others of its kind gets one backup, within a budget, and the first result
+ * wins.
  *
  * <p>A role is behind while at least half of the others have got further, and none has got less
- * far. It may stay so for as long again as the query had taken by then, or for a third of the time
- * that was left if that is less. While the pact is busy, falling behind earns no backup, since that
- * would add to the queues that are the likely cause. A role that is late even with a sign of life
- * does not have to fall behind first.
+ * far. It gets its backup once it has been behind for as long as the query had run when it fell
+ * behind, or for a third of the time that was left if that is less. While the pact is busy, falling
+ * behind earns no backup, since that would add to the queues that are the likely cause. Early in a
+ * query, a role that is late in answering a probe gets its backup at once.
  */
 final class Speculation {
   /** A role may always be behind for this long, or for a tenth of the deadline if that is more. */
   private static final long LEAST_LAG_MILLIS = 1_000;
 
   /**
-   * In a query that has taken longer, the half second that an early backup saves is not worth it.
+   * Up to this age of the query, a late probe is enough for a backup. Later, the half second that
+   * this saves is not worth the extra work.
    */
   private static final long YOUNG_MILLIS = 2_500;
 

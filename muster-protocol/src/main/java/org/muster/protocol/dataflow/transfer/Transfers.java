@@ -40,7 +40,10 @@ public final class Transfers {
 
   private static final int MOST_UNITS = 60_000;
 
-  /** Every producer learns a store's number, so only with its creator does it name the store. */
+  /**
+   * A store's name. It includes the creator, because any producer learns the number and could reuse
+   * it.
+   */
   private record Name(String creator, long number) {}
 
   private final Dht dht;

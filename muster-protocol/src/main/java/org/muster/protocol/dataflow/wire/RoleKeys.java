@@ -4,10 +4,12 @@ import org.muster.protocol.dht.Key;
 import org.muster.protocol.overlay.Cells;
 
 /**
- * The key that owns each role of a query.
+ * The key in the distributed hash table for each role of a query. Its owner takes the role.
  *
- * <p>Aggregators own the query's slot, and the root and the reducers own its partner. So the two
- * kinds of role are on different peers, which succeed one another, and all are already linked.
+ * <p>Slots come in pairs. The aggregators' keys are in the slot that the query's random key falls
+ * on, and those of the root and the reducers are in the other slot of the pair. So the two kinds of
+ * role are on different peers, each of which is the other's first successor, and all are already
+ * linked.
  */
 public final class RoleKeys {
   private RoleKeys() {}
@@ -19,7 +21,10 @@ public final class RoleKeys {
     return reducer(query, cellBits, askersCell, 0);
   }
 
-  /** The parts of a split cell take further slots, of which the first is the partner. */
+  /**
+   * A whole cell, or the first part of a split one, has the query's slot. Each other part has a
+   * slot of its own.
+   */
   public static Key aggregator(long query, int cellBits, Group group) {
     int depth = group.getBits() - cellBits;
     int part = depth == 0 ? 0 : Integer.reverse(group.getPrefix()) >>> (Integer.SIZE - depth);

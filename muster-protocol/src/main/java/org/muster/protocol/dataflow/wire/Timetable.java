@@ -16,7 +16,10 @@ package org.muster.protocol.dataflow.wire;
 public record Timetable(long sealBy, long chooseBy, long coverBy, long replyBy) {
   public static final long LONGEST_MILLIS = 3_600_000;
 
-  /** Up to eight cells. With more, each merge is larger, and the slowest of more is awaited. */
+  /**
+   * A pact of up to eight cells is small. A larger one leaves more time for the last steps, since
+   * each merge is larger and there are more peers to wait for.
+   */
   private static final int SMALL_PACT_BITS = 3;
 
   public static Timetable of(long now, long remainingMillis, int cellBits) {

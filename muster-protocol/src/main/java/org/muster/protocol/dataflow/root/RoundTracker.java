@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * One round: a choice of seals, and the reducers that compute the answer over them. Each round is
  * exact over its own manifest, so the first to finish wins, and a false suspicion costs no time.
  */
-final class ShuffleAttempt {
+final class RoundTracker {
   /** The rows of a finished round, with the signed seals and steps that lead to them. */
   record Result(Choice choice, List<Seal> seals, List<Step> steps, ByteString rows) {}
 
@@ -37,7 +37,7 @@ final class ShuffleAttempt {
   private final Round round;
   private boolean broken;
 
-  ShuffleAttempt(
+  RoundTracker(
       int number,
       Plan plan,
       Choice choice,
@@ -154,7 +154,7 @@ final class ShuffleAttempt {
   /** Gives the round up. Always false, which is what the failed check then returns. */
   private boolean blame(Runnable... dismissals) {
     broken = true;
-    LoggerFactory.getLogger(ShuffleAttempt.class)
+    LoggerFactory.getLogger(RoundTracker.class)
         .warn("event=digests_differ round={} dismissed={}", round.getNumber(), dismissals.length);
     Arrays.stream(dismissals).forEach(Runnable::run);
     return false;

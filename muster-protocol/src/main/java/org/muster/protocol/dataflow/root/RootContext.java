@@ -27,8 +27,11 @@ import org.muster.protocol.dht.Key;
 import org.muster.protocol.dht.Put;
 import org.muster.protocol.overlay.Procedure;
 
-/** What a root gives to every role that it appoints, and does with a role's last word. */
-final class Mandate {
+/**
+ * What a root's trackers share. It builds the common part of the requests to aggregators and
+ * reducers, and weighs the failures that they report.
+ */
+final class RootContext {
   private static final ImmutableSet<Reason> UNFIT =
       Sets.immutableEnumSet(Reason.UNREACHABLE, Reason.OUTDATED, Reason.FAILED);
 
@@ -45,7 +48,7 @@ final class Mandate {
   /**
    * @param onFailure hears of a failure of the query once that is believed
    */
-  Mandate(Job job, RunRequest request, Timetable timetable, Consumer<String> onFailure) {
+  RootContext(Job job, RunRequest request, Timetable timetable, Consumer<String> onFailure) {
     this.job = job;
     this.signed = request.getQuery();
     this.own = request.getAppointment();
@@ -59,7 +62,7 @@ final class Mandate {
     return job;
   }
 
-  /** The asker gets a role in its own query only if nobody else can take it. */
+  /** Puts a role at the key's owner. The asking peer gets it only if nobody else can take it. */
   <Q extends MessageLite, R extends MessageLite> Put<Q, R> put(
       Key key, Procedure<Q, R> namespace, Put.Listener<Q, R> listener) {
     Query query = job.query();
@@ -89,7 +92,10 @@ final class Mandate {
         .setStore(holder.id());
   }
 
-  /** A peer that has resigned may be asked again. One whose word is not believed may not. */
+  /**
+   * Handles a holder that has given up its role. It may be asked again if it only resigned, but not
+   * if it reported a failure or is outdated.
+   */
   void ended(Put<?, ?> put, Holder holder, Ending ending) {
     if (ending.hasFailure()) {
       failures.add(holder.site(), ending.getFailure()).ifPresent(onFailure);
@@ -107,9 +113,7 @@ final class Mandate {
     failures.add(report.getFailuresList()).ifPresent(onFailure);
   }
 
-  /**
-   * Whether the site has given an aggregator cause to think that it could not take a role either.
-   */
+  /** Whether an aggregator has reported the site as unreachable, outdated or failed. */
   boolean seemsUnfit(String site) {
     return unfit.contains(site);
   }
