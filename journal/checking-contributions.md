@@ -26,6 +26,20 @@ unused high bits differ. And a few packed bytes can stand for thousands of rows,
 Bounds that are too tight would be worse than none, because they would drop honest sites. So every test of SQL or
 of the engine, the fuzzed questions included, also asserts that nobody was rejected.
 
+## An asker's claims are not evidence
+
+The plan fuzzer found that the aggregator did trust one thing that the asker wrote: a column's `nullable`. A plan that sent NULLs in
+a column declared without them had every honest site rejected. Looking for more of the kind found two: a text falsely declared as
+`digits`, and an exchange whose type rounds different keys to one value. Each has a test in `ScreeningTest` that failed before the change.
+
+| option | why not, or why |
+| --- | --- |
+| `PlanChecker` proves each claim | It would need all of the planner's reasoning about NULLs, and the two would have to agree in every release. Not built |
+| A site checks its rows against the claims, and fails the query | A lone site would still be missing as `failed`, and that would tell the asker something about its logs. Not built |
+| **The aggregator uses only what it derives** | Chosen. NULLs and digits come from the bounds alone, and equal keys count against a site only if the key is sent in the type in which it was computed |
+
+The price is that a liar can now send a NULL for an operator that the bounds do not follow, such as `subnet`. It could already send any other value there.
+
 ## What it costs
 
 `ExchangeBenchmark` merges one cell of 47 full-size sites, with and without the checks in turn. These are

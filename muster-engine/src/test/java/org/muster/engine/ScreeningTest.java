@@ -20,6 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Table;
+import org.muster.core.plan.Type;
+import org.muster.core.plan.checks.PlanChecker;
 import org.muster.core.plan.checks.Queries;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
@@ -66,6 +68,9 @@ class ScreeningTest {
           new SyntheticQuestion.Flagship(900, 1, true, 100).sql(), rows -> everyCount(rows, sites));
     }
     rejectsRows(SPREAD, repeatedRow());
+    rejectsRows(
+        "SELECT length(host(src_ip)) * 0.01, count(DISTINCT site) FROM flows GROUP BY 1",
+        repeatedRow());
     rejectsRows("SELECT count(*) FROM sites", lastField(2));
   }
 
@@ -88,6 +93,13 @@ class ScreeningTest {
   void aSiteCannotMakeACountOrATotalOverflow() {
     rejectsRows(COUNT, lastField(Long.MAX_VALUE));
     rejectsRows(BYTES, rows -> rows.vectors().getLast().setCarry(0, Long.MAX_VALUE));
+  }
+
+  @Test
+  void aQuotientThatASiteWritesOutMustBeANumber() {
+    String sql = "SELECT bytes::numeric / packets FROM flows";
+    assertThat(Queries.of(sql).getPlan().getExchanges(0).getTypes(0).getDigits()).isTrue();
+    rejectsRows(sql, firstText("x"));
   }
 
   @Test
@@ -155,6 +167,36 @@ class ScreeningTest {
             .isSubsetOf(honest.get(LIAR).site());
       }
     }
+  }
+
+  @Test
+  void aFalseClaimThatAColumnHasNoNullsRejectsNobody() {
+    acceptsAll(
+        "SELECT nullif(dst_port, 22), count(*) FROM flows GROUP BY 1", Type.Builder::clearNullable);
+  }
+
+  @Test
+  void aFalseClaimThatATextIsANumberRejectsNobody() {
+    acceptsAll(
+        "SELECT host(src_ip), count(*) FROM flows GROUP BY 1",
+        type -> type.setDigits(type.getKind() == Type.Kind.TEXT));
+  }
+
+  @Test
+  void aTypeThatMakesDistinctKeysEqualRejectsNobody() {
+    acceptsAll(
+        "SELECT length(host(src_ip)) * 0.01, count(*) FROM flows GROUP BY 1",
+        type -> type.setScale(0));
+  }
+
+  /** The asker misdeclares the types that the sites send, in a way that passes the plan's check. */
+  private void acceptsAll(String sql, Consumer<Type.Builder> misdeclare) {
+    Query.Builder forged = Queries.of(sql).toBuilder();
+    forged.getPlanBuilder().getExchangesBuilder(0).getTypesBuilderList().forEach(misdeclare);
+    Query query = forged.build();
+    assertThat(query).isNotEqualTo(Queries.of(sql));
+    PlanChecker.check(query.getPlan());
+    assertThat(pact.merge(query, submissions(query)).rejected()).isEmpty();
   }
 
   private static void everyCount(Rows rows, long value) {

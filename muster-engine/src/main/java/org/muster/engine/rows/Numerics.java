@@ -26,6 +26,16 @@ public final class Numerics {
     throw QueryException.invalidPlan("a number that is not plain digits");
   }
 
+  /** Whether {@link #parse} takes this text. */
+  public static boolean isPlain(String digits) {
+    try {
+      var _ = parse(digits);
+      return true;
+    } catch (QueryException _) {
+      return false;
+    }
+  }
+
   /**
    * PostgreSQL holds digits in groups of four. It guesses the quotient's size from each operand's
    * first group, and keeps enough digits after the point to have 16 in all.

@@ -27,11 +27,14 @@ public record ColumnBounds(
   static final ColumnBounds NULL =
       new ColumnBounds(true, UNBOUNDED, UNBOUNDED.negate(), ImmutableSet.of());
 
-  /** A text that is known without reading the logs. */
+  /** What a text may be, as far as that is known without reading the logs. */
   public sealed interface Text {}
 
   /** A literal. */
   public record Fixed(String text) implements Text {}
+
+  /** Any number that is written in plain digits. */
+  public record AnyNumber() implements Text {}
 
   /** A fact about the contributing site, which the roster holds too. */
   public enum OfSite implements Text {
@@ -81,7 +84,7 @@ public record ColumnBounds(
 
   /** The most different values that one site can have here, not counting NULL. */
   BigInteger distinctValues() {
-    return texts != null
+    return texts != null && !texts.contains(new AnyNumber())
         ? BigInteger.valueOf(texts.size())
         : greatest.subtract(least).add(BigInteger.ONE).max(BigInteger.ZERO);
   }

@@ -15,6 +15,7 @@ import org.muster.core.plan.Expression;
 import org.muster.core.plan.Literal;
 import org.muster.core.plan.Measure;
 import org.muster.core.plan.Type.Kind;
+import org.muster.core.plan.checks.ColumnBounds.AnyNumber;
 import org.muster.core.plan.checks.ColumnBounds.Fixed;
 import org.muster.core.plan.checks.ColumnBounds.OfSite;
 
@@ -144,6 +145,8 @@ record ExpressionBounds(List<ColumnBounds> input) {
       case ABS -> kind == Kind.DOUBLE ? ColumnBounds.ANYTHING : ofSign(true).withNulls(anyNull);
       case BUCKET -> ColumnBounds.between(ZERO, arguments.getFirst().greatest().subtract(ONE));
       case SITE_NAME -> ColumnBounds.oneOf(List.of(OfSite.NAME));
+      case SUM_DIGITS, PRODUCT_DIGITS, QUOTIENT_DIGITS, VARIANCE_DIGITS, DEVIATION_DIGITS ->
+          ColumnBounds.oneOf(List.of(new AnyNumber())).withNulls(true);
       case CASE -> {
         ColumnBounds any = arguments.getLast();
         for (int value = 1; value < arguments.size(); value += 2) {

@@ -35,7 +35,10 @@ import org.muster.core.schema.Schema;
  *       stage is single.
  * </ul>
  *
- * <p>Without this, the policy and the engine could read one plan in two ways.
+ * <p>A type's {@code nullable} and {@code digits} are not checked, so nothing may blame another
+ * member for a value that contradicts them.
+ *
+ * <p>Without this check, the policy and the engine could read one plan in two ways.
  */
 public final class PlanChecker {
   /** Over all relations. Joining a shared relation to itself doubles a plan's width each time. */

@@ -1,5 +1,7 @@
 package org.muster.engine.rows.screening;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.AbstractIterator;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
@@ -13,9 +15,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Exchange;
+import org.muster.core.plan.Relation;
+import org.muster.core.plan.Type;
 import org.muster.core.plan.checks.RelationBounds;
 import org.muster.core.query.Batch;
 import org.muster.core.runtime.SplitMix;
+import org.muster.engine.duckdb.sql.Statements;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.Rows;
@@ -29,6 +34,9 @@ import org.muster.protocol.dataflow.engine.Submission;
 final class BatchCheck {
   /** What all the batches of one exchange must satisfy, in terms of their fields. */
   static final class Rules {
+    private final Exchange exchange;
+    private final List<Relation> shared;
+    private final RelationBounds bounds;
     private final List<Field> fields;
     private final List<ColumnCheck> columns = new ArrayList<>();
     private final long mostRows;
@@ -37,7 +45,10 @@ final class BatchCheck {
     /** The fields in which no two rows may agree, in the order by which a site sorts its rows. */
     private final int @Nullable [] key;
 
-    Rules(Exchange exchange, RelationBounds bounds) {
+    Rules(Exchange exchange, List<Relation> shared, RelationBounds bounds) {
+      this.exchange = exchange;
+      this.shared = shared;
+      this.bounds = bounds;
       fields = Field.of(exchange.getTypesList());
       for (int column = 0, field = 0; column < exchange.getTypesCount(); column++) {
         columns.add(
@@ -55,6 +66,22 @@ final class BatchCheck {
               ? null
               : Field.positions(
                   exchange.getTypesList(), sortedBy.distinct().filter(unique::contains).toList());
+    }
+
+    /**
+     * Whether a site casts a column of the key to another type as it sends it. That can make
+     * different keys equal, so equal keys then prove nothing. It is slow, since it renders the
+     * relation.
+     */
+    private boolean keyIsCast() {
+      List<Type> computed = Statements.typesOf(exchange.getSource(), shared, List.of());
+      return requireNonNull(bounds.key()).stream()
+          .anyMatch(
+              column -> {
+                Type sent = exchange.getTypes(column);
+                return computed.get(column).getKind() != sent.getKind()
+                    || computed.get(column).getScale() != sent.getScale();
+              });
     }
 
     private boolean keyBeginsWithFirstColumn() {
@@ -94,7 +121,11 @@ final class BatchCheck {
     }
     // A second seed rules out that two different keys had the same hash by chance.
     require(
-        rules.key == null || keysAscend || !hashesRepeat(rules.key) || !hashesRepeat(rules.key),
+        rules.key == null
+            || keysAscend
+            || !hashesRepeat(rules.key)
+            || !hashesRepeat(rules.key)
+            || rules.keyIsCast(),
         "two rows have the same key");
   }
 

@@ -17,6 +17,9 @@ import org.muster.protocol.dataflow.engine.Submission;
 /**
  * Checks that one column holds only values of its type, within its bounds. Each value must also be
  * in its one canonical form, or two forms of it could pass as different keys.
+ *
+ * <p>A type's {@code nullable} and {@code digits} are ignored. They are only the asker's claims,
+ * and a false one would have honest sites rejected.
  */
 final class ColumnCheck {
   private static final String OUT_OF_RANGE = "a value is out of its range";
@@ -41,9 +44,7 @@ final class ColumnCheck {
 
   void check(Rows page, Submission sender) {
     Vector first = page.vector(firstField);
-    require(
-        first.nulls() == null || (type.getNullable() && bounds.nullable()),
-        "a NULL where there can be none");
+    require(first.nulls() == null || bounds.nullable(), "a NULL where there can be none");
     for (int field = firstField; field < firstField + fields; field++) {
       Vector part = page.vector(field);
       require(part.carries() == null || part.field() == Field.HUGEINT, OUT_OF_RANGE);
@@ -108,20 +109,18 @@ final class ColumnCheck {
     Set<ColumnBounds.Text> allowed = bounds.texts();
     for (String text : texts.dictionary()) {
       require(
-          allowed == null || allowed.stream().anyMatch(each -> spell(each, sender).equals(text)),
+          allowed == null || allowed.stream().anyMatch(each -> matches(each, text, sender)),
           "a text is not one that this site can have");
-      if (type.getDigits()) {
-        var _ = Numerics.parse(text);
-      }
     }
   }
 
-  private static String spell(ColumnBounds.Text text, Submission sender) {
-    return switch (text) {
-      case ColumnBounds.Fixed(String fixed) -> fixed;
-      case ColumnBounds.OfSite.NAME -> sender.site();
-      case ColumnBounds.OfSite.KIND -> sender.kind();
-      case ColumnBounds.OfSite.REGION -> sender.region();
+  private static boolean matches(ColumnBounds.Text allowed, String text, Submission sender) {
+    return switch (allowed) {
+      case ColumnBounds.Fixed(String fixed) -> text.equals(fixed);
+      case ColumnBounds.AnyNumber _ -> Numerics.isPlain(text);
+      case ColumnBounds.OfSite.NAME -> text.equals(sender.site());
+      case ColumnBounds.OfSite.KIND -> text.equals(sender.kind());
+      case ColumnBounds.OfSite.REGION -> text.equals(sender.region());
     };
   }
 

@@ -40,7 +40,10 @@ public final class Screening implements Batches.Inspector {
     for (int number = 0; number < plan.getExchangesCount(); number++) {
       Exchange exchange = plan.getExchanges(number);
       if (exchange.getStage() == 0) {
-        rules.put(number, new BatchCheck.Rules(exchange, bounds.of(exchange.getSource())));
+        rules.put(
+            number,
+            new BatchCheck.Rules(
+                exchange, plan.getStages(0).getSharedList(), bounds.of(exchange.getSource())));
       }
     }
     for (Submission submission : submissions) {
