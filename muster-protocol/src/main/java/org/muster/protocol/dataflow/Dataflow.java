@@ -112,11 +112,6 @@ public final class Dataflow {
     return Optional.of(Roots.OVERLOADED);
   }
 
-  /** Whether queries are now waiting in queues across the pact, rather than running at once. */
-  public boolean seesQueues() {
-    return context.admission().isBusy();
-  }
-
   /**
    * Starts a query. Unless it is cancelled, {@code done} gets an outcome within {@link
    * Asking#longestMillis}.
