@@ -25,6 +25,7 @@ import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.transfer.Limits;
 import org.muster.protocol.membership.ContactAddresses;
 import org.muster.protocol.membership.Membership;
+import org.muster.protocol.membership.PortCheck;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.recovery.OwnBatches;
 import org.muster.protocol.recovery.Recovery;
@@ -49,6 +50,7 @@ public final class ProtocolStack {
   private final Transport transport;
   private final Overlay overlay;
   private final Membership membership;
+  private final PortCheck portCheck;
   private final Recovery recovery;
   private final Answers answers;
   private final Dataflow dataflow;
@@ -65,6 +67,7 @@ public final class ProtocolStack {
     this.transport = transport;
     this.overlay = new Overlay(directory.site(), loop, transport, directory, notary);
     this.membership = Membership.open(overlay, directory, storage.roster());
+    this.portCheck = new PortCheck(overlay, transport, membership);
     this.recovery =
         new Recovery(overlay, storage.recovery(), storage.history(), membership::isReady);
     this.answers = new Answers(overlay, notary, storage.answers(), storage.answerLimits());
@@ -91,6 +94,7 @@ public final class ProtocolStack {
   public void start(List<String> contacts) {
     recovery.start();
     membership.start(new ContactAddresses(contacts, transport::identify), recovery::check);
+    portCheck.start();
     answers.start();
     membership.whenReady(answers::catchUp);
   }

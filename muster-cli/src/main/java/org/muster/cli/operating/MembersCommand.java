@@ -65,6 +65,7 @@ public final class MembersCommand implements Callable<Integer> {
       if ((!onlyProblems || !problem.isEmpty()) && silence(member).compareTo(leastSilence) >= 0) {
         List<String> row = new ArrayList<>();
         FIELDS.forEach(field -> row.add(member.path(field).asText()));
+        row.add(member.path("outbound_only").asBoolean() ? "no" : "yes");
         row.add(problem);
         rows.add(row);
       }
@@ -73,7 +74,9 @@ public final class MembersCommand implements Callable<Integer> {
       rows.forEach(row -> out.println(row.getFirst()));
       return ExitCode.OK;
     }
-    out.print(TextTable.of(Stream.concat(FIELDS.stream(), Stream.of("problem")).toList(), rows));
+    out.print(
+        TextTable.of(
+            Stream.concat(FIELDS.stream(), Stream.of("inbound", "problem")).toList(), rows));
     out.printf("Members: %d; with a problem: %d.%n", roster.path("members").size(), troubled);
     return ExitCode.OK;
   }
@@ -88,7 +91,7 @@ public final class MembersCommand implements Callable<Integer> {
     }
     long seconds = member.path("clock_ahead_ms").asLong() / 1000;
     if (member.path("link").asText().equals("silent")) {
-      return "down, or its port cannot be reached";
+      return "down, or cut off";
     }
     return Math.abs(seconds) <= CLOCK_TOLERANCE_SECONDS
         ? ""

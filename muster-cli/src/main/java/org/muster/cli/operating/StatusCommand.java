@@ -45,6 +45,11 @@ public final class StatusCommand implements Callable<Integer> {
           ready ? "ready" : "not ready",
           health.path("members").asInt(),
           health.path("links").asInt());
+      if (health.path("outbound_only").asBoolean()) {
+        out.println(
+            "It is outbound-only: other members cannot connect to it. If that is not intended, open"
+                + " its port, or give the right address with `muster site move`.");
+      }
       health.path("problems").forEach(one -> out.println("- " + one.path("message").asText()));
       if (ready && health.path("problems").isEmpty()) {
         out.println("Nothing is wrong.");

@@ -12,6 +12,7 @@ import com.google.protobuf.ByteString;
  * @param address host and port, for all traffic between peers
  * @param publicKey in X.509 encoding
  * @param linkMegabits what the site declares that its link carries each second
+ * @param outboundOnly whether the site has declared that other members cannot dial it
  */
 public record Member(
     String site,
@@ -20,7 +21,8 @@ public record Member(
     String region,
     String address,
     ByteString publicKey,
-    int linkMegabits) {
+    int linkMegabits,
+    boolean outboundOnly) {
 
   public static long idOf(String site) {
     return Hashing.farmHashFingerprint64().hashBytes(site.getBytes(UTF_8)).asLong();

@@ -3,13 +3,16 @@ package org.muster.core.roster;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import org.muster.core.identity.Notary;
 import org.muster.core.identity.Signatures;
 import org.muster.core.identity.SigningKey;
 
 /** Writes and signs the records of one pact. */
 public final class Records {
   private static final int MAX_STATEMENT_BYTES = 32 << 10;
-  private static final String PURPOSE = "roster record";
+
+  /** The purpose for which every record is signed. */
+  public static final String PURPOSE = "roster record";
 
   private final ByteString pact;
 
@@ -27,6 +30,31 @@ public final class Records {
     return sign(unsigned(about(site).setMove(move)), siteKey);
   }
 
+  /**
+   * Returns the member's records, with a move that changes only whether it is outbound-only. The
+   * sequence rises by just one, so a move by the site's operator, which is numbered by the clock,
+   * always outranks it.
+   */
+  public static SiteRecords declareOutboundOnly(
+      Roster roster, Member member, boolean outboundOnly, Notary own) {
+    String site = member.site();
+    var move =
+        Statement.Move.newBuilder()
+            .setGeneration(roster.generationOf(site))
+            .setSequence(roster.moveSequenceOf(site) + 1)
+            .setAddress(member.address())
+            .setLinkMegabits(member.linkMegabits())
+            .setOutboundOnly(outboundOnly);
+    SignedRecord record = unsigned(new Records(roster.charter()).about(site).setMove(move));
+    return alone(sign(record, member.publicKey(), own)).toBuilder()
+        .addAllRecords(
+            roster.recordsOf(site).stream()
+                .flatMap(known -> known.getRecordsList().stream())
+                .filter(known -> statementOf(known).hasAdmission())
+                .toList())
+        .build();
+  }
+
   public SignedRecord resignation(String site, long generation, SigningKey siteKey) {
     var resignation = Statement.Resignation.newBuilder().setGeneration(generation);
     return sign(unsigned(about(site).setResignation(resignation)), siteKey);
@@ -39,14 +67,17 @@ public final class Records {
 
   /** Adds the key's signature, unless it is there already. */
   public static SignedRecord sign(SignedRecord record, SigningKey key) {
-    if (isSignedBy(record, key.publicKey())) {
-      return record;
-    }
+    return isSignedBy(record, key.publicKey())
+        ? record
+        : sign(record, key.publicKey(), key.notary());
+  }
+
+  private static SignedRecord sign(SignedRecord record, ByteString publicKey, Notary notary) {
     return record.toBuilder()
         .addSignatures(
             SignedRecord.Signature.newBuilder()
-                .setPublicKey(key.publicKey())
-                .setSignature(key.notary().sign(PURPOSE, record.getStatement())))
+                .setPublicKey(publicKey)
+                .setSignature(notary.sign(PURPOSE, record.getStatement())))
         .build();
   }
 

@@ -166,7 +166,8 @@ final class RosterEntry {
         details.getRegion(),
         moved == null ? details.getAddress() : moved.getAddress(),
         details.getPublicKey(),
-        moved == null ? details.getLinkMegabits() : moved.getLinkMegabits());
+        moved == null ? details.getLinkMegabits() : moved.getLinkMegabits(),
+        moved != null && moved.getOutboundOnly());
   }
 
   private static @Nullable Entry higher(@Nullable Entry one, @Nullable Entry other) {

@@ -40,6 +40,9 @@ public interface Transport {
    */
   default void identify(String address, Consumer<String> answered) {}
 
+  /** How often another member has dialled this peer, which shows that its port is open. */
+  long dialsAccepted();
+
   /**
    * Closes the link or gives up dialling, and drops what is queued. The next send dials anew,
    * unless the other machine has accepted a connection whose handshake is still under way.

@@ -25,6 +25,9 @@ public record Chaos(LogDesign scenario, Path folder, PrintWriter progress) {
   /** Starts the pact, and puts it through the drills. */
   public List<Finding> drill(LocalFleet pact, List<Drill> drills)
       throws IOException, InterruptedException {
+    for (Drill drill : drills) {
+      drill.prepare(pact);
+    }
     pact.start(PATIENCE);
     try (History history = newHistory();
         Clients clients = new Clients(pact.fleet(), scenario, history)) {

@@ -14,6 +14,9 @@ public interface Drill {
    */
   List<Finding> run(LocalFleet pact, Clients clients) throws IOException, InterruptedException;
 
+  /** Does whatever must be done before the peers start. */
+  default void prepare(LocalFleet pact) throws IOException {}
+
   /** What the peers' JVMs must be started with. */
   default List<String> javaOptions() throws IOException {
     return List.of();

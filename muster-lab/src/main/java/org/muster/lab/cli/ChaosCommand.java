@@ -20,6 +20,7 @@ import org.muster.lab.chaos.FanInDrill;
 import org.muster.lab.chaos.Finding;
 import org.muster.lab.chaos.FoundersDrill;
 import org.muster.lab.chaos.LargeRowsDrill;
+import org.muster.lab.chaos.OutboundDrill;
 import org.muster.lab.chaos.OverloadDrill;
 import org.muster.lab.chaos.SkewDrill;
 import org.muster.lab.chaos.SoakDrill;
@@ -57,6 +58,7 @@ public final class ChaosCommand implements Callable<Integer> {
   enum Name {
     CHURN(16, 1, 0.01),
     HOLES(60, 1, 0.01),
+    OUTBOUND(60, 1, 0.01),
     FANIN(16, 1, 0.1),
     SKEW(160, 20, 0.01),
     LARGE(LargeRowsDrill.CELL_SIZE, 1, 1),
@@ -85,6 +87,7 @@ public final class ChaosCommand implements Callable<Integer> {
       description = {
         "churn (the default): crashes, leaves, stalls, cuts and joins.",
         "holes: the attack's churn, with long absences.",
+        "outbound: churn, while a firewall lets nobody dial half of the sites.",
         "fanin: the root, an aggregator or a reducer struck at each step.",
         "skew: a join whose hot keys must be shared out.",
         "large: megabytes from each site of a full cell, while roles are killed. It needs 64 GB.",
@@ -104,7 +107,8 @@ public final class ChaosCommand implements Callable<Integer> {
 
   @Option(
       names = "--churn",
-      description = "The percentage of sites struck each minute (100; for holes, 5; for soak, 40).")
+      description =
+          "The percentage of sites struck each minute (100; for holes, 5; for outbound, 20; for soak, 40).")
   private @Nullable Double churnPercent;
 
   @Option(
@@ -175,6 +179,9 @@ public final class ChaosCommand implements Callable<Integer> {
     return switch (name) {
       case CHURN -> ChurnDrill.rough(requireNonNullElse(churnPercent, 100.0), length, analysts);
       case HOLES -> ChurnDrill.holes(requireNonNullElse(churnPercent, 5.0), length, analysts);
+      case OUTBOUND ->
+          new OutboundDrill(
+              ChurnDrill.rough(requireNonNullElse(churnPercent, 20.0), length, analysts));
       case FANIN -> FanInDrill.atEveryStep();
       case LARGE -> new LargeRowsDrill();
       case SKEW -> new SkewDrill();

@@ -2,6 +2,7 @@ package org.muster.lab.fleet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Optional;
@@ -27,10 +28,12 @@ final class Firewall implements AutoCloseable {
           table %s {
             set pact { type ipv4_addr; elements = { %s } }
             set cut { type ipv4_addr; }
+            set closed { type ipv4_addr . inet_service; }
             chain input {
               type filter hook input priority 0;
               ip saddr @cut ip daddr @pact drop
               ip saddr @pact ip daddr @cut drop
+              ip daddr . tcp dport @closed drop
             }
           }
           """
@@ -43,6 +46,11 @@ final class Firewall implements AutoCloseable {
 
   void cut(String host) throws IOException {
     run("add element %s cut { %s }\n".formatted(table, host));
+  }
+
+  /** Drops all that is sent to this port. The site's own dials use other ports, and still work. */
+  void closePort(HostAndPort port) throws IOException {
+    run("add element %s closed { %s . %d }\n".formatted(table, port.getHost(), port.getPort()));
   }
 
   void heal(String host) throws IOException {

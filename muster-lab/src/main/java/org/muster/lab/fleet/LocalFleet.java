@@ -53,6 +53,14 @@ public final class LocalFleet implements AutoCloseable {
     return firewall.isPresent();
   }
 
+  /** Lets no other site connect to this one. */
+  public synchronized void blockInbound(int site) throws IOException {
+    if (!raiseFirewall()) {
+      throw new IOException("Closing a site's port needs nftables and root.");
+    }
+    firewall.orElseThrow().closePort(fleet.endpoints(site).peer());
+  }
+
   public synchronized Injector injector() {
     return new Injector(share, firewall);
   }

@@ -42,6 +42,17 @@ public record Enrolment(int sites, int founders, int cellSize) {
     return number < sites && sites - founders > MOST_JOINING_AT_ONCE;
   }
 
+  /**
+   * Half of the first sites, for tests of sites that cannot be dialled. They leave out the
+   * founders, the founders' contacts and the tree of {@link #contactsOf}, through which the pact
+   * starts.
+   */
+  public IntStream firewalledHalf() {
+    checkArgument(sites >= 16, "Half of the sites can be firewalled only from 16 sites on.");
+    int first = Math.max(founders + 2, sites / FAN_OUT + 2);
+    return IntStream.range(first, first + sites / 2);
+  }
+
   public boolean isFounder(int number) {
     return number < founders;
   }

@@ -123,6 +123,16 @@ public final class TamperedPact {
     }
 
     @Override
+    public void identify(String address, Consumer<String> answered) {
+      real.identify(address, answered);
+    }
+
+    @Override
+    public long dialsAccepted() {
+      return real.dialsAccepted();
+    }
+
+    @Override
     public long backlogMillis() {
       return real.backlogMillis();
     }

@@ -71,8 +71,8 @@ class JoiningIT {
     MusterClient unreachable = start(2);
 
     assertThat(unreachable.status().members()).isEqualTo(3);
-    await().atMost(PATIENCE).until(() -> problems(unreachable).contains("port_unreachable"));
-    assertThat(problems(founder)).doesNotContain("port_unreachable");
+    await().atMost(PATIENCE).until(() -> isOutboundOnly(unreachable));
+    assertThat(isOutboundOnly(founder)).isFalse();
 
     SiteRecords forged =
         Records.alone(
@@ -197,6 +197,10 @@ class JoiningIT {
             Files.readString(folder(number).resolve("token")).strip());
     await().atMost(PATIENCE).ignoreExceptions().until(() -> client.status().ready());
     return client;
+  }
+
+  private static boolean isOutboundOnly(MusterClient client) throws IOException {
+    return client.get("/v1/health").path("outbound_only").asBoolean();
   }
 
   private static List<String> problems(MusterClient client) throws IOException {

@@ -67,6 +67,7 @@ public final class HealthCalls {
             .put("ready", report.standing().ready())
             .put("members", report.standing().members())
             .put("links", report.network().clocksAheadMillis().size())
+            .put("outbound_only", report.network().outboundOnly())
             .put("clock_ahead_ms", report.clockAhead().toMillis())
             .put("disk_free_bytes", report.storage().freeBytes());
     report

@@ -39,7 +39,6 @@ public final class HealthMonitor {
   private final List<SourceStatus> sources;
   private final Supplier<SizeLimits> limits;
   private final File stateFolder;
-  private final PortCheck portCheck;
   private Set<Problem.Kind> logged = EnumSet.noneOf(Problem.Kind.class);
 
   /** Makes the monitor. Call this before the stack starts. */
@@ -59,12 +58,10 @@ public final class HealthMonitor {
     this.transport = transport;
     this.store = store;
     this.stateFolder = stateFolder.toFile();
-    this.portCheck = new PortCheck(overlay, transport);
   }
 
   /** Starts the regular checks. Call it on the peer's loop. */
   public void start() {
-    portCheck.start();
     stack
         .membership()
         .whenReady(
@@ -127,7 +124,8 @@ public final class HealthMonitor {
             .filter(link -> !overlay.detector().suspects(link.site()))
             .map(LinkReport::clockAheadMillis)
             .toList();
-    return new HealthReport.Network(clocks, portCheck.isUnreachable());
+    return new HealthReport.Network(
+        clocks, overlay.roster().find(overlay.self()).filter(Member::outboundOnly).isPresent());
   }
 
   private HealthReport.Storage storage() {

@@ -59,9 +59,9 @@ record HealthReport(
    * What the links tell about this site.
    *
    * @param clocksAheadMillis for each linked site, its clock less this one's
-   * @param portUnreachable other members were asked to dial this one, and none did
+   * @param outboundOnly the site has found that other members cannot dial it
    */
-  public record Network(List<Long> clocksAheadMillis, boolean portUnreachable) {
+  public record Network(List<Long> clocksAheadMillis, boolean outboundOnly) {
     /** A time that has come by this clock, and by those of three quarters of the linked sites. */
     OptionalLong confirmedTime(long ownMillis) {
       List<Long> sorted = clocksAheadMillis.stream().sorted().toList();
@@ -102,7 +102,7 @@ record HealthReport(
           new Problem(Kind.DEPARTED, "This site has resigned or been expelled. Stop its peer."));
       return problems;
     }
-    addNetworkProblems(problems, standing.address().get());
+    addNetworkProblems(problems);
     if (standing.recovering()) {
       problems.add(
           new Problem(
@@ -124,7 +124,7 @@ record HealthReport(
     return problems;
   }
 
-  private void addNetworkProblems(List<Problem> problems, String address) {
+  private void addNetworkProblems(List<Problem> problems) {
     if (network.clocksAheadMillis().isEmpty() && standing.members() > 1) {
       problems.add(
           new Problem(
@@ -147,13 +147,6 @@ record HealthReport(
               Kind.CONTACTS_OUTDATED,
               "Too many of the founders and of this site's contacts have left the pact. After a lost"
                   + " disk it could be misled by them. Name three present members in links.contacts."));
-    }
-    if (network.portUnreachable()) {
-      problems.add(
-          new Problem(
-              Kind.PORT_UNREACHABLE,
-              "Other members cannot connect to %s. Open that port to them, or give the right address with `muster site move`."
-                  .formatted(address)));
     }
     Duration ahead = clockAhead();
     if (ahead.abs().compareTo(CLOCK_TOLERANCE) > 0) {

@@ -11,7 +11,6 @@ record Problem(Kind kind, String message) {
     ISOLATED,
     STARTING,
     CONTACTS_OUTDATED,
-    PORT_UNREACHABLE,
     RECOVERING,
     CLOCK_OFF,
     NO_LOGS,

@@ -107,6 +107,7 @@ final class RosterCalls {
               .put("kind", member.kind())
               .put("region", member.region())
               .put("address", member.address())
+              .put("outbound_only", member.outboundOnly())
               .put("key", Signatures.fingerprint(member.publicKey()))
               .put("link", line.link());
       line.report().ifPresent(link -> entry.put("clock_ahead_ms", link.clockAheadMillis()));

@@ -107,12 +107,13 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [site, ready, members, links, clock_ahead_ms, disk_free_bytes, answers, problems]
+                required: [site, ready, members, links, outbound_only, clock_ahead_ms, disk_free_bytes, answers, problems]
                 properties:
                   site: {type: string}
                   ready: {type: boolean}
                   members: {type: integer}
                   links: {type: integer}
+                  outbound_only: {type: boolean, description: Other members cannot dial this site.}
                   clock_ahead_ms: {type: integer}
                   disk_free_bytes: {type: integer}
                   newest_record_age_ms: {type: integer}
@@ -162,6 +163,7 @@ paths:
                         link: {type: string, enum: [self, up, silent, none]}
                         version: {type: string, description: The release that the site ran when a member last saw it.}
                         silent_ms: {type: integer, description: How long other members have looked for the site in vain.}
+                        outbound_only: {type: boolean}
                         clock_ahead_ms: {type: integer}
         default: {$ref: "#/components/responses/Error"}
     post:

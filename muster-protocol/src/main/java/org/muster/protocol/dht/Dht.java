@@ -139,6 +139,7 @@ public final class Dht {
     List<Member> holders = cells.holders(cells.slotOf(key.slot()), cells.cellOf(site));
     boolean[] drawbacks = {
       reputation.isMute().test(site),
+      member.filter(Member::outboundOnly).isPresent(),
       member.filter(Cells::isFast).isEmpty(),
       // It would have to dial every other cell.
       member.filter(holders::contains).isEmpty(),

@@ -39,6 +39,7 @@ public final class Membership {
   private final List<Runnable> awaitingReady = new ArrayList<>();
   private @Nullable Bootstrap bootstrap;
   private long startedAt;
+  private boolean isInOverlay;
   private volatile boolean caughtUp;
   private volatile Tally lastTally = Tally.getDefaultInstance();
 
@@ -72,8 +73,7 @@ public final class Membership {
     startedAt = overlay.loop().now();
     Runnable bootstrapped =
         () -> {
-          overlay.start();
-          gossip.start();
+          joinOverlay();
           catchUp(0, contacts);
           whenBootstrapped.run();
         };
@@ -86,6 +86,19 @@ public final class Membership {
             this::wasEstablished,
             bootstrapped);
     bootstrap.start();
+  }
+
+  /**
+   * Begins to keep links to the neighbours, and to gossip with them. An outbound-only site does so
+   * even before its bootstrap is over, since the roll calls that its contacts may be waiting for
+   * can reach it in no other way.
+   */
+  void joinOverlay() {
+    if (!isInOverlay) {
+      isInOverlay = true;
+      overlay.start();
+      gossip.start();
+    }
   }
 
   /** Whether this peer has heard enough from its contacts to trust its roster. */

@@ -47,10 +47,11 @@ public final class Calls {
       Loop loop,
       Transport transport,
       OriginProofs proofs,
-      Supplier<List<String>> neighbours) {
+      Supplier<List<String>> neighbours,
+      Relays relays) {
     this.loop = loop;
 
-    this.links = new Links(self, loop, transport, proofs, new Inbound(), neighbours);
+    this.links = new Links(self, loop, transport, proofs, new Inbound(), neighbours, relays);
     this.incoming = new IncomingCalls(loop, links);
   }
 

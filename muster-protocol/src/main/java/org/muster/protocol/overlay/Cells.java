@@ -24,6 +24,8 @@ import org.muster.core.runtime.SplitMix;
  * <p>A key has an owner in every cell. Keys fall into a few <em>slots</em>, and all keys of a slot
  * have the same owners. Those keep links to one another, so that the peers with a role in one query
  * are all one hop apart, though no peer has links to more than a few times √N others.
+ *
+ * <p>An outbound-only member, which others cannot dial, owns no slot and ranks behind all others.
  */
 public record Cells(Roster roster, int bits) {
   public static final int MOST_BITS = 10;
@@ -139,7 +141,7 @@ public record Cells(Roster roster, int bits) {
         new Place(List.copyOf(roster.buckets().subList(first, first + spanned)), bits, cell);
     List<Member> owners = DEALS.getIfPresent(place);
     if (owners == null) {
-      owners = deal(seniors(fastest(members(cell))));
+      owners = deal(seniors(fastest(dialable(cell))));
       DEALS.put(place, owners);
     }
     return owners.isEmpty() ? Optional.empty() : Optional.of(owners.get(slot));
@@ -173,6 +175,11 @@ public record Cells(Roster roster, int bits) {
     return members.stream().filter(member -> admission.applyAsLong(member) <= latest).toList();
   }
 
+  /** The cell's members that are not outbound-only. */
+  List<Member> dialable(int cell) {
+    return members(cell).stream().filter(member -> !member.outboundOnly()).toList();
+  }
+
   private static List<Member> fastest(List<Member> members) {
     List<Member> fast = members.stream().filter(Cells::isFast).toList();
     return fast.isEmpty() ? members : fast;
@@ -183,7 +190,9 @@ public record Cells(Roster roster, int bits) {
   }
 
   private static long rank(int slot, Member member) {
-    return (isFast(member) ? 1L << 62 : 0) | liking(slot, member.id());
+    return (member.outboundOnly() ? Long.MIN_VALUE : 0)
+        | (isFast(member) ? 1L << 62 : 0)
+        | liking(slot, member.id());
   }
 
   /** A rendezvous hash, so that a site that leaves moves few slots. */

@@ -23,6 +23,10 @@ import org.muster.protocol.overlay.Contact.State;
  * suspected site is also probed through a neighbour, and a new suspicion is passed on. Unlike in
  * SWIM, no peer takes another's word: it probes for itself.
  *
+ * <p>An outbound-only site is never dialled. Until it has dialled this peer, frames go to it
+ * through one of its {@link Relays}. It dials whoever reaches it in that way, if that peer can be
+ * dialled.
+ *
  * <p>The scripts in this package's test resources show the transitions one event at a time.
  */
 public final class FailureDetector {
@@ -82,6 +86,7 @@ public final class FailureDetector {
   private final Listener listener;
   private final Map<String, Contact> contacts = new LinkedHashMap<>();
   private final Neighbourhood neighbours;
+  private final Relays relays;
   private final TimeoutEstimator timeouts = new TimeoutEstimator();
   private final Tempo tempo;
   private long healedAt = Contact.NEVER;
@@ -95,6 +100,7 @@ public final class FailureDetector {
       Transport transport,
       BiConsumer<Route, Frame> sender,
       Supplier<List<String>> neighbours,
+      Relays relays,
       Listener listener) {
     this.self = self;
     this.loop = loop;
@@ -102,6 +108,7 @@ public final class FailureDetector {
     this.sender = sender;
     this.listener = listener;
     this.neighbours = new Neighbourhood(loop, neighbours, this::isLinked);
+    this.relays = relays;
     this.tempo = new Tempo(loop);
   }
 
@@ -260,11 +267,8 @@ public final class FailureDetector {
   /** Tries a suspected site now, rather than at its next retry, which may be seconds away. */
   public void retryNow(String site) {
     Contact contact = contacts.get(site);
-    if (contact != null
-        && contact.state.isSuspected()
-        && loop.now() - contact.hurriedAt >= RETRY_STEP_MILLIS) {
-      contact.hurriedAt = loop.now();
-      tryRoute(Route.direct(site));
+    if (contact != null && contact.state.isSuspected()) {
+      hurry(contact);
     }
   }
 
@@ -295,6 +299,12 @@ public final class FailureDetector {
 
   /** A whole frame has come by this route. */
   void received(Route route, Frame frame) {
+    if (route.relay() != null
+        && relays.isOutboundOnly(self)
+        && !relays.isOutboundOnly(route.site())) {
+      // The sender cannot dial this peer, but this peer can dial the sender.
+      hurry(want(route.site()));
+    }
     Contact contact = contacts.get(route.site());
     if (contact == null) {
       return;
@@ -474,10 +484,10 @@ public final class FailureDetector {
       if (isRedialDue(contact)) {
         redial(contact);
       } else if (number > 0) {
-        tryRoute(Route.direct(contact.site));
+        tryRoute(shortestRoute(contact));
       }
       if (number % RETRIES_PER_RELAY == 0 || (number == 1 && state != State.GONE)) {
-        neighbours.anyLinked().ifPresent(relay -> tryRoute(new Route(contact.site, relay)));
+        relayedRoute(contact.site).ifPresent(this::tryRoute);
       }
     }
     contact.timer = loop.schedule(retryGap(contact, number), () -> retry(contact, number + 1));
@@ -486,7 +496,9 @@ public final class FailureDetector {
   private State diagnose(Contact contact) {
     if (hasRefused(contact)) {
       // When many refuse at once the cause is more likely a firewall, whose end nobody announces.
-      return neighbours.has(contact.site) && neighbours.isMostlyLinked()
+      return neighbours.has(contact.site)
+              && neighbours.isMostlyLinked()
+              && !relays.isOutboundOnly(self)
           ? State.GONE
           : State.REFUSED;
     }
@@ -528,11 +540,41 @@ public final class FailureDetector {
     return loop.now() - contact.triedAt > REDIAL_MILLIS;
   }
 
+  /** The link to an outbound-only site is kept, because only that site could replace it. */
   private void redial(Contact contact) {
-    transport.disconnect(contact.site);
-    contact.link = Link.NONE;
+    if (!relays.isOutboundOnly(contact.site)) {
+      transport.disconnect(contact.site);
+      contact.link = Link.NONE;
+    }
     contact.triedAt = loop.now();
-    tryRoute(Route.direct(contact.site));
+    tryRoute(shortestRoute(contact));
+  }
+
+  private void hurry(Contact contact) {
+    if (loop.now() - contact.hurriedAt >= RETRY_STEP_MILLIS) {
+      contact.hurriedAt = loop.now();
+      tryRoute(shortestRoute(contact));
+    }
+  }
+
+  /** The direct route, unless that would need a dial that the site cannot accept. */
+  private Route shortestRoute(Contact contact) {
+    Route direct = Route.direct(contact.site);
+    return contact.hasLink() || !relays.isOutboundOnly(contact.site)
+        ? direct
+        : relayedRoute(contact.site).orElse(direct);
+  }
+
+  private Optional<Route> relayedRoute(String site) {
+    if (!relays.isOutboundOnly(site)) {
+      return neighbours.anyLinked().map(relay -> new Route(site, relay));
+    }
+    Optional<String> chosen =
+        neighbours.preferablyLinked(
+            relays.of(site).stream().filter(relay -> !suspects(relay)).toList());
+    // The relay need not be a neighbour, so nothing else would find out that it is down.
+    chosen.ifPresent(relay -> check(relay, Long.MAX_VALUE));
+    return chosen.map(relay -> new Route(site, relay));
   }
 
   private static void endSecondLook(Contact contact) {
@@ -558,6 +600,9 @@ public final class FailureDetector {
   private Contact want(String site) {
     Contact contact = contacts.computeIfAbsent(site, Contact::new);
     contact.wantedAt = loop.now();
+    if (!contact.isRelayed() && !contact.state.isSuspected() && !site.equals(self)) {
+      contact.route = shortestRoute(contact);
+    }
     return contact;
   }
 

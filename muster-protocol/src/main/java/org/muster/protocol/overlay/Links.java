@@ -35,7 +35,8 @@ public final class Links {
       Transport transport,
       OriginProofs proofs,
       Listener listener,
-      Supplier<List<String>> neighbours) {
+      Supplier<List<String>> neighbours,
+      Relays relays) {
     this.self = self;
 
     this.transport = transport;
@@ -48,6 +49,7 @@ public final class Links {
             transport,
             (route, frame) -> sendBy(route, frame, Transport.URGENT, Router.IGNORE),
             neighbours,
+            relays,
             listener);
   }
 

@@ -54,6 +54,11 @@ final class Neighbourhood {
     return all.get().stream().filter(isLinked).toList();
   }
 
+  /** One of these sites, drawn at random. A linked one is preferred. */
+  Optional<String> preferablyLinked(List<String> sites) {
+    return anyOf(sites.stream().filter(isLinked).toList()).or(() -> anyOf(sites));
+  }
+
   private Optional<String> anyOf(List<String> sites) {
     return sites.isEmpty()
         ? Optional.empty()

@@ -25,10 +25,14 @@ public final class Overlay {
   private static final int MOST_TURNS_UNPROBED = 6;
   private static final long DIAL_GAP_MILLIS = 50;
 
+  /** Only an outbound-only site can mend its links, so it must be quick to notice a dead one. */
+  private static final long RELAY_KEEP_ALIVE_MILLIS = 2_000;
+
   private final String self;
   private final Loop loop;
   private final Supplier<Roster> roster;
   private final Notary notary;
+  private final Relays relays;
   private final Calls calls;
   private @Nullable Roster neighboursRoster;
   private List<String> neighbours = List.of();
@@ -42,13 +46,15 @@ public final class Overlay {
     this.self = self;
     this.loop = loop;
     this.roster = roster;
+    this.relays = new Relays(self, roster);
     this.calls =
         new Calls(
             self,
             loop,
             transport,
             new OriginProofs(self, notary, roster, loop.random().nextLong()),
-            this::neighbours);
+            this::neighbours,
+            relays);
   }
 
   /** Begins to take and make calls, but dials nobody of its own accord. */
@@ -63,6 +69,7 @@ public final class Overlay {
   public void start() {
     listen();
     keepAlive();
+    keepRelaysAlive();
   }
 
   public String self() {
@@ -108,7 +115,8 @@ public final class Overlay {
   }
 
   /**
-   * This peer's cell-mates, then the owners of its slots and of their partners in every cell.
+   * This peer's cell-mates, then the owners of its slots and of their partners in every cell, and
+   * then its {@link Relays}.
    *
    * <p>Who is alive plays no part. If it did, the first peer to start would own every slot, and
    * dial the whole pact.
@@ -157,6 +165,7 @@ public final class Overlay {
         }
       }
     }
+    sites.addAll(relays.of(self));
     sites.remove(self);
     return List.copyOf(sites);
   }
@@ -168,6 +177,11 @@ public final class Overlay {
   private void dialSoon(String site) {
     long delay = loop.random().nextLong(DIAL_GAP_MILLIS * neighbours.size());
     loop.schedule(delay, () -> detector().check(site, Long.MAX_VALUE));
+  }
+
+  private void keepRelaysAlive() {
+    loop.schedule(RELAY_KEEP_ALIVE_MILLIS, this::keepRelaysAlive);
+    relays.of(self).forEach(relay -> detector().check(relay, RELAY_KEEP_ALIVE_MILLIS));
   }
 
   private void keepAlive() {

@@ -20,6 +20,7 @@ import org.muster.core.runtime.Cancellable;
 import org.muster.core.transport.Frame;
 import org.muster.core.transport.Transport;
 import org.muster.protocol.overlay.Contact.State;
+import org.muster.testkit.SeededPact;
 import org.muster.testkit.world.Host;
 import org.muster.testkit.world.World;
 
@@ -38,7 +39,13 @@ class DetectorScriptsTest {
   private final List<String> neighbours = new ArrayList<>();
   private final FailureDetector detector =
       new FailureDetector(
-          "self", host.loop(), surroundings, this::sent, () -> neighbours, surroundings);
+          "self",
+          host.loop(),
+          surroundings,
+          this::sent,
+          () -> neighbours,
+          new Relays("self", SeededPact.of(1)::roster),
+          surroundings);
   private final Map<String, State> states = new TreeMap<>();
   private final Map<String, Long> probeStamps = new HashMap<>();
   private final List<String> transcript = new ArrayList<>();
@@ -201,6 +208,11 @@ class DetectorScriptsTest {
     @Override
     public Cancellable send(String site, Frame frame, long order, Runnable left) {
       throw new AssertionError("The detector sends only through its sender");
+    }
+
+    @Override
+    public long dialsAccepted() {
+      return 0;
     }
 
     @Override

@@ -127,7 +127,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     return links.values().stream().flatMap(link -> link.report(loop).stream()).toList();
   }
 
-  /** How often another member has dialled this peer, which shows that its port is open. */
+  @Override
   public long dialsAccepted() {
     return dialsAccepted;
   }

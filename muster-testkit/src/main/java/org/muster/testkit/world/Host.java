@@ -16,6 +16,7 @@ public final class Host {
   private SimulatedLoop loop;
   private SimulatedTransport transport;
   private boolean powered = true;
+  private boolean blocksInbound;
   private long clockErrorMillis;
 
   Host(String site, int megabits, EventQueue events, Network network, SplittableRandom random) {
@@ -89,6 +90,15 @@ public final class Host {
   /** Makes the wall clock wrong by this much. */
   public void setClockError(long millis) {
     clockErrorMillis = millis;
+  }
+
+  /** Sets a firewall that silently drops new inbound connections. Existing ones carry on. */
+  public void setBlocksInbound(boolean blocks) {
+    blocksInbound = blocks;
+  }
+
+  public boolean blocksInbound() {
+    return blocksInbound;
   }
 
   public long bytesSent() {

@@ -29,7 +29,8 @@ final class SimulatedDial {
     }
     Host remote = link.remote;
     boolean answered =
-        network.passes(local, remote)
+        !remote.blocksInbound()
+            && network.passes(local, remote)
             && network.passes(remote, local)
             && !(last && (remote.isPaused() || local.isPaused()));
     if (!answered) {
@@ -41,6 +42,7 @@ final class SimulatedDial {
     } else if (!remote.isUp() || (last && !remote.transport().wouldAccept(local.site()))) {
       link.transport.lose(link);
     } else if (last) {
+      remote.transport().noteDialAccepted();
       Wire.connect(link, remote.transport().linkTo(local), roundTripMillis, network);
     } else {
       network.after(roundTripMillis, () -> endRoundTrip(true));

@@ -22,6 +22,7 @@ public final class SimulatedTransport implements Transport {
   private @Nullable Receiver receiver;
   private Predicate<String> dials = _ -> true;
   private Predicate<String> accepts = _ -> true;
+  private long dialsAccepted;
 
   SimulatedTransport(Host host, SimulatedLoop loop, Network network) {
     this.host = host;
@@ -75,16 +76,23 @@ public final class SimulatedTransport implements Transport {
       loop.schedule(
           2L * network.roundTripMillis(host.site(), remote.site()),
           () -> {
-            if (network.passes(host, remote)
+            if (!remote.blocksInbound()
+                && network.passes(host, remote)
                 && network.passes(remote, host)
                 && remote.isUp()
                 && !remote.isPaused()
                 && remote.transport().wouldAccept(host.site())
                 && accepts.test(remote.site())) {
+              remote.transport().noteDialAccepted();
               answered.accept(remote.site());
             }
           });
     }
+  }
+
+  @Override
+  public long dialsAccepted() {
+    return dialsAccepted;
   }
 
   @Override
@@ -110,6 +118,10 @@ public final class SimulatedTransport implements Transport {
   public boolean isBackingOff(String site) {
     SimulatedLink link = links.get(site);
     return link != null && link.isBackingOff();
+  }
+
+  void noteDialAccepted() {
+    dialsAccepted++;
   }
 
   boolean wouldAccept(String site) {

@@ -103,6 +103,11 @@ public final class HostileMember implements Transport {
   }
 
   @Override
+  public long dialsAccepted() {
+    return transport.dialsAccepted();
+  }
+
+  @Override
   public long backlogMillis() {
     return transport.backlogMillis();
   }

@@ -10,7 +10,9 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.identity.Notary;
 import org.muster.core.roster.Directory;
+import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.Cancellable;
@@ -96,6 +98,11 @@ public final class Site {
     return Optional.ofNullable(process().hostile());
   }
 
+  /** Whether this site's roster says that the other is outbound-only. */
+  public boolean takesForOutboundOnly(Site other) {
+    return process().directory().get().find(other.name()).filter(Member::outboundOnly).isPresent();
+  }
+
   public boolean isExpelled() {
     return expelled;
   }
@@ -165,7 +172,8 @@ public final class Site {
     host.transport().restrict(site -> directory.get().find(site).isPresent(), this::greetedBy);
     model.padBatchesTo(pact.paddedBytes());
     ModelEngine engine = new ModelEngine(model, host.loop());
-    ModelNotary notary = ModelNotary.of(directory.get(), name());
+    Notary notary =
+        new SiteNotary(ModelNotary.of(directory.get(), name()), () -> pact.keys().key(name()));
     try {
       var storage =
           new ProtocolStack.Storage(
@@ -252,13 +260,14 @@ public final class Site {
   }
 
   /**
-   * Models the handshake, in which a newcomer shows its admission, and a site that has departed is
-   * shown its records.
+   * Models the handshake, in which a site shows its admission and its latest move, and a site that
+   * has departed is shown its records.
    */
   private boolean greetedBy(String site) {
     Directory own = process().directory();
-    if (own.get().find(site).isEmpty()) {
-      Directory theirs = pact.site(site).process().directory();
+    Directory theirs = pact.site(site).process().directory();
+    if (own.get().find(site).isEmpty()
+        || theirs.get().moveSequenceOf(site) > own.get().moveSequenceOf(site)) {
       own.introduced(theirs.introduction());
       if (own.get().hasDeparted(site)) {
         theirs.learn(own.get().recordsOf(site).stream().toList());

@@ -35,15 +35,20 @@ final class MixedFaults {
             1 / 3.0,
             run.setup().seed() % 3 == 0 ? Pact::shrinkLimits : _ -> {});
     drawFateOfFounders(trial, random);
+    storm(trial, run.millis(30));
+    return trial.healAndFinish();
+  }
+
+  /** Asks and fetches for that long, under a storm of faults. */
+  static void storm(Trial trial, long millis) {
     trial.clients.reportTo(new AnswersWhenItCan(trial.pact));
     List<Cancellable> activities =
         List.of(
             new Storm(trial).start(),
             SimulatedChurn.atRandom(trial.world, QUESTION_GAP_MILLIS, draws -> ask(trial, draws)),
             SimulatedChurn.atRandom(trial.world, FETCH_GAP_MILLIS, draws -> fetch(trial, draws)));
-    trial.world.runFor(run.millis(30));
+    trial.world.runFor(millis);
     activities.forEach(Cancellable::cancel);
-    return trial.healAndFinish();
   }
 
   /**

@@ -16,6 +16,7 @@ public enum Scenario {
   ATTACK(Attack::run),
   GROWTH(Growth::run),
   GROUP_LOSSES(GroupLosses::run),
+  OUTBOUND_ONLY(OutboundOnly::run),
   HOSTILE_MEMBER(Compromise::run);
 
   /** A run broke a promise, or threw. The message ends with the command that replays it. */
