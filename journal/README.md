@@ -37,6 +37,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [one-admission-rule.md](one-admission-rule.md): load reports that cost no frames, a crowd that is learned, and look-ups first
 - [ablation.md](ablation.md): what each mechanism is worth when it alone is switched off
 - [failure-detector.md](failure-detector.md): seven classes made into one state machine, with the same traces
+- [outbound-only.md](outbound-only.md): sites that cannot be dialled, and why they are still replicas and witnesses
 - [growth.md](growth.md): the tail from 300 to 10,000 sites: rounds that start ahead, and deputies
 - [hot-keys.md](hot-keys.md): a join whose rows crowd on a few keys
 - [keeping-answers.md](keeping-answers.md): IDs, keepers and repair

@@ -49,6 +49,7 @@ class ScenariosTest {
     "OVERLOAD, 12, 60",
     "ATTACK, 40, 10",
     "GROWTH, 40, 5",
+    "OUTBOUND_ONLY, 32, 15",
     "GROUP_LOSSES, 60, 10"
   })
   void holds(Scenario scenario, int sites, int seconds) {
