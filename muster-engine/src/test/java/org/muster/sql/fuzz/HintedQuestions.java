@@ -14,6 +14,7 @@ final class HintedQuestions {
     TOP_DISTINCT,
     HAVING,
     TOP_OF_WIDESPREAD,
+    TOP_OF_SUBTOTALS,
     TWO_STEPS,
     FIRST_ROWS_OF_LEADERS,
     SELECTIVE_JOIN,
@@ -31,10 +32,14 @@ final class HintedQuestions {
   /** Wherever it has a LIMIT, the order is total. */
   String draw(Kind kind) throws SQLException {
     return switch (kind) {
-      case TOP -> random.nextInt(5) == 0 ? rankedWithShares() : top(measure());
+      case TOP ->
+          random.nextInt(5) == 0
+              ? rankedWithShares()
+              : top(pick(measure(), measure(), "sum(duration_ms)"));
       case TOP_DISTINCT -> top(pick("count(DISTINCT dst_ip)", "count(DISTINCT bytes)"));
       case HAVING -> having();
       case TOP_OF_WIDESPREAD -> topOfWidespread();
+      case TOP_OF_SUBTOTALS -> topOfSubtotals();
       case TWO_STEPS -> twoSteps();
       case FIRST_ROWS_OF_LEADERS -> firstRowsOfLeaders();
       case SELECTIVE_JOIN -> selectiveJoin();
@@ -55,7 +60,7 @@ final class HintedQuestions {
             where(),
             key,
             pick("", "", "", "HAVING " + floor(measure), "HAVING count(*) NOT BETWEEN 2 AND 25"),
-            pick("", " NULLS LAST", " NULLS LAST"),
+            pick("", "", " NULLS LAST"),
             key,
             1 + random.nextInt(4),
             pick("", "", " OFFSET 1"));
@@ -93,13 +98,27 @@ final class HintedQuestions {
         GROUP BY 1 ORDER BY m DESC NULLS LAST, k LIMIT %d"""
         .formatted(
             pick("count(DISTINCT site) > 1", "count(DISTINCT site) > 3", "count(*) >= 9"),
-            pick("src_ip", "subnet(src_ip, 24)", "subnet(src_ip, 22)"),
-            pick(measure(), measure(), "sum(5 - packets)"),
+            pick("src_ip", "subnet(src_ip, 24)", "subnet(src_ip, 24)"),
+            pick(measure(), "sum(bytes - packets * packets)"),
             pick(
                 "",
                 "WHERE EXISTS (SELECT 1 FROM blocklist b"
                     + " WHERE b.site = f.site AND f.src_ip <<= b.network)"),
-            1 + random.nextInt(3));
+            Math.max(1, random.nextInt(4)));
+  }
+
+  private String topOfSubtotals() {
+    return """
+        SELECT subnet(src_ip, %d) AS k, %s AS m, count(*)
+        FROM (SELECT src_ip, count(DISTINCT site) AS reach, %s AS n FROM flows GROUP BY 1) s
+        WHERE reach > %d %s GROUP BY 1 ORDER BY m DESC NULLS LAST, k LIMIT %d"""
+        .formatted(
+            Math.min(24, 23 + random.nextInt(4)),
+            pick("sum(n)", "sum(n)", "sum(n)", "sum(n * n)"),
+            pick(measure(), "count(DISTINCT dst_ip)", "sum(bytes - packets * packets)"),
+            1 + random.nextInt(3),
+            pick("", "AND n < 400"),
+            Math.max(1, random.nextInt(3)));
   }
 
   private String leaders(String key, int count) {
@@ -128,7 +147,7 @@ final class HintedQuestions {
                 "WHERE src_ip = (" + one + ")",
                 "WHERE src_ip IN (" + few + ")",
                 "JOIN (" + few + ") l ON k = src_ip",
-                "JOIN (" + few + ") l ON k = src_ip AND dst_ip < k"),
+                "JOIN (" + few + ") l ON k = src_ip AND dst_ip > k"),
             1 + random.nextInt(5),
             pick("", " OFFSET 2"));
   }
@@ -138,7 +157,6 @@ final class HintedQuestions {
         pick(
             "SELECT src_ip AS a, dst_port AS p FROM firewall WHERE action = 'reject'",
             "SELECT dst_ip AS a, dst_port AS p FROM flows WHERE bytes > 100",
-            "SELECT src_ip AS a, dst_port AS p FROM firewall WHERE coalesce(dst_port, 21) = 21",
             "SELECT src_ip AS a, dst_port AS p FROM flows GROUP BY 1, 2 HAVING count(*) > 4");
     String on =
         pick(
@@ -146,9 +164,13 @@ final class HintedQuestions {
             "a = dst_ip",
             "p = dst_port",
             "p IS NOT DISTINCT FROM dst_port",
-            "p IS NOT DISTINCT FROM dst_port AND proto = 6",
             "a = src_ip AND p = dst_port",
             "subnet(a, 24) = subnet(src_ip, 24) AND p < dst_port");
+    if (random.nextInt(4) == 0) {
+      // One of only two keys is NULL.
+      small = "SELECT src_ip AS a, dst_port AS p FROM firewall WHERE coalesce(dst_port, 21) = 21";
+      on = "p IS NOT DISTINCT FROM dst_port";
+    }
     return pick(
             "SELECT proto, count(*), sum(bytes) FROM flows JOIN (%s) s ON %s GROUP BY 1",
             "SELECT a, count(ts) FROM (%s) s LEFT JOIN flows ON %s GROUP BY 1",

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import org.muster.core.plan.Proofs;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
+import org.muster.core.query.Terms;
 import org.muster.protocol.answers.AnswerCodec;
 import org.muster.protocol.verification.SignedAnswer;
 import org.muster.sql.passes.Pass;
@@ -27,6 +28,16 @@ final class PassRules {
     return pass instanceof Pass.Scout
         ? (long) (remainingMillis * SCOUTS_SHARE_OF_TIME)
         : remainingMillis;
+  }
+
+  /**
+   * The terms of this pass. A scout does not wait for sites that are away, since the pass that
+   * answers can do that, and most of the sites give as good a hint as all do.
+   */
+  static Terms termsFor(Pass pass, Terms asked) {
+    return pass instanceof Pass.Scout
+        ? asked.toBuilder().setMinCoverage(asked.getMinCoverage() / 2).clearRequireSites().build()
+        : asked;
   }
 
   /**
