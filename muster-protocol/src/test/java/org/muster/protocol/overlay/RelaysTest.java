@@ -123,7 +123,8 @@ class RelaysTest {
   private void start(String site) {
     Host host = host(site);
     Overlay overlay =
-        new Overlay(site, host.loop(), host.transport(), () -> roster, ModelNotary.of(roster, site));
+        new Overlay(
+            site, host.loop(), host.transport(), () -> roster, ModelNotary.of(roster, site));
     overlay.calls().serve(PING, (request, responder) -> responder.reply(request));
     overlays.put(site, overlay);
     overlay.start();
