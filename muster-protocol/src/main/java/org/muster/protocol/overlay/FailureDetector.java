@@ -45,6 +45,7 @@ public final class FailureDetector {
   private static final long LONGEST_RETRY_GAP_MILLIS = 4_000;
   private static final long RETRY_GAP_WHEN_GONE_MILLIS = 20_000;
   private static final int RETRIES_PER_RELAY = 4;
+  private static final int RELAYS_TRIED_AT_ONCE = 3;
 
   /** TCP waits ever longer on a dead link, so a fresh dial notices a healed cut sooner. */
   private static final long REDIAL_MILLIS = 6_000;
@@ -204,7 +205,7 @@ public final class FailureDetector {
       return;
     }
     Contact contact = want(site);
-    if (contact.isRelayed() && isRedialDue(contact)) {
+    if (contact.isRelayed() && isRedialDue(contact) && !relays.isOutboundOnly(site)) {
       redial(contact);
     }
     sendProbe(contact.route, contact.hasLink() ? loop.now() : UNTIMED, calls);
@@ -396,7 +397,12 @@ public final class FailureDetector {
     if (direct && contact.hasLink()) {
       contact.link = Link.TWO_WAY;
     }
-    boolean moved = (direct || contact.state.isSuspected()) && !route.equals(contact.route);
+    boolean needsRoute =
+        contact.state.isSuspected()
+            || (contact.state.isAwaited()
+                && contact.isRelayed()
+                && relays.isOutboundOnly(contact.site));
+    boolean moved = (direct || needsRoute) && !route.equals(contact.route);
     if (moved) {
       contact.route = route;
     }
@@ -433,6 +439,20 @@ public final class FailureDetector {
     long timeout = timeouts.millis(contact, loop.now());
     long due = loop.now() + timeout;
     contact.timer = loop.schedule(timeout, () -> timedOut(contact, due));
+    if (contact.isRelayed() && relays.isOutboundOnly(contact.site)) {
+      long sentAt = loop.now();
+      loop.schedule(timeout / 2, () -> tryOtherRelays(contact, sentAt));
+    }
+  }
+
+  /** The silence may be the relay's, and a healthy site must not be left out for that. */
+  private void tryOtherRelays(Contact contact, long sentAt) {
+    if (contact.state.isAwaited() && contact.heardAt < sentAt) {
+      relays.of(contact.site).stream()
+          .filter(relay -> !relay.equals(contact.route.relay()) && !suspects(relay))
+          .limit(RELAYS_TRIED_AT_ONCE)
+          .forEach(relay -> tryRoute(new Route(contact.site, relay)));
+    }
   }
 
   /** PROBED or DOUBTED becomes suspected. */

@@ -83,6 +83,21 @@ class RelaysTest {
   }
 
   @Test
+  void aStalledRelayDoesNotMakeTheSiteSuspected() {
+    assertThat(replies(lone, hidden, PROMPT_MILLIS)).isTrue();
+    FailureDetector detector = overlay(lone).detector();
+    host(Objects.requireNonNull(detector.routeTo(hidden).relay())).pause();
+
+    long since = world.now();
+    detector.check(hidden, -1);
+    while (world.now() < since + 3_000) {
+      world.runFor(10);
+      assertThat(detector.suspects(hidden)).isFalse();
+    }
+    assertThat(replies(lone, hidden, PROMPT_MILLIS)).isTrue();
+  }
+
+  @Test
   void aCallerThatCanBeDialledIsDialledBack() {
     String caller = founded.members(lastCell - 1).getFirst().site();
     assertThat(overlay(caller).detector().isLinked(lone)).isFalse();
