@@ -52,6 +52,9 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [versions.md](versions.md): exact answers while sites run different releases
 - [checking-contributions.md](checking-contributions.md): rejecting rows that no log could have produced
 - [witnesses.md](witnesses.md): noticing that a disk has gone back in time
+- [replacing-stewards.md](replacing-stewards.md): amendments, finding the sites that have vanished, and refusing without waiting for them
+- [backups.md](backups.md): copying a store while it is being written
+- [installing.md](installing.md): the package, and a rolling upgrade between two real builds
 
 **SQL and rows**
 - [sql-front-end.md](sql-front-end.md): why not Calcite
@@ -66,6 +69,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [long-questions.md](long-questions.md): keeping long questions from holding up short ones, and stopping cancelled work
 - [engine.md](engine.md), [sharing-between-queries.md](sharing-between-queries.md), [merging-and-packing.md](merging-and-packing.md): the cost of a query at a site and at a custodian
 - [halving-the-engine.md](halving-the-engine.md): the same again, for the surge at 3,000 sites
+- [a-fast-path-without-edges.md](a-fast-path-without-edges.md): a general in-memory engine, and what varied questions can share
 
 **A real site**
 - [real-logs.md](real-logs.md): formats, following and collecting
@@ -87,6 +91,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 
 **Testing, and what it found**
 - [simulator.md](simulator.md), [simulator-findings.md](simulator-findings.md)
+- [hunt.md](hunt.md): a load of everyday questions, a check of rows on many machines, and what the first dataflow made of it
 - [synthetic-load.md](synthetic-load.md), [fault-runs.md](fault-runs.md), [builds-and-test-pacts.md](builds-and-test-pacts.md)
 - [overload-runs.md](overload-runs.md): the overload drill, with the cores and the speed that it really got
 - [outside-check.md](outside-check.md): the promises, checked from outside
@@ -135,6 +140,7 @@ Entries keep the words of their day. This table gives the present ones. Some of 
 | `Convener`, `Delegate`, `Gathering` | `RollCallCoordinator`, `CellRollCall`, `ScatterGather` |
 | `Pulls`, `Vetting`, `Strays` | `RepairFetcher`, `CopyValidator`, `HandoffCleanup` |
 | `Dossier` | `RosterEntry` |
+| `Commons`, `Bookkeeper` | `SharedResources`, `PolicyLedger` |
 | greeting | handshake |
 | `Checkup`, `Vitals`, `Pulse` | `HealthMonitor`, `HealthReport`, `PauseDetector` |
 | `data/sql`, `data/engine`, `data/store`, `data/ingest` | the modules `muster-sql`, `muster-engine`, `muster-store`, `muster-ingest` |
