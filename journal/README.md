@@ -67,6 +67,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 
 **A real site**
 - [real-logs.md](real-logs.md): formats, following and collecting
+- [more-formats.md](more-formats.md): sFlow, nfdump, four firewalls and a mapping of columns, with each byte counted once
 - [two-way-logs.md](two-way-logs.md): bytes counted twice, guessed verdicts, and a cookbook that blamed victims
 - [wrong-clocks.md](wrong-clocks.md): a bug that lost acknowledged logs
 - [ruinous-questions.md](ruinous-questions.md): questions that swelled or occupied every peer

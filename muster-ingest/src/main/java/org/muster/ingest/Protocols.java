@@ -8,7 +8,7 @@ public final class Protocols {
   public static final int ICMP = 1;
   public static final int TCP = 6;
   public static final int ICMP_V6 = 58;
-  private static final int UDP = 17;
+  public static final int UDP = 17;
   private static final int DCCP = 33;
   private static final int SCTP = 132;
   private static final int UDP_LITE = 136;

@@ -29,12 +29,17 @@ public final class Findings implements RecordSink {
 
   /** Reads files in order; relative paths are among the samples. */
   public static Findings of(LogFormat format, String... files) throws IOException {
+    return of(format, OPTIONS, files);
+  }
+
+  public static Findings of(LogFormat format, LineOptions options, String... files)
+      throws IOException {
     Findings findings = new Findings();
     LogFiles reader = new LogFiles(format, findings);
     for (String name : files) {
       Path file = SAMPLES.resolve(name);
       try (InputStream in = Files.newInputStream(file)) {
-        reader.read(file.getFileName(), in, OPTIONS);
+        reader.read(file.getFileName(), in, options);
       }
     }
     reader.finish();
@@ -62,6 +67,10 @@ public final class Findings implements RecordSink {
   }
 
   public long sum(ToLongFunction<Flow> column) {
-    return rows.stream().map(Flow.class::cast).mapToLong(column).sum();
+    return rows.stream()
+        .filter(Flow.class::isInstance)
+        .map(Flow.class::cast)
+        .mapToLong(column)
+        .sum();
   }
 }

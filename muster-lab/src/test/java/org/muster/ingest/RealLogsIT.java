@@ -1,11 +1,15 @@
 package org.muster.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.muster.ingest.Findings.SAMPLES;
 
 import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,7 +45,7 @@ class RealLogsIT {
       assertThat(again.exit()).isZero();
       assertThat(again.out()).startsWith("0 rows stored; 1 already stored");
 
-      Result unknown = load(peer, "netfilter", "unsupported/mikrotik-logs.log");
+      Result unknown = load(peer, "netfilter", "mikrotik/mikrotik-logs.log");
       assertThat(unknown.exit()).isEqualTo(1);
       assertThat(unknown.err()).contains("Nothing was stored");
 
@@ -53,9 +57,60 @@ class RealLogsIT {
   }
 
   @Test
+  void takesInSflowAndFirewallsLiveAndImportsAMappedTable() throws Exception {
+    int sflow = LoneSite.freeUdpPort();
+    int syslog = LoneSite.freeUdpPort();
+    String sources =
+        """
+        [[sources]]
+        format = 'sflow'
+        listen = '127.0.0.1:%d'
+        [[sources]]
+        format = 'mikrotik'
+        listen = '127.0.0.1:%d'
+        [[sources]]
+        format = 'proxmox'
+        path = '%s'
+        """
+            .formatted(
+                sflow, syslog, SAMPLES.resolve("proxmox/proxmox-iptables.log").toAbsolutePath());
+    try (LoneSite peer = new LoneSite(folder, sources);
+        DatagramSocket socket = new DatagramSocket()) {
+      byte[] samples = Files.readAllBytes(SAMPLES.resolve("sflow/sflow_issue_15918.dat"));
+      socket.send(
+          new DatagramPacket(samples, samples.length, InetAddress.getLoopbackAddress(), sflow));
+      byte[] timeless =
+          "firewall,info drop input: in:a out:b, proto 47, 10.0.0.1->10.0.0.2, len 9"
+              .getBytes(UTF_8);
+      socket.send(
+          new DatagramPacket(timeless, timeless.length, InetAddress.getLoopbackAddress(), syslog));
+      String recent = " WHERE ts > now() - INTERVAL '5' MINUTE";
+      await().atMost(PATIENCE).until(() -> peer.ask("SELECT count(*) FROM firewall").equals("10"));
+      assertThat(peer.ask("SELECT proto FROM firewall" + recent)).isEqualTo("47");
+      await().atMost(PATIENCE).until(() -> peer.ask("SELECT count(*) FROM flows").equals("6"));
+      assertThat(peer.ask("SELECT sum(bytes * sampling) FROM flows" + recent)).isEqualTo("548800");
+
+      Path table =
+          Files.writeString(folder.resolve("export.csv"), "at,a,b,size,x\n1,::1,::2,77,\n");
+      Result mapped =
+          Launcher.muster(
+              "import",
+              "--url",
+              peer.site().url(),
+              "--token",
+              peer.site().token(),
+              "--format=csv",
+              "--map=ts=at,src_ip=a,dst_ip=b,bytes=size,proto=:gre",
+              table.toString());
+      assertThat(mapped.out()).startsWith("1 rows stored");
+      assertThat(peer.ask("SELECT bytes FROM flows WHERE proto = 47")).isEqualTo("77");
+    }
+  }
+
+  @Test
   void statusNamesASourceThatStoresNothingThoughOtherLogsArrive() throws Exception {
     Path log =
-        Files.copy(SAMPLES.resolve("unsupported/mikrotik-logs.log"), folder.resolve("router.log"));
+        Files.copy(SAMPLES.resolve("mikrotik/mikrotik-logs.log"), folder.resolve("router.log"));
     try (LoneSite peer =
         new LoneSite(folder, "[[sources]]\nformat = 'netfilter'\npath = '" + log + "'")) {
       assertThat(load(peer, "zeek", "zeek-json/conn.log").exit()).isZero();

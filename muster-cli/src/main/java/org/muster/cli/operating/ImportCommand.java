@@ -1,13 +1,19 @@
 package org.muster.cli.operating;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.muster.cli.options.PeerOptions;
@@ -19,6 +25,7 @@ import org.muster.ingest.DropReason;
 import org.muster.ingest.RecordTally;
 import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.lines.LineOptions;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -42,18 +49,28 @@ public final class ImportCommand implements Callable<Integer> {
       names = "--format",
       required = true,
       description =
-          "zeek, suricata, netfilter (also ufw), pf, netflow (also ipfix), csv, parquet, or"
+          "zeek, suricata, netfilter (also ufw), pf, asa, fortigate, mikrotik, proxmox, netflow"
+              + " (also ipfix), sflow, nfdump, aws-vpc, csv, jsonl, parquet, or"
               + " blocklist, which replaces the site's list with the union of the files.")
   private String format;
 
   @Option(
       names = "--time-zone",
-      description = "For syslog times that have none. Default: this machine's.")
-  private ZoneId zone = ZoneId.systemDefault();
+      description =
+          "For times that have none. Default: this machine's, but UTC for csv, jsonl and parquet.")
+  private @Nullable ZoneId zone;
+
+  @Option(
+      names = "--map",
+      split = ",",
+      paramLabel = "COLUMN=FIELD",
+      description =
+          "For csv, jsonl and parquet: the field that holds a column, as in ts=start,src_ip=source.ip.")
+  private Map<String, String> columns = new HashMap<>();
 
   @Option(
       names = "--default-action",
-      description = "For netfilter lines whose prefix names no verdict. Default: report them.")
+      description = "For firewall lines whose prefix names no verdict. Default: report them.")
   private @Nullable String defaultAction;
 
   @Parameters(paramLabel = "FILE", arity = "1..*")
@@ -73,7 +90,7 @@ public final class ImportCommand implements Callable<Integer> {
   }
 
   private static String whyNothing(LogFormat known, RecordTally tally) {
-    if (tally.malformed().containsKey(DropReason.NO_VERDICT)) {
+    if (known.isLineLog() && tally.malformed().containsKey(DropReason.NO_VERDICT)) {
       return "the lines name no verdict. If they all had the same one, give it with --default-action";
     }
     return tally.skipped() + tally.malformedInAll() == 0
@@ -94,10 +111,13 @@ public final class ImportCommand implements Callable<Integer> {
                   client.ingestIfNew(Schema.name(table), BodyPublishers.ofByteArray(csv), key),
               status::note);
       status.follow(() -> progress(importer, totalBytes));
+      ZoneId localZone =
+          requireNonNullElse(zone, known.isTable() ? ZoneOffset.UTC : ZoneId.systemDefault());
       for (Path file : files) {
         // No line is later than the file's last change, which gives a syslog line its year.
-        Clock clock = Clock.fixed(Files.getLastModifiedTime(file).toInstant(), zone);
-        importer.read(file, new LineOptions(clock, defaultAction));
+        Clock clock = Clock.fixed(Files.getLastModifiedTime(file).toInstant(), localZone);
+        importer.read(
+            file, new LineOptions(clock, defaultAction).withColumns(ColumnMapping.of(columns)));
       }
       importer.finish();
       return importer.tally();
@@ -131,7 +151,12 @@ public final class ImportCommand implements Callable<Integer> {
           spec.commandLine(), "The default action must be one of " + FirewallEvent.ACTIONS + ".");
     }
     try {
-      return LogFormat.named(format);
+      LogFormat known = LogFormat.named(format);
+      checkArgument(
+          ColumnMapping.of(columns).isEmpty() || known.isTable(),
+          "The format %s takes no --map",
+          known);
+      return known;
     } catch (IllegalArgumentException unknown) {
       throw new ParameterException(spec.commandLine(), unknown.getMessage() + ".");
     }

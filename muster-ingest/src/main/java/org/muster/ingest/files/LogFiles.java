@@ -1,8 +1,11 @@
 package org.muster.ingest.files;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.io.ByteStreams;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -11,15 +14,20 @@ import java.nio.file.Path;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
+import org.muster.ingest.lines.ColumnMapping;
+import org.muster.ingest.lines.DelimitedText;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.lines.LineParser;
 import org.muster.ingest.lines.LineReader;
 import org.muster.ingest.netflow.NetflowDecoder;
+import org.muster.ingest.packets.PcapFile;
+import org.muster.ingest.sflow.SflowDecoder;
 import org.muster.store.CsvRows;
 
 /** Reads files of one format, in order. NetFlow templates carry over from one to the next. */
 public final class LogFiles {
-  private static final int LARGEST_NETFLOW_FILE_BYTES = 64 << 20;
+  private static final int LARGEST_RAW_FILE_BYTES = 64 << 20;
+  private static final String PARQUET_MAGIC = "PAR1";
 
   private final LogFormat format;
   private final RecordSink sink;
@@ -35,12 +43,24 @@ public final class LogFiles {
   /** Reads the stream to its end. The file's name is used to say where a problem is. */
   public void read(Path file, InputStream raw, LineOptions options) throws IOException {
     name = file.toString();
-    try (InputStream in = Compression.undo(raw)) {
+    try (InputStream in = new BufferedInputStream(Compression.undo(raw))) {
       switch (format) {
-        case NETFLOW -> readMessages(in);
-        case CSV -> readCsv(in);
-        case PARQUET -> readParquet(in);
-        case ZEEK, SURICATA, NETFILTER, PF, BLOCKLIST ->
+        case NETFLOW, SFLOW -> readDatagrams(in, options);
+        case CSV -> readCsv(in, options);
+        case PARQUET -> readParquet(in, options);
+        case AWS_VPC ->
+            readVpcFlowLog(in, options.withColumns(options.columns().over(ColumnMapping.AWS_VPC)));
+        case ZEEK,
+            SURICATA,
+            NETFILTER,
+            PF,
+            ASA,
+            FORTIGATE,
+            MIKROTIK,
+            PROXMOX,
+            NFDUMP,
+            JSONL,
+            BLOCKLIST ->
             readLines(in, format.newParser(String.valueOf(file.getFileName()), options));
       }
     }
@@ -58,17 +78,51 @@ public final class LogFiles {
       long number = ++count;
       parser.accept(line, () -> name + ":" + number, sink);
     }
+    if (parser.isInsideRecord()) {
+      throw new IOException("it ends inside a record");
+    }
   }
 
-  private void readMessages(InputStream in) throws IOException {
-    byte[] bytes = ByteStreams.limit(in, LARGEST_NETFLOW_FILE_BYTES + 1L).readAllBytes();
-    if (bytes.length > LARGEST_NETFLOW_FILE_BYTES) {
+  private void readDatagrams(InputStream in, LineOptions options) throws IOException {
+    if (PcapFile.starts(in)) {
+      PcapFile.read(
+          in,
+          name,
+          sink,
+          (sender, place, payload, millis) -> decode(sender.toString(), place, payload, millis));
+      return;
+    }
+    byte[] bytes = ByteStreams.limit(in, LARGEST_RAW_FILE_BYTES + 1L).readAllBytes();
+    if (bytes.length > LARGEST_RAW_FILE_BYTES) {
       throw new IOException("it is over 64 MB; send it to the site's collector instead");
     }
-    netflow.decode("", name, ByteBuffer.wrap(bytes), 0);
+    decode("", name, ByteBuffer.wrap(bytes), options.clock().millis());
   }
 
-  private void readCsv(InputStream in) {
+  private void decode(String sender, String place, ByteBuffer datagrams, long arrivalMillis) {
+    if (format == LogFormat.SFLOW) {
+      new SflowDecoder(sink).decode(place, datagrams, arrivalMillis);
+    } else {
+      netflow.decode(sender, place, datagrams, 0);
+    }
+  }
+
+  private void readVpcFlowLog(InputStream in, LineOptions options) throws IOException {
+    in.mark(PARQUET_MAGIC.length());
+    String start = new String(in.readNBytes(PARQUET_MAGIC.length()), UTF_8);
+    in.reset();
+    if (start.equals(PARQUET_MAGIC)) {
+      readParquet(in, options);
+    } else {
+      readCsv(in, options);
+    }
+  }
+
+  private void readCsv(InputStream in, LineOptions options) throws IOException {
+    if (!options.columns().isEmpty()) {
+      DelimitedText.read(in, name, options.columns(), options.clock().getZone(), sink);
+      return;
+    }
     CsvRows.tolerant(
             in,
             bad ->
@@ -78,10 +132,10 @@ public final class LogFiles {
         .forEachRemaining(sink::row);
   }
 
-  private void readParquet(InputStream in) throws IOException {
+  private void readParquet(InputStream in, LineOptions options) throws IOException {
     Path scratch = Files.createTempDirectory("muster-import");
     try (InputStream csv = Compression.undo(Files.newInputStream(Parquet.toCsv(in, scratch)))) {
-      readCsv(csv);
+      readCsv(new BufferedInputStream(csv), options);
     } finally {
       MoreFiles.deleteRecursively(scratch, RecursiveDeleteOption.ALLOW_INSECURE);
     }

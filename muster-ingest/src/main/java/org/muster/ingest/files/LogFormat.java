@@ -2,11 +2,17 @@ package org.muster.ingest.files;
 
 import com.google.common.base.Ascii;
 import java.util.List;
+import org.muster.ingest.lines.AsaParser;
 import org.muster.ingest.lines.BlocklistParser;
+import org.muster.ingest.lines.FortiGateParser;
+import org.muster.ingest.lines.JsonLinesParser;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.lines.LineParser;
+import org.muster.ingest.lines.MikroTikParser;
 import org.muster.ingest.lines.NetfilterParser;
+import org.muster.ingest.lines.NfdumpParser;
 import org.muster.ingest.lines.PfParser;
+import org.muster.ingest.lines.ProxmoxParser;
 import org.muster.ingest.lines.SuricataParser;
 import org.muster.ingest.lines.ZeekParser;
 
@@ -16,12 +22,23 @@ public enum LogFormat {
   SURICATA,
   NETFILTER,
   PF,
+  ASA,
+  FORTIGATE,
+  MIKROTIK,
+  PROXMOX,
   BLOCKLIST,
-  /** Raw NetFlow v5, v9 or IPFIX messages. */
+  /** NetFlow v5, v9 or IPFIX messages, raw or in a pcap file. */
   NETFLOW,
-  /** In the common schema; the header tells which table. */
+  /** sFlow v5 datagrams, raw or in a pcap file. */
+  SFLOW,
+  /** The CSV or JSON that nfdump prints. */
+  NFDUMP,
+  /** In the common schema, where the header tells which table, or with a mapping of columns. */
   CSV,
-  PARQUET;
+  PARQUET,
+  JSONL,
+  /** The flow logs of an AWS VPC, as text or Parquet. */
+  AWS_VPC;
 
   /** Returns the format with this name, or with another name that it is commonly known by. */
   public static LogFormat named(String name) {
@@ -30,9 +47,17 @@ public enum LogFormat {
       case "suricata", "eve" -> SURICATA;
       case "netfilter", "iptables", "nftables", "ufw" -> NETFILTER;
       case "pf", "filterlog" -> PF;
+      case "asa", "cisco-asa" -> ASA;
+      case "fortigate" -> FORTIGATE;
+      case "mikrotik", "routeros" -> MIKROTIK;
+      case "proxmox" -> PROXMOX;
       case "blocklist", "netset", "drop" -> BLOCKLIST;
       case "netflow", "ipfix" -> NETFLOW;
-      case "csv" -> CSV;
+      case "sflow" -> SFLOW;
+      case "nfdump" -> NFDUMP;
+      case "csv", "tsv" -> CSV;
+      case "jsonl", "ndjson" -> JSONL;
+      case "aws-vpc" -> AWS_VPC;
       case "parquet" -> PARQUET;
       default ->
           throw new IllegalArgumentException(
@@ -43,9 +68,19 @@ public enum LogFormat {
   /** Whether it is a log of lines, which can be followed as it grows or be sent by syslog. */
   public boolean isLineLog() {
     return switch (this) {
-      case ZEEK, SURICATA, NETFILTER, PF -> true;
-      case BLOCKLIST, NETFLOW, CSV, PARQUET -> false;
+      case ZEEK, SURICATA, NETFILTER, PF, ASA, FORTIGATE, MIKROTIK, PROXMOX -> true;
+      case BLOCKLIST, NETFLOW, SFLOW, NFDUMP, CSV, PARQUET, JSONL, AWS_VPC -> false;
     };
+  }
+
+  /** Whether exporters send it as binary UDP datagrams. */
+  public boolean isDatagrams() {
+    return this == NETFLOW || this == SFLOW;
+  }
+
+  /** Whether it is a table of named fields, to which a mapping of columns can apply. */
+  public boolean isTable() {
+    return this == CSV || this == PARQUET || this == JSONL || this == AWS_VPC;
   }
 
   /** A parser for one file or stream of lines. */
@@ -56,12 +91,19 @@ public enum LogFormat {
       case NETFILTER -> new NetfilterParser(options);
       case PF -> new PfParser(options);
       case BLOCKLIST -> new BlocklistParser(fileName);
-      case NETFLOW, CSV, PARQUET -> throw new IllegalStateException(this + " is not in lines");
+      case ASA -> new AsaParser(options);
+      case FORTIGATE -> new FortiGateParser(options);
+      case MIKROTIK -> new MikroTikParser(options);
+      case PROXMOX -> new ProxmoxParser(options);
+      case NFDUMP -> new NfdumpParser(options);
+      case JSONL -> new JsonLinesParser(options);
+      case NETFLOW, SFLOW, CSV, PARQUET, AWS_VPC ->
+          throw new IllegalStateException(this + " is not in lines");
     };
   }
 
   @Override
   public String toString() {
-    return Ascii.toLowerCase(name());
+    return Ascii.toLowerCase(name()).replace('_', '-');
   }
 }

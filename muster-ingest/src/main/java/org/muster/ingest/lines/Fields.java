@@ -5,7 +5,10 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Longs;
+import java.util.List;
+import java.util.regex.Matcher;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.IpAddress;
 import org.muster.ingest.DropReason;
@@ -41,6 +44,50 @@ interface Fields {
 
   static Fields of(JsonNode object) {
     return name -> object.hasNonNull(name) ? object.get(name).asText() : null;
+  }
+
+  /** The named groups of a match. */
+  static Fields of(Matcher match) {
+    return name -> match.namedGroups().containsKey(name) ? match.group(name) : null;
+  }
+
+  /** The values of a record under a header. */
+  static Fields of(List<String> header, List<String> values) {
+    if (values.size() != header.size()) {
+      throw new MalformedException(
+          DropReason.BAD_SYNTAX, values.size() + " fields, but the header has " + header.size());
+    }
+    return name -> {
+      int index = header.indexOf(name);
+      return index < 0 ? null : values.get(index);
+    };
+  }
+
+  /** Finds a value by its name, or else by the first of its other names that has one. */
+  default @Nullable String findFirst(String name, List<String> otherNames) {
+    String value = find(name);
+    for (int i = 0; value == null && i < otherNames.size(); i++) {
+      value = find(otherNames.get(i));
+    }
+    return value;
+  }
+
+  /** Reads TCP flags, as a decimal or hexadecimal number, or as letters such as {@code .A..S.}. */
+  default @Nullable Integer tcpFlags(String name, int protocol) {
+    String text = protocol == Protocols.TCP ? find(name) : null;
+    if (text == null) {
+      return null;
+    }
+    if (text.startsWith("0x")) {
+      return Integer.valueOf(text.substring(2), 16);
+    }
+    String lowestBitFirst = "FSRPAUEC";
+    if (!CharMatcher.anyOf(lowestBitFirst + ".").matchesAllOf(text)) {
+      return Math.toIntExact(number(name));
+    }
+    return text.chars()
+        .filter(letter -> letter != '.')
+        .reduce(0, (flags, letter) -> flags | 1 << lowestBitFirst.indexOf(letter));
   }
 
   default String text(String name) {

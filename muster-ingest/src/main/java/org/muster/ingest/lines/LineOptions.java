@@ -7,18 +7,33 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.FirewallEvent;
 
 /**
- * The facts that firewall lines leave out, and that the operator supplies.
+ * The facts that logs leave out, and that the operator or the source supplies.
  *
  * @param clock traditional syslog has no zone and no year. This gives the zone, and a time that no
  *     line is much later than
- * @param defaultAction the operator's verdict for a netfilter line whose prefix names none. If it
- *     is null, such a line is reported and not stored
+ * @param defaultAction the operator's verdict for a firewall line whose prefix names none. If it is
+ *     null, such a line is reported and not stored
+ * @param columns where the columns are in a table that does not have the common schema
+ * @param live whether lines are read as they are sent, so that one without a time happened now
  */
-public record LineOptions(Clock clock, @Nullable String defaultAction) {
+public record LineOptions(
+    Clock clock, @Nullable String defaultAction, ColumnMapping columns, boolean live) {
   public LineOptions {
     checkArgument(
         defaultAction == null || FirewallEvent.ACTIONS.contains(defaultAction),
         "The default action must be one of %s.",
         FirewallEvent.ACTIONS);
+  }
+
+  public LineOptions(Clock clock, @Nullable String defaultAction) {
+    this(clock, defaultAction, ColumnMapping.NONE, false);
+  }
+
+  public LineOptions withColumns(ColumnMapping mapping) {
+    return new LineOptions(clock, defaultAction, mapping, live);
+  }
+
+  public LineOptions asLive() {
+    return new LineOptions(clock, defaultAction, columns, true);
   }
 }

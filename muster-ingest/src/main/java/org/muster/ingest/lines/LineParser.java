@@ -10,13 +10,18 @@ import org.muster.ingest.RecordSink;
 public abstract class LineParser {
   /** Gives the sink the line's rows, or its problem. Never throws on account of the line. */
   public final void accept(String line, Supplier<String> place, RecordSink sink) {
+    if (line.length() > LineReader.MAX_LINE_BYTES) {
+      sink.malformed(
+          place.get(), new MalformedException(DropReason.TOO_LONG, "the line is longer than 1 MB"));
+    } else if (!line.isBlank()) {
+      reportingProblems(() -> parse(line, sink), place, sink);
+    }
+  }
+
+  /** Runs the parsing of one record, and reports the record as malformed if that fails. */
+  static void reportingProblems(Runnable parsing, Supplier<String> place, RecordSink sink) {
     try {
-      if (line.length() > LineReader.MAX_LINE_BYTES) {
-        throw new MalformedException(DropReason.TOO_LONG, "the line is longer than 1 MB");
-      }
-      if (!line.isBlank()) {
-        parse(line, sink);
-      }
+      parsing.run();
     } catch (MalformedException e) {
       sink.malformed(place.get(), e);
     } catch (IllegalArgumentException | ArithmeticException e) {
@@ -27,6 +32,11 @@ public abstract class LineParser {
   /** The line that a new parser must see first, if it is to go on in the middle of the file. */
   public Optional<String> header() {
     return Optional.empty();
+  }
+
+  /** Returns whether the last line left a record of several lines unfinished. */
+  public boolean isInsideRecord() {
+    return false;
   }
 
   /**

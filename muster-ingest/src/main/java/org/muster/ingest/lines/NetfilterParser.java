@@ -4,7 +4,6 @@ import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.muster.core.schema.FirewallEvent;
@@ -35,23 +34,32 @@ public final class NetfilterParser extends LineParser {
       sink.skipped();
       return;
     }
-    Fields fields = pairs(line.substring(start.start()));
     NetfilterPrefix prefix = NetfilterPrefix.of(line.substring(0, start.start()));
     if (prefix.precedesTheDecision()) {
       sink.skipped();
       return;
     }
-    int protocol = Protocols.number(fields.text("PROTO"));
     sink.row(
-        new FirewallEvent(
-            SyslogTime.millis(line, options.clock()),
-            fields.address("SRC"),
-            fields.address("DST"),
-            fields.port("SPT", protocol),
-            fields.port("DPT", protocol),
-            protocol,
-            action(prefix),
-            Strings.emptyToNull(prefix.rule())));
+        event(
+            SyslogTime.millis(line, options),
+            line.substring(start.start()),
+            prefix.action(options),
+            prefix.rule()));
+  }
+
+  /** Returns the event for a packet that is described by netfilter's key=value pairs. */
+  static FirewallEvent event(long timeMillis, String packet, String action, String rule) {
+    Fields fields = pairs(packet);
+    int protocol = Protocols.number(fields.text("PROTO"));
+    return new FirewallEvent(
+        timeMillis,
+        fields.address("SRC"),
+        fields.address("DST"),
+        fields.port("SPT", protocol),
+        fields.port("DPT", protocol),
+        protocol,
+        action,
+        Strings.emptyToNull(rule));
   }
 
   /**
@@ -67,18 +75,5 @@ public final class NetfilterParser extends LineParser {
       }
     }
     return values::get;
-  }
-
-  private String action(NetfilterPrefix prefix) {
-    return prefix
-        .verdict()
-        .or(() -> Optional.ofNullable(options.defaultAction()))
-        .orElseThrow(
-            () ->
-                new MalformedException(
-                    DropReason.NO_VERDICT,
-                    "the prefix '"
-                        + prefix.rule()
-                        + "' names no verdict; put one in it, or set the default action"));
   }
 }

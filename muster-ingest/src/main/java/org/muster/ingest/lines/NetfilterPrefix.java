@@ -12,6 +12,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.muster.ingest.DropReason;
+import org.muster.ingest.MalformedException;
 
 /**
  * The text that a netfilter rule puts before the packets that it logs. It is the only place where a
@@ -41,7 +43,8 @@ record NetfilterPrefix(String rule) {
           "reject", ImmutableSet.of("reject", "rejected"),
           "drop", ImmutableSet.of("drop", "dropped"),
           "deny", ImmutableSet.of("deny", "denied", "block", "blocked", "disallow", "disallowed"),
-          "allow", ImmutableSet.of("accept", "accepted", "allow", "allowed"));
+          "allow",
+              ImmutableSet.of("accept", "accepted", "allow", "allowed", "permit", "permitted"));
   private static final ImmutableSet<String> NEGATIONS = ImmutableSet.of("no", "not", "would");
 
   /** Finds the prefix in the part of a line that precedes {@code IN=}. */
@@ -67,6 +70,19 @@ record NetfilterPrefix(String rule) {
    */
   boolean precedesTheDecision() {
     return rule.startsWith("UFW AUDIT");
+  }
+
+  /** Returns the verdict, or else the operator's default. Throws if there is neither. */
+  String action(LineOptions options) {
+    return verdict()
+        .or(() -> Optional.ofNullable(options.defaultAction()))
+        .orElseThrow(
+            () ->
+                new MalformedException(
+                    DropReason.NO_VERDICT,
+                    "the prefix '"
+                        + rule
+                        + "' names no verdict; put one in it, or set the default action"));
   }
 
   /**

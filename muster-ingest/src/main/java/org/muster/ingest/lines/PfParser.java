@@ -59,7 +59,7 @@ public final class PfParser extends LineParser {
     String rule = values.get(TRACKER).isEmpty() ? values.getFirst() : values.get(TRACKER);
     sink.row(
         new FirewallEvent(
-            SyslogTime.millis(line, options.clock()),
+            SyslogTime.millis(line, options),
             fields.address("source"),
             fields.address("destination"),
             fields.port("from", protocol),

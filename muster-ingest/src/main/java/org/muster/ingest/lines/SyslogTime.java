@@ -2,7 +2,6 @@ package org.muster.ingest.lines;
 
 import java.time.Clock;
 import java.time.DateTimeException;
-import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.MonthDay;
@@ -10,17 +9,24 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.muster.core.schema.Timestamps;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 
-/** The time at the start of a syslog line, in the form of RFC 3164 or RFC 5424. */
+/** The time at the start of a syslog line, in the form of RFC 3164, of RFC 5424, or of Cisco. */
 final class SyslogTime {
-  private static final String PRIORITY = "(?:<\\d{1,3}>(?:1 )?)?";
+  private static final String PRIORITY = "(?:<\\d{1,3}>(?:1 |: ?)?)?";
+  private static final String TIME = "\\d\\d:\\d\\d:\\d\\d(?:\\.\\d{1,9})?";
   private static final Pattern ISO =
-      Pattern.compile(PRIORITY + "(\\d{4}-\\d\\d-\\d\\d[T ][\\d:.]{8,18})(Z|[-+][\\d:]{2,5})?");
+      Pattern.compile(
+          PRIORITY + "(\\d{4}-\\d\\d-\\d\\d[T ]" + TIME + "(?:Z|[-+]\\d\\d(?::?\\d\\d)?)?)");
+
+  /**
+   * Cisco may add a year and a zone. Only UTC is recognised, as other abbreviations are ambiguous.
+   */
   private static final Pattern TRADITIONAL =
-      Pattern.compile(PRIORITY + "([A-Z][a-z]{2}) {1,2}(\\d{1,2}) ([\\d:.]{8,18})");
+      Pattern.compile(
+          PRIORITY + "([A-Z][a-z]{2}) {1,2}(\\d{1,2}) (?:(\\d{4}) )?(" + TIME + ")( UTC:)?");
+
   private static final List<String> MONTHS =
       List.of("Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec");
 
@@ -29,23 +35,27 @@ final class SyslogTime {
 
   private SyslogTime() {}
 
-  static long millis(String line, Clock clock) {
+  static long millis(String line, LineOptions options) {
     Matcher iso = ISO.matcher(line);
     if (iso.lookingAt()) {
-      if (iso.group(2) != null) {
-        return Timestamps.parse(iso.group(1) + iso.group(2));
-      }
-      long local = Timestamps.parse(iso.group(1));
-      return inZone(LocalDateTime.ofInstant(Instant.ofEpochMilli(local), ZoneOffset.UTC), clock);
+      return TimeValues.millis(iso.group(1), options.clock().getZone());
     }
     Matcher traditional = TRADITIONAL.matcher(line);
     if (!traditional.lookingAt()) {
+      if (options.live()) {
+        return options.clock().millis();
+      }
       throw new MalformedException(DropReason.MISSING_FIELD, "the line does not start with a time");
     }
+    Clock clock =
+        traditional.group(5) == null ? options.clock() : options.clock().withZone(ZoneOffset.UTC);
     try {
       int month = MONTHS.indexOf(traditional.group(1)) + 1;
       MonthDay day = MonthDay.of(month, Integer.parseInt(traditional.group(2)));
-      return inLatestYear(day, LocalTime.parse(traditional.group(3)), clock);
+      LocalTime time = LocalTime.parse(traditional.group(4));
+      return traditional.group(3) == null
+          ? inLatestYear(day, time, clock)
+          : inZone(day.atYear(Integer.parseInt(traditional.group(3))).atTime(time), clock);
     } catch (DateTimeException e) {
       throw new MalformedException(
           DropReason.BAD_VALUE, "'" + traditional.group() + "' is no time");

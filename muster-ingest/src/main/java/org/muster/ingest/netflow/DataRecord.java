@@ -9,6 +9,7 @@ import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.Protocols;
 import org.muster.ingest.RecordSink;
+import org.muster.ingest.TcpFlags;
 import org.muster.ingest.netflow.RunningTotals.FlowKey;
 import org.muster.ingest.netflow.RunningTotals.Volume;
 
@@ -16,8 +17,6 @@ import org.muster.ingest.netflow.RunningTotals.Volume;
 @SuppressWarnings("EnumOrdinal") // An EnumMap would box every value of every record.
 final class DataRecord {
   private static final int ELEMENTS = Element.values().length;
-  private static final int SYN = 2;
-  private static final int ACK = 16;
 
   // Values of firewallEvent.
   private static final int FLOW_DELETED = 2;
@@ -188,8 +187,7 @@ final class DataRecord {
     if (stated == FROM_INITIATOR || stated == FROM_RESPONDER) {
       return stated == FROM_RESPONDER;
     }
-    boolean onlySyn = flags != null && (flags & (SYN | ACK)) == SYN;
-    return onlySyn ? Boolean.FALSE : null;
+    return TcpFlags.replyOfFlow(flags);
   }
 
   /**

@@ -8,6 +8,7 @@ import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.netflow.WaitingSets.Waiting;
+import org.muster.ingest.packets.CheckedReads;
 
 /**
  * Decodes the messages of any number of exporters. It is not thread-safe. No input makes it throw.

@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
+import org.muster.ingest.packets.CheckedReads;
 
 /**
  * The layout of a data set's records.

@@ -6,12 +6,14 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.muster.core.runtime.Disk;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
+import org.muster.ingest.sflow.SflowDecoder;
 import org.muster.store.SiteStore;
 
 /** The running sources of one site. Close them before the store: they commit what they hold. */
@@ -68,12 +70,28 @@ public final class Sources implements Closeable {
                 listener, name, queue, new NetflowCollector(queue, templates, file)));
   }
 
+  /** Collects sFlow v5 over UDP. The clock gives each sample its time. */
+  public void collectSamples(ListeningAddress listener, Clock clock) throws IOException {
+    listen(
+        "sflow " + listener,
+        (queue, name) -> {
+          SflowDecoder decoder = new SflowDecoder(queue);
+          return new DatagramReceiver(
+              listener,
+              name,
+              queue,
+              (sender, datagram) ->
+                  decoder.decode(sender.getAddress().getHostAddress(), datagram, clock.millis()));
+        });
+  }
+
   public void serveSyslog(ListeningAddress listener, LogFormat format, LineOptions options)
       throws IOException {
     listen(
         format + " " + listener,
         (queue, name) ->
-            new SyslogServer(listener, name, () -> format.newParser(name, options), queue));
+            new SyslogServer(
+                listener, name, () -> format.newParser(name, options.asLive()), queue));
   }
 
   /** Returns the status of each source. Thread-safe. */

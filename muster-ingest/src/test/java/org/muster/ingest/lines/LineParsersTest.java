@@ -55,6 +55,23 @@ class LineParsersTest {
     assertThat(Stream.concat(actions, reasons)).containsExactly(expected);
   }
 
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "Built outbound, '10.0.0.1,192.0.2.1,5000,443,6,0,900,,,false,'",
+    "Built inbound, '192.0.2.1,10.0.0.1,443,5000,6,0,900,,,false,'",
+    "lost, '192.0.2.1,10.0.0.1,443,5000,6,0,900,,,,'"
+  })
+  void anAsaConnectionIsOneFlowFromTheSideThatBeganIt(String start, String expected) {
+    String ends = " TCP connection 7 for outside:192.0.2.1/443%s to inside:10.0.0.1/5000%s";
+    LineParser parser = new AsaParser(Findings.OPTIONS.asLive());
+    Findings found = new Findings();
+    Stream.of(
+            "%ASA-6-302013: " + start + ends.formatted(" (192.0.2.1/443)", " (198.51.100.1/6000)"),
+            "%ASA-6-302014: Teardown" + ends.formatted("", "") + " duration 1:00:01 bytes 900")
+        .forEach(line -> parser.accept(line, () -> "here", found));
+    assertThat(found.lines()).containsExactly("2027-01-04T10:59:59.000Z,3601000," + expected);
+  }
+
   @ParameterizedTest(name = "{0} {1}")
   @CsvSource({"conn.log, conn, 1", "piped, conn_long, 0", "piped, dns, 0", "conn_long.log, , 0"})
   void onlyZeeksConnLogGivesRowsAlsoAfterARestart(String file, @Nullable String path, int rows) {

@@ -27,6 +27,7 @@ class FuzzersTest {
   @Test
   void damagedDatagramsCrashNoCollector() throws IOException {
     damage(NetflowFuzzer.seeds(), 3_000, NetflowFuzzer::fuzzerTestOneInput);
+    damage(SflowFuzzer.seeds(), 20_000, SflowFuzzer::fuzzerTestOneInput);
   }
 
   private static void damage(List<byte[]> seeds, int inputs, Consumer<byte[]> fuzzer) {

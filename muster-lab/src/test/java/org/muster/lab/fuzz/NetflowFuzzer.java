@@ -18,7 +18,7 @@ import org.muster.ingest.netflow.NetflowDecoder;
 public final class NetflowFuzzer {
   private static final int MAX_SEED_BYTES = 8192;
 
-  private static final RecordSink NOWHERE =
+  static final RecordSink NOWHERE =
       new RecordSink() {
         @Override
         public void row(Row row) {}

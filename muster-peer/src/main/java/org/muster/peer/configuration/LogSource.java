@@ -13,14 +13,17 @@ import org.muster.ingest.files.LogFormat;
 
 /** One place that logs come from. See docs/ingest.md. */
 public record LogSource(
-    @Comment("zeek, suricata, netfilter, pf, blocklist or netflow.") String format,
+    @Comment(
+            "zeek, suricata, netfilter, pf, asa, fortigate, mikrotik, proxmox, blocklist, netflow or sflow.")
+        String format,
     @Comment("A file to follow, or a blocklist to reload when it changes ...") @Nullable Path path,
-    @Comment("... or where to listen: UDP for netflow, syslog over UDP and TCP for the others.")
+    @Comment(
+            "... or where to listen: UDP for netflow and sflow, syslog over UDP and TCP for the others.")
         @Nullable HostAndPort listen,
     @Comment("The networks that may send. Default: any.") @Nullable List<String> allow,
     @Comment("For syslog times that have none, as in Europe/Paris. Default: this machine's.")
         @Nullable String timeZone,
-    @Comment("For netfilter lines whose prefix names no verdict. Default: report them.")
+    @Comment("For firewall lines whose prefix names no verdict. Default: report them.")
         @Nullable String defaultAction) {
 
   public LogSource {
@@ -28,7 +31,7 @@ public record LogSource(
     LogFormat known = LogFormat.named(format);
     checkArgument((path == null) != (listen == null), "Give each source either path or listen");
     checkArgument(
-        known.isLineLog() || known == (path == null ? LogFormat.NETFLOW : LogFormat.BLOCKLIST),
+        known.isLineLog() || (path == null ? known.isDatagrams() : known == LogFormat.BLOCKLIST),
         "The format %s cannot have a %s; `muster import` loads such files",
         format,
         path == null ? "listening address" : "path");

@@ -104,6 +104,8 @@ final class PeerLogs implements Closeable {
         if (format == LogFormat.NETFLOW) {
           sources.collectFlows(
               listener, new FileDisk(configuration.stateDir().resolve("templates")));
+        } else if (format == LogFormat.SFLOW) {
+          sources.collectSamples(listener, options.clock());
         } else {
           sources.serveSyslog(listener, format, options);
         }

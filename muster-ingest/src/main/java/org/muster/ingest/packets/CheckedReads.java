@@ -1,22 +1,23 @@
-package org.muster.ingest.netflow;
+package org.muster.ingest.packets;
 
 import java.nio.ByteBuffer;
+import org.muster.core.schema.IpAddress;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 
 /** Reads that fail as a malformed datagram when they run past the end. */
-final class CheckedReads {
+public final class CheckedReads {
   private CheckedReads() {}
 
   /** The next bytes as a buffer of their own. */
-  static ByteBuffer take(ByteBuffer from, int length) {
+  public static ByteBuffer take(ByteBuffer from, int length) {
     need(from, length);
     ByteBuffer part = from.slice(from.position(), length);
     from.position(from.position() + length);
     return part;
   }
 
-  static int unsigned16(ByteBuffer from) {
+  public static int unsigned16(ByteBuffer from) {
     return (int) unsigned(from, 2);
   }
 
@@ -24,7 +25,7 @@ final class CheckedReads {
    * Reads an unsigned number of up to eight bytes. Exporters may send a counter in fewer bytes than
    * its type has.
    */
-  static long unsigned(ByteBuffer from, int length) {
+  public static long unsigned(ByteBuffer from, int length) {
     need(from, length);
     long value = 0;
     for (int i = 0; i < length; i++) {
@@ -33,12 +34,19 @@ final class CheckedReads {
     return value;
   }
 
-  static void skip(ByteBuffer from, int length) {
+  /** Reads an address of four or sixteen bytes. */
+  public static IpAddress address(ByteBuffer from, int length) {
+    byte[] bytes = new byte[length];
+    take(from, length).get(bytes);
+    return IpAddress.of(bytes);
+  }
+
+  public static void skip(ByteBuffer from, int length) {
     need(from, length);
     from.position(from.position() + length);
   }
 
-  static boolean onlyZerosRemain(ByteBuffer from) {
+  public static boolean onlyZerosRemain(ByteBuffer from) {
     for (int i = from.position(); i < from.limit(); i++) {
       if (from.get(i) != 0) {
         return false;

@@ -1,0 +1,178 @@
+package org.muster.ingest.lines;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ImmutableMap;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.muster.core.schema.FirewallEvent;
+import org.muster.core.schema.Flow;
+import org.muster.core.schema.IpAddress;
+import org.muster.ingest.DropReason;
+import org.muster.ingest.MalformedException;
+import org.muster.ingest.Protocols;
+import org.muster.ingest.RecordSink;
+
+/**
+ * The syslog of Cisco's ASA, and the same messages from FTD, PIX and FWSM.
+ *
+ * <p>A connection gives one flow, when it is torn down. That message lists the less trusted side
+ * first, whichever side began. Only the earlier message that the connection was built tells who
+ * began, so the parser remembers those.
+ */
+public final class AsaParser extends LineParser {
+  private static final int REMEMBERED_CONNECTIONS = 65_536;
+
+  private static final Pattern TAG =
+      Pattern.compile("%(?:ASA|FTD|PIX|FWSM)-(?:[a-z]{1,20}-)?\\d-(\\d{6}):? *");
+
+  /** A word of a message. Its length is bounded, so that no line can make a pattern slow. */
+  private static final String WORD = "[^\\s/(]{1,100}+";
+
+  /** An endpoint's translated address, or its user, in brackets. */
+  private static final String NOTES = "(?: ?\\([^)]{0,200}+\\)){0,3}+";
+
+  private static final String PROTOCOL = "(?:protocol )?(?<protocol>\\w{1,20}+)";
+  private static final String SOURCE = "(?<source>" + WORD + ")(?:/(?<from>\\d{1,5}+))?" + NOTES;
+  private static final String DESTINATION =
+      "(?<destination>" + WORD + ")(?:/(?<to>\\d{1,5}+))?" + NOTES;
+  private static final String ENDS =
+      " connection (?<id>\\d{1,20}+) for %s to %s".formatted(SOURCE, DESTINATION);
+
+  private static final Pattern BUILT =
+      Pattern.compile("Built (?<way>in|out)bound " + PROTOCOL + ENDS);
+  private static final Pattern TEARDOWN =
+      Pattern.compile(
+          "Teardown "
+              + PROTOCOL
+              + ENDS
+              + " duration (?<hours>\\d{1,6}):(?<minutes>\\d\\d):(?<seconds>\\d\\d) bytes (?<bytes>\\d+)");
+  private static final Pattern ACCESS_LIST =
+      Pattern.compile(
+          ("access-list (?<rule>\\S{1,250}+) (?<verdict>permitted|denied|est-allowed) %1$s"
+                  + " (?:for user \\S{1,200}+ )?%2$s/(?<source>%2$s)\\((?<from>\\d+)\\)%3$s"
+                  + " -> %2$s/(?<destination>%2$s)\\((?<to>\\d+)\\)")
+              .formatted(PROTOCOL, WORD, NOTES));
+
+  /** The messages that report a refused packet, by their number. */
+  private static final ImmutableMap<String, Pattern> DENIALS =
+      ImmutableMap.of(
+          "106001", denial("Inbound %s connection denied from %s to %s"),
+          "106006", denial("Deny inbound %s from %s to %s"),
+          "106007", denial("Deny inbound %s from %s to %s"),
+          "106010", denial("Deny inbound %s src %s dst %s"),
+          "106014", denial("Deny inbound %s src %s dst %s"),
+          "106015", denial("Deny %s \\(no connection\\) from %s to %s"),
+          "106021", denial("Deny %s reverse path check from %s to %s"),
+          "106023",
+              denial("Deny %s src %s dst %s(?:.{0,100}? by access-group \"?(?<rule>[^\"\\s]+))?"),
+          "710003", denial("%s access denied by ACL from %s to %s"),
+          "710005", denial("%s request discarded from %s to %s"));
+
+  private final LineOptions options;
+
+  /** For each open connection, whether the side that its messages list first began it. */
+  private final Cache<Connection, Boolean> beganByFirst =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(REMEMBERED_CONNECTIONS).build();
+
+  /** Several firewalls may share a log, so a connection's number alone does not identify it. */
+  private record Connection(String id, IpAddress first, IpAddress second) {
+    static Connection of(Fields message) {
+      return new Connection(
+          message.text("id"), address(message, "source"), address(message, "destination"));
+    }
+  }
+
+  public AsaParser(LineOptions options) {
+    this.options = options;
+  }
+
+  @Override
+  void parse(String line, RecordSink sink) {
+    Matcher tag = TAG.matcher(line);
+    if (!tag.find()) {
+      sink.skipped();
+      return;
+    }
+    String number = tag.group(1);
+    String text = line.substring(tag.end());
+    switch (number) {
+      case "302013", "302015" -> {
+        Fields built = match(BUILT, number, text);
+        beganByFirst.put(Connection.of(built), built.text("way").equals("in"));
+        sink.skipped();
+      }
+      case "302014", "302016" -> sink.row(flow(line, match(TEARDOWN, number, text)));
+      case "106100", "106102", "106103" -> {
+        Fields hit = match(ACCESS_LIST, number, text);
+        sink.row(event(line, hit, hit.text("verdict").equals("denied") ? "deny" : "allow"));
+      }
+      default -> {
+        Pattern denial = DENIALS.get(number);
+        if (denial == null) {
+          sink.skipped();
+        } else {
+          sink.row(event(line, match(denial, number, text), "deny"));
+        }
+      }
+    }
+  }
+
+  private Flow flow(String line, Fields teardown) {
+    int protocol = Protocols.number(teardown.text("protocol"));
+    long minutes = 60 * teardown.number("hours") + teardown.number("minutes");
+    long millis = 1000 * (60 * minutes + teardown.number("seconds"));
+    Boolean firstBegan = beganByFirst.asMap().remove(Connection.of(teardown));
+    boolean swap = Boolean.FALSE.equals(firstBegan);
+    return new Flow(
+        SyslogTime.millis(line, options) - millis,
+        Flow.duration(millis),
+        address(teardown, swap ? "destination" : "source"),
+        address(teardown, swap ? "source" : "destination"),
+        teardown.port(swap ? "to" : "from", protocol),
+        teardown.port(swap ? "from" : "to", protocol),
+        protocol,
+        0,
+        teardown.number("bytes"),
+        null,
+        null,
+        firstBegan == null ? null : Boolean.FALSE,
+        null);
+  }
+
+  private FirewallEvent event(String line, Fields message, String action) {
+    int protocol = Protocols.number(message.text("protocol"));
+    return new FirewallEvent(
+        SyslogTime.millis(line, options),
+        address(message, "source"),
+        address(message, "destination"),
+        message.port("from", protocol),
+        message.port("to", protocol),
+        protocol,
+        action,
+        message.find("rule"));
+  }
+
+  /** Reads an address, which may follow the name of its interface and a colon. */
+  private static IpAddress address(Fields message, String name) {
+    String text = message.text(name);
+    String head = text.substring(0, Math.max(0, text.indexOf(':')));
+    boolean ipv4Follows = text.indexOf(':') == text.lastIndexOf(':');
+    boolean named = !head.isEmpty() && (ipv4Follows || !head.matches("[0-9a-f]{1,4}"));
+    return IpAddress.parse(named ? text.substring(head.length() + 1) : text);
+  }
+
+  private static Fields match(Pattern pattern, String number, String text) {
+    Matcher matcher = pattern.matcher(text);
+    if (!matcher.lookingAt()) {
+      throw new MalformedException(
+          DropReason.BAD_SYNTAX, "message " + number + " has an unknown form");
+    }
+    return Fields.of(matcher);
+  }
+
+  private static Pattern denial(String form) {
+    return Pattern.compile(String.format(Locale.ROOT, form, PROTOCOL, SOURCE, DESTINATION));
+  }
+}

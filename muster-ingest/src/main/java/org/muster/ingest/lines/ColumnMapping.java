@@ -1,0 +1,246 @@
+package org.muster.ingest.lines;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
+import java.io.IOException;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.schema.Direction;
+import org.muster.core.schema.FirewallEvent;
+import org.muster.core.schema.Flow;
+import org.muster.core.schema.IpAddress;
+import org.muster.ingest.DropReason;
+import org.muster.ingest.MalformedException;
+import org.muster.ingest.Protocols;
+import org.muster.ingest.RecordSink;
+import org.muster.ingest.TcpFlags;
+
+/**
+ * Says which field of a foreign table holds each column of the common schema, and turns that
+ * table's records into rows. A column that is not mapped is read from the field of its own name.
+ */
+public final class ColumnMapping {
+  /** The columns of both logs, a flow's end, and the counters of a record of both directions. */
+  private static final ImmutableList<String> COLUMNS =
+      ImmutableList.of(
+          "ts",
+          "end",
+          "duration_ms",
+          "src_ip",
+          "dst_ip",
+          "src_port",
+          "dst_port",
+          "proto",
+          "packets",
+          "bytes",
+          "reply_packets",
+          "reply_bytes",
+          "tcp_flags",
+          "direction",
+          "reply",
+          "sampling",
+          "action",
+          "rule");
+
+  private static final ImmutableList<String> REQUIRED =
+      ImmutableList.of("ts", "src_ip", "dst_ip", "proto");
+
+  /** How AWS, ClickHouse and others write NULL in text. */
+  private static final ImmutableSet<String> NULLS = ImmutableSet.of("", "-", "\\N");
+
+  private static final long IPV4_MAPPED = 0xffff;
+
+  public static final ColumnMapping NONE = new ColumnMapping(Map.of(), Set.of());
+
+  /** The flow logs of an AWS VPC. Their names have hyphens in text, and underscores in Parquet. */
+  public static final ColumnMapping AWS_VPC =
+      new ColumnMapping(
+          Map.of(
+              "ts", "start",
+              "src_ip", "srcaddr",
+              "dst_ip", "dstaddr",
+              "src_port", "srcport",
+              "dst_port", "dstport",
+              "proto", "protocol",
+              "tcp_flags", "tcp-flags|tcp_flags"),
+          Set.of());
+
+  private final ImmutableMap<String, String> sources;
+  private final ImmutableListMultimap<String, String> fieldNames;
+
+  /** The columns that the operator mapped, whose fields must exist. */
+  private final ImmutableSet<String> stated;
+
+  private ColumnMapping(Map<String, String> sources, Set<String> stated) {
+    this.sources = ImmutableMap.copyOf(sources);
+    this.stated = ImmutableSet.copyOf(stated);
+    ImmutableListMultimap.Builder<String, String> names = ImmutableListMultimap.builder();
+    for (String column : COLUMNS) {
+      names.putAll(
+          column, Splitter.on('|').omitEmptyStrings().split(sources.getOrDefault(column, column)));
+    }
+    fieldNames = names.build();
+  }
+
+  /**
+   * Returns the mapping that an operator gave.
+   *
+   * @param sources for each column, a field's name; or several with {@code |} between them, of
+   *     which the first with a value counts; or a constant after a colon; or nothing, for NULL
+   */
+  public static ColumnMapping of(Map<String, String> sources) {
+    for (String column : sources.keySet()) {
+      checkArgument(COLUMNS.contains(column), "The column '%s' is not one of %s", column, COLUMNS);
+    }
+    return new ColumnMapping(sources, sources.keySet());
+  }
+
+  public boolean isEmpty() {
+    return sources.isEmpty();
+  }
+
+  /** Returns this mapping, with the other one's fields for the columns that it leaves out. */
+  public ColumnMapping over(ColumnMapping defaults) {
+    Map<String, String> both = new HashMap<>(defaults.sources);
+    both.putAll(sources);
+    return new ColumnMapping(both, stated);
+  }
+
+  /**
+   * Throws if a field is not in the header, so that a misspelt name does not silently give NULL.
+   */
+  void checkHeader(List<String> header) throws IOException {
+    for (String column : COLUMNS) {
+      List<String> names = fieldNames.get(column);
+      boolean needed = REQUIRED.contains(column) || (stated.contains(column) && !names.isEmpty());
+      if (needed && names.stream().noneMatch(name -> isConstant(name) || header.contains(name))) {
+        throw new IOException(
+            "its header has no field '%s' for the column %s"
+                .formatted(String.join("|", names), column));
+      }
+    }
+  }
+
+  /**
+   * Passes on a record's rows. A refusal is a firewall event. Allowed traffic is a flow if it has a
+   * count of bytes, and else a firewall event too. So no record is stored in both tables.
+   */
+  void emit(Fields record, ZoneId zone, RecordSink sink) {
+    Fields fields = column -> value(record, column);
+    boolean hasAddressField =
+        fieldNames.get("src_ip").stream().anyMatch(name -> record.find(name) != null);
+    if (hasAddressField && fields.find("src_ip") == null && fields.find("dst_ip") == null) {
+      // AWS writes such a record for an interval without traffic.
+      sink.skipped();
+      return;
+    }
+    String action = fields.find("action") == null ? null : verdict(fields.text("action"));
+    long start = TimeValues.millis(fields.text("ts"), zone);
+    int protocol = Protocols.number(fields.text("proto"));
+    if (action == null || (action.equals("allow") && fields.find("bytes") != null)) {
+      flow(fields, start, protocol, zone)
+          .withReply(fields.numberOrZero("reply_packets"), fields.numberOrZero("reply_bytes"), null)
+          .forEach(sink::row);
+      return;
+    }
+    sink.row(
+        new FirewallEvent(
+            start,
+            address(fields, "src_ip"),
+            address(fields, "dst_ip"),
+            fields.port("src_port", protocol),
+            fields.port("dst_port", protocol),
+            protocol,
+            action,
+            fields.find("rule"),
+            direction(fields)));
+  }
+
+  private static Flow flow(Fields fields, long start, int protocol, ZoneId zone) {
+    Integer flags = fields.tcpFlags("tcp_flags", protocol);
+    int sampling = Math.toIntExact(fields.numberOrZero("sampling"));
+    return new Flow(
+        start,
+        duration(fields, start, zone),
+        address(fields, "src_ip"),
+        address(fields, "dst_ip"),
+        fields.port("src_port", protocol),
+        fields.port("dst_port", protocol),
+        protocol,
+        fields.numberOrZero("packets"),
+        fields.number("bytes"),
+        flags,
+        direction(fields),
+        reply(fields, flags),
+        sampling == 0 ? null : sampling);
+  }
+
+  private @Nullable String value(Fields record, String column) {
+    for (String name : fieldNames.get(column)) {
+      String value = isConstant(name) ? name.substring(1) : record.find(name);
+      if (value != null && !NULLS.contains(value)) {
+        return value;
+      }
+    }
+    return null;
+  }
+
+  private static boolean isConstant(String name) {
+    return name.startsWith(":");
+  }
+
+  private static String verdict(String text) {
+    return new NetfilterPrefix(text)
+        .verdict()
+        .orElseThrow(
+            () -> new MalformedException(DropReason.NO_VERDICT, "unknown action '" + text + "'"));
+  }
+
+  /** Reads an address. A column of IPv6 addresses, as in ClickHouse, holds IPv4 in mapped form. */
+  private static IpAddress address(Fields fields, String column) {
+    IpAddress address = fields.address(column);
+    boolean mapped = address.high() == 0 && address.low() >>> 32 == IPV4_MAPPED;
+    return mapped ? IpAddress.ipv4((int) address.low()) : address;
+  }
+
+  private static @Nullable Integer duration(Fields fields, long start, ZoneId zone) {
+    if (fields.find("duration_ms") != null) {
+      return Flow.duration(fields.number("duration_ms"));
+    }
+    String end = fields.find("end");
+    return end == null ? null : Flow.duration(TimeValues.millis(end, zone) - start);
+  }
+
+  /** Returns the direction. Other words, such as "ingress", are not relative to the site. */
+  private static @Nullable Direction direction(Fields fields) {
+    String text = Strings.nullToEmpty(fields.find("direction"));
+    return Arrays.stream(Direction.values())
+        .filter(direction -> Ascii.equalsIgnoreCase(direction.name(), text))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static @Nullable Boolean reply(Fields fields, @Nullable Integer flags) {
+    String text = fields.find("reply");
+    if (text == null) {
+      return TcpFlags.replyOfFlow(flags);
+    }
+    return switch (Ascii.toLowerCase(text)) {
+      case "true", "t", "1" -> true;
+      case "false", "f", "0" -> false;
+      default -> throw new MalformedException(DropReason.BAD_VALUE, "reply is '" + text + "'");
+    };
+  }
+}

@@ -1,0 +1,48 @@
+package org.muster.ingest.lines;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.ZoneId;
+import java.util.List;
+import org.muster.ingest.RecordSink;
+import org.muster.store.CsvRecords;
+
+/** CSV and its relatives, read through a {@link ColumnMapping}. The first line names the fields. */
+public final class DelimitedText {
+  private static final String SEPARATORS = "\t,; ";
+  private static final int LONGEST_HEADER_BYTES = 1 << 16;
+
+  private DelimitedText() {}
+
+  /** Reads a stream, which must support marks, to its end. */
+  public static void read(
+      InputStream in, String name, ColumnMapping columns, ZoneId zone, RecordSink sink)
+      throws IOException {
+    CsvRecords records = new CsvRecords(in, separator(in));
+    List<String> header = requireNonNullElse(records.next(), List.of());
+    columns.checkHeader(header);
+    for (List<String> values = records.next(); values != null; values = records.next()) {
+      if (values.equals(header)) {
+        continue; // Files that were joined together repeat their header.
+      }
+      List<String> record = values;
+      LineParser.reportingProblems(
+          () -> columns.emit(Fields.of(header, record), zone, sink),
+          () -> name + ":" + records.line(),
+          sink);
+    }
+  }
+
+  /** Returns the first of the usual separators that the header has. */
+  private static char separator(InputStream in) throws IOException {
+    in.mark(LONGEST_HEADER_BYTES);
+    String header =
+        new String(in.readNBytes(LONGEST_HEADER_BYTES), UTF_8).lines().findFirst().orElse("");
+    in.reset();
+    return (char)
+        SEPARATORS.chars().filter(each -> header.indexOf(each) >= 0).findFirst().orElse(',');
+  }
+}

@@ -1,0 +1,123 @@
+package org.muster.ingest.lines;
+
+import com.google.common.base.Strings;
+import com.google.common.collect.ImmutableSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.schema.Direction;
+import org.muster.core.schema.FirewallEvent;
+import org.muster.core.schema.Flow;
+import org.muster.ingest.DropReason;
+import org.muster.ingest.MalformedException;
+import org.muster.ingest.Protocols;
+import org.muster.ingest.RecordSink;
+
+/** The traffic log of a FortiGate, in its default format of key=value pairs. */
+public final class FortiGateParser extends LineParser {
+  private static final Pattern PAIR =
+      Pattern.compile("\\b(\\w++)=(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"|([^\\s,]*+))");
+
+  /**
+   * The ends of the log IDs that report on a session which goes on: periodic statistics, those of
+   * the sniffer, and HTTP transactions. The session's last record repeats their bytes.
+   */
+  private static final Pattern INTERIM_LOG_ID = Pattern.compile("\\d*0002[016]");
+
+  private static final ImmutableSet<String> OWN_ROLES = ImmutableSet.of("lan", "dmz");
+
+  private final LineOptions options;
+
+  public FortiGateParser(LineOptions options) {
+    this.options = options;
+  }
+
+  @Override
+  void parse(String line, RecordSink sink) {
+    Fields fields = pairs(line);
+    if (!"traffic".equals(fields.find("type"))
+        || INTERIM_LOG_ID.matcher(fields.text("logid")).matches()) {
+      sink.skipped();
+      return;
+    }
+    String action = fields.text("action");
+    switch (action) {
+      case "deny" -> sink.row(denial(fields));
+      case "accept", "close", "timeout", "client-rst", "server-rst" ->
+          session(fields).forEach(sink::row);
+      // These announce a session, or a failure within one. Its end is logged separately.
+      case "start", "dns", "ip-conn" -> sink.skipped();
+      default ->
+          throw new MalformedException(DropReason.NO_VERDICT, "unknown action '" + action + "'");
+    }
+  }
+
+  private FirewallEvent denial(Fields fields) {
+    int protocol = Protocols.number(fields.text("proto"));
+    String name = fields.find("policyname");
+    return new FirewallEvent(
+        time(fields),
+        fields.address("srcip"),
+        fields.address("dstip"),
+        fields.port("srcport", protocol),
+        fields.port("dstport", protocol),
+        protocol,
+        "deny",
+        name == null ? fields.find("policyid") : name,
+        direction(fields));
+  }
+
+  private List<Flow> session(Fields fields) {
+    int protocol = Protocols.number(fields.text("proto"));
+    long millis = Math.multiplyExact(fields.numberOrZero("duration"), 1000);
+    Flow out =
+        new Flow(
+            time(fields) - millis,
+            fields.find("duration") == null ? null : Flow.duration(millis),
+            fields.address("srcip"),
+            fields.address("dstip"),
+            fields.port("srcport", protocol),
+            fields.port("dstport", protocol),
+            protocol,
+            fields.numberOrZero("sentpkt"),
+            fields.number("sentbyte"),
+            null,
+            direction(fields),
+            false,
+            null);
+    return out.withReply(fields.numberOrZero("rcvdpkt"), fields.numberOrZero("rcvdbyte"), null);
+  }
+
+  /** Returns when the record was written. Versions before 5.6 give only the local time. */
+  private long time(Fields fields) {
+    String exact = fields.find("eventtime");
+    return TimeValues.millis(
+        exact == null ? fields.text("date") + " " + fields.text("time") : exact,
+        options.clock().getZone());
+  }
+
+  /**
+   * Returns the direction if exactly one interface has the role "wan". Two interfaces of the role
+   * "lan" prove nothing, because that is the role of an interface that nobody has configured.
+   */
+  private static @Nullable Direction direction(Fields fields) {
+    String from = Strings.nullToEmpty(fields.find("srcintfrole"));
+    String to = Strings.nullToEmpty(fields.find("dstintfrole"));
+    if (from.equals("wan") && OWN_ROLES.contains(to)) {
+      return Direction.INBOUND;
+    }
+    return OWN_ROLES.contains(from) && to.equals("wan") ? Direction.OUTBOUND : null;
+  }
+
+  /** Reads the pairs. Text within quotes, which a client may have chosen, is never a pair. */
+  private static Fields pairs(String line) {
+    Map<String, String> values = new HashMap<>();
+    for (Matcher pair = PAIR.matcher(line); pair.find(); ) {
+      values.putIfAbsent(pair.group(1), pair.group(pair.group(2) == null ? 3 : 2));
+    }
+    return name -> Strings.emptyToNull(values.get(name));
+  }
+}

@@ -1,0 +1,41 @@
+package org.muster.ingest.lines;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import org.jspecify.annotations.Nullable;
+import org.muster.ingest.RecordSink;
+
+/** One JSON object on each line, read through a {@link ColumnMapping}. */
+public final class JsonLinesParser extends LineParser {
+  private final LineOptions options;
+
+  public JsonLinesParser(LineOptions options) {
+    this.options = options;
+  }
+
+  @Override
+  void parse(String line, RecordSink sink) {
+    JsonNode object = Fields.jsonObject(line);
+    options.columns().emit(name -> find(object, name), options.clock().getZone(), sink);
+  }
+
+  /**
+   * Finds a value by a path with dots. Elasticsearch treats {@code {"a.b": 1}} and {@code {"a":
+   * {"b": 1}}} alike, so each dot may or may not lead into an object.
+   */
+  private static @Nullable String find(JsonNode object, String path) {
+    JsonNode value = object.path(path);
+    if (value.isValueNode()) {
+      return value.isNull() ? "" : value.asText();
+    }
+    if (value.isArray() && value.size() == 1) {
+      return value.get(0).asText("");
+    }
+    for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
+      String found = find(object.path(path.substring(0, dot)), path.substring(dot + 1));
+      if (found != null) {
+        return found;
+      }
+    }
+    return null;
+  }
+}

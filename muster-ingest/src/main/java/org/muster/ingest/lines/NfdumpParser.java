@@ -1,0 +1,187 @@
+package org.muster.ingest.lines;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import com.google.common.collect.ImmutableListMultimap;
+import java.math.BigDecimal;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.schema.FirewallEvent;
+import org.muster.core.schema.Flow;
+import org.muster.ingest.DropReason;
+import org.muster.ingest.MalformedException;
+import org.muster.ingest.Protocols;
+import org.muster.ingest.RecordSink;
+import org.muster.ingest.TcpFlags;
+
+/**
+ * The output of {@code nfdump -o csv}, {@code -o json} and {@code -o ndjson}. In {@code -o json}, a
+ * record spans many lines, so this format can be imported but not followed.
+ */
+public final class NfdumpParser extends LineParser {
+  /** The names that nfdump's formats and versions use, by the name in the JSON of version 1.7. */
+  private static final ImmutableListMultimap<String, String> OTHER_NAMES =
+      ImmutableListMultimap.<String, String>builder()
+          .putAll("first", "t_first", "ts", "firstSeen")
+          .putAll("last", "t_last", "te", "lastSeen")
+          .putAll("received", "tr")
+          .putAll("duration", "td")
+          .putAll("src4_addr", "src6_addr", "sa", "srcAddr")
+          .putAll("dst4_addr", "dst6_addr", "da", "dstAddr")
+          .putAll("src_port", "sp", "srcPort")
+          .putAll("dst_port", "dp", "dstPort")
+          .putAll("proto", "pr")
+          .putAll("tcp_flags", "flg", "flags")
+          .putAll("in_packets", "ipkt", "packets")
+          .putAll("in_bytes", "ibyt", "bytes")
+          .putAll("out_packets", "opkt")
+          .putAll("out_bytes", "obyt")
+          .build();
+
+  private static final Splitter COMMAS = Splitter.on(',').trimResults();
+  private static final Pattern SECONDS = Pattern.compile("\\d{1,9}(?:\\.\\d{1,9})?");
+  private static final long DAY_MILLIS = 86_400_000;
+
+  private final ZoneId zone;
+
+  /** The lines so far of a JSON record. */
+  private final StringBuilder object = new StringBuilder();
+
+  private List<String> header = List.of();
+  private boolean inSummary;
+
+  public NfdumpParser(LineOptions options) {
+    zone = options.clock().getZone();
+  }
+
+  @Override
+  void parse(String line, RecordSink sink) {
+    String text = line.strip();
+    if (text.startsWith("{") || !object.isEmpty()) {
+      jsonLine(text, sink);
+    } else if (!CharMatcher.anyOf("[],").matchesAllOf(text)) {
+      csvLine(text, sink);
+    }
+  }
+
+  @Override
+  public boolean isInsideRecord() {
+    return !object.isEmpty();
+  }
+
+  private void jsonLine(String text, RecordSink sink) {
+    if (text.startsWith("{") && isInsideRecord()) {
+      object.setLength(0);
+      object.append(text);
+      throw new MalformedException(DropReason.TRUNCATED, "the record before this is not closed");
+    }
+    String content = CharMatcher.anyOf(",]").trimTrailingFrom(text);
+    boolean ends = content.endsWith("}") || object.length() > LineReader.MAX_LINE_BYTES;
+    object.append(ends ? content : text);
+    if (ends) {
+      String whole = object.toString();
+      object.setLength(0);
+      record(Fields.of(Fields.jsonObject(whole)), sink);
+    }
+  }
+
+  private void csvLine(String text, RecordSink sink) {
+    List<String> values = COMMAS.splitToList(text);
+    if (values.contains("sa") || values.contains("srcAddr")) {
+      header = values;
+      inSummary = false;
+    } else if (inSummary || text.equals("Summary") || text.startsWith("No match")) {
+      inSummary = true;
+    } else if (header.isEmpty()) {
+      throw new MalformedException(DropReason.NO_HEADER, "no header yet; run nfdump without -q");
+    } else {
+      record(Fields.of(header, values), sink);
+    }
+  }
+
+  private void record(Fields named, RecordSink sink) {
+    Fields fields = name -> named.findFirst(name, OTHER_NAMES.get(name));
+    String event = Strings.nullToEmpty(fields.find("event"));
+    int protocol = Protocols.number(fields.text("proto"));
+    long start = start(fields);
+    if (event.equals("DENIED")) {
+      sink.row(
+          new FirewallEvent(
+              start,
+              fields.address("src4_addr"),
+              fields.address("dst4_addr"),
+              fields.port("src_port", protocol),
+              fields.port("dst_port", protocol),
+              protocol,
+              "deny",
+              null));
+    } else if (event.isEmpty() || event.equals("DELETE") || end(fields) >= DAY_MILLIS) {
+      flows(fields, start, protocol, !event.isEmpty() && end(fields) < DAY_MILLIS)
+          .forEach(sink::row);
+    } else {
+      // An ASA's events have no end time, and the one that deletes a connection has its total.
+      sink.skipped();
+    }
+  }
+
+  /**
+   * Returns a record's rows. The "out" counters are those of the reply, but some exporters use them
+   * instead of the "in" counters, or repeat those in them.
+   */
+  private List<Flow> flows(Fields fields, long start, int protocol, boolean teardown) {
+    if (!teardown
+        && fields.find("last") != null
+        && end(fields) < DAY_MILLIS
+        && TimeValues.millis(fields.text("first"), zone) >= DAY_MILLIS) {
+      throw new MalformedException(
+          DropReason.MISSING_FIELD,
+          "a firewall's event, whose kind is not shown, may repeat another's bytes; use -o json");
+    }
+    long packets = fields.numberOrZero("in_packets");
+    long bytes = fields.number("in_bytes");
+    long outPackets = fields.numberOrZero("out_packets");
+    long outBytes = fields.numberOrZero("out_bytes");
+    boolean onlyOut = !teardown && packets == 0 && bytes == 0;
+    boolean repeated = !teardown && packets == outPackets && bytes == outBytes;
+    Integer flags = teardown ? null : fields.tcpFlags("tcp_flags", protocol);
+    Flow flow =
+        new Flow(
+            start,
+            duration(fields, start),
+            fields.address("src4_addr"),
+            fields.address("dst4_addr"),
+            fields.port("src_port", protocol),
+            fields.port("dst_port", protocol),
+            protocol,
+            onlyOut ? outPackets : packets,
+            onlyOut ? outBytes : bytes,
+            flags,
+            null,
+            teardown ? Boolean.FALSE : TcpFlags.replyOfFlow(flags),
+            null);
+    return onlyOut || repeated ? List.of(flow) : flow.withReply(outPackets, outBytes, null);
+  }
+
+  /** Returns the start time, or the time of arrival if the exporter sent none. */
+  private long start(Fields fields) {
+    long first = TimeValues.millis(fields.text("first"), zone);
+    return first < DAY_MILLIS ? TimeValues.millis(fields.text("received"), zone) : first;
+  }
+
+  /** Returns the end time. nfdump prints a missing one as the start of 1970, in the local zone. */
+  private long end(Fields fields) {
+    String last = fields.find("last");
+    return last == null ? 0 : TimeValues.millis(last, zone);
+  }
+
+  /** Returns the duration. The CSV has it to the millisecond, but its times only to the second. */
+  private @Nullable Integer duration(Fields fields, long start) {
+    String seconds = fields.find("duration");
+    return seconds != null && SECONDS.matcher(seconds).matches()
+        ? Flow.duration(new BigDecimal(seconds).movePointRight(3).longValue())
+        : Flow.duration(end(fields) - start);
+  }
+}

@@ -1,0 +1,42 @@
+package org.muster.ingest.lines;
+
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.regex.Pattern;
+import org.muster.core.schema.Timestamps;
+
+/** A time in a field of its own, in one of the forms that databases and collectors export. */
+final class TimeValues {
+  private static final Pattern NUMBER = Pattern.compile("\\d{1,19}(?:\\.\\d{1,9})?");
+  private static final Pattern LOCAL = Pattern.compile("\\d{4}-\\d\\d-\\d\\d[T ][\\d:.]{5,18}");
+
+  /** As seconds, this is the year 5138. As milliseconds, it is 1973. */
+  private static final BigDecimal TOO_MANY_SECONDS = BigDecimal.TEN.pow(11);
+
+  private TimeValues() {}
+
+  /**
+   * Reads ISO 8601, or a count since 1970. The count's size tells whether it is of seconds,
+   * milliseconds, microseconds or nanoseconds.
+   *
+   * @param zone the zone of a time that has no offset
+   */
+  static long millis(String text, ZoneId zone) {
+    if (NUMBER.matcher(text).matches()) {
+      BigDecimal seconds = new BigDecimal(text);
+      while (seconds.compareTo(TOO_MANY_SECONDS) >= 0) {
+        seconds = seconds.movePointLeft(3);
+      }
+      return seconds.movePointRight(3).longValue();
+    }
+    long millis = Timestamps.parse(text);
+    if (!LOCAL.matcher(text).matches()) {
+      return millis;
+    }
+    LocalDateTime local = LocalDateTime.ofInstant(Instant.ofEpochMilli(millis), ZoneOffset.UTC);
+    return local.atZone(zone).toInstant().toEpochMilli();
+  }
+}

@@ -1,0 +1,2 @@
+/** Binary input: reads that check their bounds, the headers of IP packets, and pcap files. */
+package org.muster.ingest.packets;

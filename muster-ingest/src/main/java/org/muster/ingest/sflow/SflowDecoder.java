@@ -1,0 +1,198 @@
+package org.muster.ingest.sflow;
+
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.schema.Flow;
+import org.muster.core.schema.IpAddress;
+import org.muster.ingest.DropReason;
+import org.muster.ingest.MalformedException;
+import org.muster.ingest.Protocols;
+import org.muster.ingest.RecordSink;
+import org.muster.ingest.TcpFlags;
+import org.muster.ingest.packets.CheckedReads;
+import org.muster.ingest.packets.IpPacket;
+
+/**
+ * Decodes sFlow version 5, as specified at sflow.org. Each flow sample describes one packet, and
+ * gives one row. Datagrams need no templates, so the decoder has no state.
+ */
+public final class SflowDecoder {
+  private static final int VERSION = 5;
+
+  // Kinds of samples.
+  private static final int FLOW_SAMPLE = 1;
+  private static final int EXPANDED_FLOW_SAMPLE = 3;
+
+  // Kinds of records within a flow sample.
+  private static final int SAMPLED_HEADER = 1;
+  private static final int SAMPLED_IPV4 = 3;
+  private static final int SAMPLED_IPV6 = 4;
+
+  // The protocols with which a sampled header may start.
+  private static final int HEADER_ETHERNET = 1;
+  private static final int HEADER_IPV4 = 11;
+  private static final int HEADER_IPV6 = 12;
+
+  private final RecordSink sink;
+
+  public SflowDecoder(RecordSink sink) {
+    this.sink = sink;
+  }
+
+  /**
+   * Decodes one datagram, or several back to back. It never throws on account of the input.
+   *
+   * @param timeMillis when the datagram arrived. It is the rows' time, because sFlow carries none
+   */
+  public void decode(String place, ByteBuffer datagrams, long timeMillis) {
+    try {
+      while (!CheckedReads.onlyZerosRemain(datagrams)) {
+        for (long left = header(datagrams); left > 0; left--) {
+          int kind = word(datagrams);
+          sample(place, kind, opaque(datagrams), timeMillis);
+        }
+      }
+    } catch (MalformedException e) {
+      sink.malformed(place + ", byte " + datagrams.position(), e);
+    }
+  }
+
+  /** Reads a datagram's header, and returns its number of samples. */
+  private static long header(ByteBuffer datagram) {
+    int version = word(datagram);
+    if (version != VERSION) {
+      throw new MalformedException(DropReason.UNKNOWN_VERSION, "not sFlow version 5");
+    }
+    int agentBytes =
+        switch (word(datagram)) {
+          case 0 -> 0;
+          case 1 -> 4;
+          case 2 -> 16;
+          default -> throw new MalformedException(DropReason.BAD_VALUE, "the agent's address");
+        };
+    // The sub-agent, the sequence number and the uptime follow the agent's address.
+    CheckedReads.skip(datagram, agentBytes + 12);
+    return CheckedReads.unsigned(datagram, 4);
+  }
+
+  /** Decodes one sample. It has its own length, so a bad one does not spoil the next. */
+  private void sample(String place, int kind, ByteBuffer sample, long timeMillis) {
+    if (kind != FLOW_SAMPLE && kind != EXPANDED_FLOW_SAMPLE) {
+      sink.skipped();
+      return;
+    }
+    try {
+      flowSample(sample, kind == EXPANDED_FLOW_SAMPLE, timeMillis)
+          .ifPresentOrElse(sink::row, sink::skipped);
+    } catch (MalformedException e) {
+      sink.malformed(place, e);
+    } catch (IllegalArgumentException e) {
+      sink.malformed(place, new MalformedException(DropReason.BAD_VALUE, e.getMessage()));
+    }
+  }
+
+  /**
+   * Returns a sample's row, or empty if its packet is not IP. A sample may describe its packet in
+   * several records, and only one of them counts. The packet's own header is preferred.
+   */
+  private static Optional<Flow> flowSample(ByteBuffer sample, boolean expanded, long timeMillis) {
+    CheckedReads.skip(sample, expanded ? 12 : 8); // The sequence number and the data source.
+    int rate = word(sample);
+    CheckedReads.skip(sample, expanded ? 24 : 16); // The pool, the drops and the two interfaces.
+    Sample about = new Sample(timeMillis, rate == 0 ? null : rate);
+    Optional<Flow> fromHeader = Optional.empty();
+    Optional<Flow> fromSummary = Optional.empty();
+    for (long left = CheckedReads.unsigned(sample, 4); left > 0; left--) {
+      int kind = word(sample);
+      ByteBuffer record = opaque(sample);
+      if (kind == SAMPLED_HEADER) {
+        fromHeader = sampledHeader(record, about);
+      } else if (kind == SAMPLED_IPV4 || kind == SAMPLED_IPV6) {
+        fromSummary = Optional.of(summary(record, kind == SAMPLED_IPV4 ? 4 : 16, about));
+      }
+    }
+    return fromHeader.isPresent() ? fromHeader : fromSummary;
+  }
+
+  private static Optional<Flow> sampledHeader(ByteBuffer record, Sample about) {
+    int protocol = word(record);
+    long frameBytes = CheckedReads.unsigned(record, 4);
+    CheckedReads.skip(record, 4); // The number of bytes that were stripped.
+    ByteBuffer header = CheckedReads.take(record, word(record));
+    Optional<IpPacket> packet =
+        switch (protocol) {
+          case HEADER_ETHERNET -> IpPacket.ofEthernet(header);
+          case HEADER_IPV4, HEADER_IPV6 -> IpPacket.ofIp(header);
+          default -> Optional.empty();
+        };
+    // A host that leaves segmentation to its network card may leave the IP length at zero.
+    return packet.map(
+        ip ->
+            about.row(
+                ip.source(),
+                ip.destination(),
+                ip.sourcePort(),
+                ip.destinationPort(),
+                ip.protocol(),
+                ip.length() == 0 ? frameBytes : ip.length(),
+                ip.tcpFlags()));
+  }
+
+  /** Reads a record in which the switch has already decoded the packet's headers. */
+  private static Flow summary(ByteBuffer record, int addressBytes, Sample about) {
+    long bytes = CheckedReads.unsigned(record, 4);
+    int protocol = word(record);
+    IpAddress source = CheckedReads.address(record, addressBytes);
+    IpAddress destination = CheckedReads.address(record, addressBytes);
+    int sourcePort = word(record);
+    int destinationPort = word(record);
+    int flags = word(record);
+    return about.row(
+        source,
+        destination,
+        Protocols.hasPorts(protocol) ? sourcePort : null,
+        Protocols.hasPorts(protocol) ? destinationPort : null,
+        protocol,
+        bytes,
+        protocol == Protocols.TCP ? flags : null);
+  }
+
+  private static int word(ByteBuffer from) {
+    return (int) CheckedReads.unsigned(from, 4);
+  }
+
+  /** Reads a length and that many bytes, and skips their padding to a multiple of four. */
+  private static ByteBuffer opaque(ByteBuffer from) {
+    ByteBuffer content = CheckedReads.take(from, word(from));
+    CheckedReads.skip(from, Math.min(-content.limit() & 3, from.remaining()));
+    return content;
+  }
+
+  /** What a sample says apart from its packet. */
+  private record Sample(long timeMillis, @Nullable Integer rate) {
+    Flow row(
+        IpAddress source,
+        IpAddress destination,
+        @Nullable Integer sourcePort,
+        @Nullable Integer destinationPort,
+        int protocol,
+        long bytes,
+        @Nullable Integer flags) {
+      return new Flow(
+          timeMillis,
+          null,
+          source,
+          destination,
+          sourcePort,
+          destinationPort,
+          protocol,
+          1,
+          bytes,
+          flags,
+          null,
+          TcpFlags.replyOfPacket(flags),
+          rate);
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package org.muster.ingest.lines;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneId;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.ingest.Findings;
+import org.muster.ingest.files.LogFormat;
+
+class ColumnMappingTest {
+  private static final String CLICKHOUSE =
+      "ts=TimeReceived,src_ip=SrcAddr,dst_ip=DstAddr,dst_port=DstPort,proto=Proto,bytes=Bytes,sampling=Rate";
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(strings = {",", "\t", ";"})
+  void readsClickHousesExportAndKeepsTheRowsBesideABadOne(String separator) throws IOException {
+    String text =
+        """
+        "TimeReceived","SrcAddr","DstAddr","DstPort","Proto","Bytes","Rate","Note"
+        "2027-01-04 10:00:00","::ffff:192.0.2.1","2001:db8::1",443,6,1500,1000,"two
+        lines"
+        "2027-01-04 10:00:00","::ffff:192.0.2.1"
+        1799056800123456789,"::1","::2",\\N,UDP,40,0,""
+        """;
+    Findings found = read(LogFormat.CSV, CLICKHOUSE, text.replace(",", separator));
+    assertThat(found.lines())
+        .containsExactly(
+            "2027-01-04T09:00:00.000Z,,192.0.2.1,2001:db8::1,,443,6,0,1500,,,,1000",
+            "2027-01-04T10:00:00.123Z,,::1,::2,,,17,0,40,,,,");
+    assertThat(found.problems).singleElement().asString().startsWith("input:4:");
+  }
+
+  @Test
+  void readsElasticsDocumentsWhetherNestedOrFlat() throws IOException {
+    Findings found =
+        read(
+            LogFormat.JSONL,
+            "ts=event.start|@timestamp,src_ip=source.ip,dst_ip=destination.ip,proto=:tcp,reply=:false,"
+                + "bytes=source.bytes,reply_bytes=destination.bytes,direction=network.direction",
+            """
+            {"@timestamp":"2027-01-04T10:00:00Z","source":{"ip":"::1","bytes":5},"destination":{"ip":"::2","bytes":7},"network":{"direction":"inbound"}}
+            {"event.start":1799056800,"source.ip":["::1"],"source.bytes":5,"destination.ip":"::2","network.direction":"ingress"}
+            {"@timestamp":"2027-01-04T10:00:00Z"}
+            """);
+    assertThat(found.lines())
+        .containsExactly(
+            "2027-01-04T10:00:00.000Z,,::1,::2,,,6,0,5,,inbound,false,",
+            "2027-01-04T10:00:00.000Z,,::2,::1,,,6,0,7,,outbound,true,",
+            "2027-01-04T10:00:00.000Z,,::1,::2,,,6,0,5,,,false,");
+    assertThat(found.problems).singleElement().asString().endsWith("(missing_field)");
+  }
+
+  @Test
+  void aRecordGoesToOneTableAndItsVerdictIsNeverGuessed() throws IOException {
+    Findings found =
+        read(
+            LogFormat.CSV,
+            "action=verdict",
+            """
+            ts src_ip dst_ip proto bytes verdict
+            1 ::1 ::2 1 40 ACCEPT
+            1 ::1 ::2 1 40 REJECT
+            1 ::1 ::2 1 - allowed
+            1 ::1 ::2 1 40 maybe
+            """);
+    assertThat(found.lines())
+        .containsExactly(
+            "1970-01-01T00:00:01.000Z,,::1,::2,,,1,0,40,,,,",
+            "1970-01-01T00:00:01.000Z,::1,::2,,,1,reject,,",
+            "1970-01-01T00:00:01.000Z,::1,::2,,,1,allow,,");
+    assertThat(found.problems).singleElement().asString().endsWith("(no_verdict)");
+  }
+
+  @Test
+  void aMisspeltNameStopsTheImport() {
+    assertThatThrownBy(
+            () -> read(LogFormat.CSV, "dst_port=dprot", "ts,src_ip,dst_ip,proto,dport\n"))
+        .hasMessageContaining("no field 'dprot' for the column dst_port");
+    assertThatThrownBy(() -> read(LogFormat.CSV, "dport=dport", ""))
+        .hasMessageContaining("is not one of");
+  }
+
+  private Findings read(LogFormat format, String mapping, String text) throws IOException {
+    LineOptions options =
+        new LineOptions(Findings.OPTIONS.clock().withZone(ZoneId.of("Europe/Paris")), null)
+            .withColumns(
+                ColumnMapping.of(Splitter.on(',').withKeyValueSeparator('=').split(mapping)));
+    return Findings.of(
+        format, options, Files.writeString(folder.resolve("input"), text).toString());
+  }
+}
