@@ -57,12 +57,11 @@ class DisclosureTest {
     var scout =
         (Pass.Scout)
             new Planner()
-                .firstPass(
-                    sql, SampleQuestions.NOW, CostEstimator.TYPICAL, PassPlanner.suiting(1, false));
-    Plan hinted = scout.next().apply(List.of(7, 16_384 + 2_400)).plan();
+                .firstPass(sql, SampleQuestions.NOW, CostEstimator.TYPICAL, PassPlanner.suiting(1));
+    Plan hinted = scout.next().apply(List.of(7, 65_536 + 2_400)).plan();
 
-    // As addresses, its hundred candidates would cost a hundred rows.
-    assertThat(rowsCharged(scout.plan(), MANY)).isBetween(25L, 35L);
+    // As addresses, its 280 candidates would cost 280 rows.
+    assertThat(rowsCharged(scout.plan(), MANY)).isBetween(75L, 100L);
     assertThat(hinted.hasCounterexamples()).isTrue();
     assertThat(cost(hinted, MANY)).isEqualTo(cost(plan(sql), MANY));
   }
