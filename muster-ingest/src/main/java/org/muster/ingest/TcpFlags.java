@@ -14,11 +14,11 @@ public final class TcpFlags {
    * without any ACK is conclusive, since both sides of a whole handshake send both flags.
    */
   public static @Nullable Boolean replyOfFlow(@Nullable Integer flags) {
-    return flags != null && (flags & (SYN | ACK)) == SYN ? Boolean.FALSE : null;
+    return (flags != null && (flags & (SYN | ACK)) == SYN) ? Boolean.FALSE : null;
   }
 
   /** Returns the column {@code reply} for one packet. Only the side that answers sends SYN-ACK. */
   public static @Nullable Boolean replyOfPacket(@Nullable Integer flags) {
-    return flags != null && (flags & SYN) != 0 ? Boolean.valueOf((flags & ACK) != 0) : null;
+    return (flags != null && (flags & SYN) != 0) ? Boolean.valueOf((flags & ACK) != 0) : null;
   }
 }

@@ -33,12 +33,14 @@ public final class AsaParser extends LineParser {
   /** An endpoint's translated address, or its user, in brackets. */
   private static final String NOTES = "(?: ?\\([^)]{0,200}+\\)){0,3}+";
 
+  private static final String INTERFACE = "[^\\s:]{1,100}+:";
   private static final String PROTOCOL = "(?:protocol )?(?<protocol>\\w{1,20}+)";
   private static final String SOURCE = "(?<source>" + WORD + ")(?:/(?<from>\\d{1,5}+))?" + NOTES;
   private static final String DESTINATION =
       "(?<destination>" + WORD + ")(?:/(?<to>\\d{1,5}+))?" + NOTES;
   private static final String ENDS =
-      " connection (?<id>\\d{1,20}+) for %s to %s".formatted(SOURCE, DESTINATION);
+      " connection (?<id>\\d{1,20}+) for %s to %s"
+          .formatted(INTERFACE + SOURCE, INTERFACE + DESTINATION);
 
   private static final Pattern BUILT =
       Pattern.compile("Built (?<way>in|out)bound " + PROTOCOL + ENDS);
@@ -61,14 +63,14 @@ public final class AsaParser extends LineParser {
           "106001", denial("Inbound %s connection denied from %s to %s"),
           "106006", denial("Deny inbound %s from %s to %s"),
           "106007", denial("Deny inbound %s from %s to %s"),
-          "106010", denial("Deny inbound %s src %s dst %s"),
-          "106014", denial("Deny inbound %s src %s dst %s"),
+          "106010", denial("Deny inbound %s src @%s dst @%s"),
+          "106014", denial("Deny inbound %s src @%s dst @%s"),
           "106015", denial("Deny %s \\(no connection\\) from %s to %s"),
           "106021", denial("Deny %s reverse path check from %s to %s"),
           "106023",
-              denial("Deny %s src %s dst %s(?:.{0,100}? by access-group \"?(?<rule>[^\"\\s]+))?"),
-          "710003", denial("%s access denied by ACL from %s to %s"),
-          "710005", denial("%s request discarded from %s to %s"));
+              denial("Deny %s src @%s dst @%s(?:.{0,100}? by access-group \"?(?<rule>[^\"\\s]+))?"),
+          "710003", denial("%s access denied by ACL from %s to @%s"),
+          "710005", denial("%s request discarded from %s to @%s"));
 
   private final LineOptions options;
 
@@ -80,7 +82,7 @@ public final class AsaParser extends LineParser {
   private record Connection(String id, IpAddress first, IpAddress second) {
     static Connection of(Fields message) {
       return new Connection(
-          message.text("id"), address(message, "source"), address(message, "destination"));
+          message.text("id"), message.address("source"), message.address("destination"));
     }
   }
 
@@ -128,8 +130,8 @@ public final class AsaParser extends LineParser {
     return new Flow(
         SyslogTime.millis(line, options) - millis,
         Flow.duration(millis),
-        address(teardown, swap ? "destination" : "source"),
-        address(teardown, swap ? "source" : "destination"),
+        teardown.address(swap ? "destination" : "source"),
+        teardown.address(swap ? "source" : "destination"),
         teardown.port(swap ? "to" : "from", protocol),
         teardown.port(swap ? "from" : "to", protocol),
         protocol,
@@ -145,22 +147,13 @@ public final class AsaParser extends LineParser {
     int protocol = Protocols.number(message.text("protocol"));
     return new FirewallEvent(
         SyslogTime.millis(line, options),
-        address(message, "source"),
-        address(message, "destination"),
+        message.address("source"),
+        message.address("destination"),
         message.port("from", protocol),
         message.port("to", protocol),
         protocol,
         action,
         message.find("rule"));
-  }
-
-  /** Reads an address, which may follow the name of its interface and a colon. */
-  private static IpAddress address(Fields message, String name) {
-    String text = message.text(name);
-    String head = text.substring(0, Math.max(0, text.indexOf(':')));
-    boolean ipv4Follows = text.indexOf(':') == text.lastIndexOf(':');
-    boolean named = !head.isEmpty() && (ipv4Follows || !head.matches("[0-9a-f]{1,4}"));
-    return IpAddress.parse(named ? text.substring(head.length() + 1) : text);
   }
 
   private static Fields match(Pattern pattern, String number, String text) {
@@ -172,7 +165,9 @@ public final class AsaParser extends LineParser {
     return Fields.of(matcher);
   }
 
+  /** Compiles a form with a protocol, a source and a destination. An @ stands for an interface. */
   private static Pattern denial(String form) {
-    return Pattern.compile(String.format(Locale.ROOT, form, PROTOCOL, SOURCE, DESTINATION));
+    return Pattern.compile(
+        String.format(Locale.ROOT, form.replace("@", INTERFACE), PROTOCOL, SOURCE, DESTINATION));
   }
 }

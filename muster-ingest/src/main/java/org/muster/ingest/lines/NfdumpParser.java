@@ -118,12 +118,19 @@ public final class NfdumpParser extends LineParser {
               protocol,
               "deny",
               null));
-    } else if (event.isEmpty() || event.equals("DELETE") || end(fields) >= DAY_MILLIS) {
-      flows(fields, start, protocol, !event.isEmpty() && end(fields) < DAY_MILLIS)
-          .forEach(sink::row);
-    } else {
+    } else if (time(fields, "last") != null) {
+      flows(fields, start, protocol, false).forEach(sink::row);
+    } else if (event.equals("DELETE")) {
       // An ASA's events have no end time, and the one that deletes a connection has its total.
+      flows(fields, start, protocol, true).forEach(sink::row);
+    } else if (!event.isEmpty()) {
       sink.skipped();
+    } else if (fields.find("last") != null && time(fields, "first") != null) {
+      throw new MalformedException(
+          DropReason.MISSING_FIELD,
+          "a firewall's event, whose kind is not shown, may repeat another's bytes; use -o json");
+    } else {
+      flows(fields, start, protocol, false).forEach(sink::row);
     }
   }
 
@@ -132,14 +139,6 @@ public final class NfdumpParser extends LineParser {
    * instead of the "in" counters, or repeat those in them.
    */
   private List<Flow> flows(Fields fields, long start, int protocol, boolean teardown) {
-    if (!teardown
-        && fields.find("last") != null
-        && end(fields) < DAY_MILLIS
-        && TimeValues.millis(fields.text("first"), zone) >= DAY_MILLIS) {
-      throw new MalformedException(
-          DropReason.MISSING_FIELD,
-          "a firewall's event, whose kind is not shown, may repeat another's bytes; use -o json");
-    }
     long packets = fields.numberOrZero("in_packets");
     long bytes = fields.number("in_bytes");
     long outPackets = fields.numberOrZero("out_packets");
@@ -167,21 +166,24 @@ public final class NfdumpParser extends LineParser {
 
   /** Returns the start time, or the time of arrival if the exporter sent none. */
   private long start(Fields fields) {
-    long first = TimeValues.millis(fields.text("first"), zone);
-    return first < DAY_MILLIS ? TimeValues.millis(fields.text("received"), zone) : first;
+    Long first = time(fields, "first");
+    return first == null ? TimeValues.millis(fields.text("received"), zone) : first;
   }
 
-  /** Returns the end time. nfdump prints a missing one as the start of 1970, in the local zone. */
-  private long end(Fields fields) {
-    String last = fields.find("last");
-    return last == null ? 0 : TimeValues.millis(last, zone);
+  /** Returns a time, or null. nfdump prints a missing one as the start of 1970, in its own zone. */
+  private @Nullable Long time(Fields fields, String name) {
+    String text = fields.find(name);
+    long millis = text == null ? 0 : TimeValues.millis(text, zone);
+    return millis < DAY_MILLIS ? null : millis;
   }
 
   /** Returns the duration. The CSV has it to the millisecond, but its times only to the second. */
   private @Nullable Integer duration(Fields fields, long start) {
     String seconds = fields.find("duration");
-    return seconds != null && SECONDS.matcher(seconds).matches()
-        ? Flow.duration(new BigDecimal(seconds).movePointRight(3).longValue())
-        : Flow.duration(end(fields) - start);
+    if (seconds != null && SECONDS.matcher(seconds).matches()) {
+      return Flow.duration(new BigDecimal(seconds).movePointRight(3).longValue());
+    }
+    Long end = time(fields, "last");
+    return end == null ? null : Flow.duration(end - start);
   }
 }
