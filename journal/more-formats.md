@@ -58,3 +58,7 @@ all IPv4 addresses in that form, and they would match no other site's rows.
 
 A live sample gets its time of arrival. A file of raw datagrams has only its own date, so pcap files are read too, for NetFlow as well. `bytes` is
 the IP length and not the frame's, so that it can be added to NetFlow's and Zeek's.
+
+After the decoder was written, we ran it on eleven captures from Akvorado's tests, which are not among our samples because of their licence. All gave rows,
+also for QinQ, VXLAN and expanded samples. Three are copies of a fourth with the count of samples lowered to one, and their leftover bytes are reported as
+malformed. Jazzer found no crash in 1,000,000 inputs (`scripts/fuzz sflow`).
