@@ -70,15 +70,20 @@ final class Expressions {
           CAST({BIGINT} AS text); lpad({TEXT}, 6, '*'); reverse({TEXT}); md5({TEXT}); to_hex({INTEGER}); {TIME}::text; {SITE}
           to_char({TIME}, 'YYYY-MM-DD HH24:MI'); regexp_replace({TEXT}, '[aeo]+', '_', 'g'); substring({TEXT} FROM '[a-z]+-([a-z]+)')
           ({INTEGER} * INTERVAL '1 hour')::text; ({TIME} - {TIME})::interval(0)::text; {TEXT}::varchar(3)::text
+          pg_size_pretty({BIGINT}); pg_size_pretty({INTEGER} * 1234.56); to_char({BIGINT}, 'FM999,999,999'); to_char({NUMERIC}, '9,990.99')
+          to_char({INTEGER} / 7.0, 'FM999.909'); to_char({NUMERIC}, '99999.9%'); (regexp_match({TEXT}, '([a-z])([aeo]+)'))[2]
+          host(broadcast({NETWORK})); age(greatest({TIME}, now() - INTERVAL '20 days'), now())::text
           """,
           Kind.TIME,
           """
           time_bucket(INTERVAL '5' MINUTE, {TIME}); date_trunc('minute', {TIME}); date_trunc('hour', {TIME}); date_trunc('week', {TIME})
           date_trunc('month', {TIME}); ({TIME} + INTERVAL '90 seconds'); ({TIME} - {INTEGER} * INTERVAL '1 millisecond')
           date_bin('7 minutes', {TIME}, TIMESTAMP '2077-01-01 00:01:00'); ({TIME} - '15'::interval minute)
+          ({TIME}::timestamptz AT TIME ZONE 'America/St_Johns'); ({TIME}::timestamp AT TIME ZONE 'Australia/Sydney')::timestamp
           """,
           Kind.ADDRESS,
-          "host({NETWORK})::inet; {NETWORK}::inet; coalesce({ADDRESS}, '0.0.0.0')",
+          "host({NETWORK})::inet; {NETWORK}::inet; coalesce({ADDRESS}, '0.0.0.0'); netmask({NETWORK}); hostmask({NETWORK});"
+ + " (~ host({ADDRESS})::inet); (host(subnet({ADDRESS}, 24))::inet + 77)",
           Kind.NETWORK,
           "subnet({ADDRESS}, 24); subnet({ADDRESS}, 24); subnet({ADDRESS}, 16, 32); {ADDRESS}::cidr; network(set_masklen({ADDRESS}, 20))",
           Kind.BOOLEAN,

@@ -18,7 +18,7 @@ final class ColumnNames {
       case "COLUMN_REF" -> Optional.of(item.texts("column_names").getLast());
       case "CAST", "COLLATE" -> own(item.child("child"));
       case "CASE" -> own(item.child("else_expr"));
-      case "OPERATOR" ->
+      case "OPERATOR" -> item.is("type", "ARRAY_EXTRACT") ? own(item.children("children").getFirst()) :
           Optional.ofNullable(
               Map.of("OPERATOR_COALESCE", "coalesce", "GROUPING_FUNCTION", "grouping")
                   .get(item.text("type")));

@@ -18,7 +18,8 @@ import org.muster.sql.typing.Conversions;
 
 /** Tables that the query itself spells out: VALUES, generate_series and unnest. */
 final class ConstantTables {
-  private static final int MAX_ROWS = 20_000;
+  static final int MAX_ROWS = 20_000;
+  static final String SERIES_TOO_LONG = "generate_series gives at most " + MAX_ROWS + " rows";
   private static final int MAX_COMPUTED_ROWS = 100;
 
   private ConstantTables() {}
@@ -42,29 +43,31 @@ final class ConstantTables {
 
   static QueryTree function(Syntax from, NameScope scope) {
     Syntax call = from.child("function");
-    String name = call.text("function_name");
+    String function = call.text("function_name");
     List<Syntax> arguments = call.children("children");
-    TermBinder binder = TermBinder.simple(scope);
-    List<Term> values;
-    if (name.equals("unnest") && arguments.size() == 1) {
-      values = binder.array(arguments.getFirst());
-    } else if (name.equals("generate_series") && (arguments.size() == 2 || arguments.size() == 3)) {
-      values = series(binder.bindAll(arguments));
-    } else {
-      throw new Rejection(
-          "the only table functions are generate_series(from, to, step) and unnest(ARRAY[...])");
-    }
     if (from.is("with_ordinality", "WITH_ORDINALITY")) {
       throw new Rejection("WITH ORDINALITY is not supported; use VALUES");
     }
+    String name = from.has("alias") ? from.text("alias") : function;
+    if (function.equals("unnest") && arguments.size() == 1) {
+      return column(TermBinder.simple(scope).array(arguments.getFirst()), SqlType.INTEGER, name);
+    }
+    if (function.equals("generate_series") && (arguments.size() == 2 || arguments.size() == 3)) {
+      return series(arguments, scope, name);
+    }
+    throw new Rejection(
+        "the only table functions are generate_series(from, to, step) and unnest(ARRAY[...])");
+  }
+
+  private static QueryTree column(List<Term> values, SqlType typeIfEmpty, String name) {
     QueryTree query =
-        table(
-            List.of(values.isEmpty() ? List.of(Constant.integer(0)) : values),
-            List.of(from.has("alias") ? from.text("alias") : name));
+        table(List.of(values.isEmpty() ? List.of(Constant.nullOf(typeIfEmpty)) : values), List.of(name));
     return values.isEmpty() ? query.withRoot(new Node.Values(query.columns(), List.of())) : query;
   }
 
-  private static List<Term> series(List<Term> arguments) {
+  private static QueryTree series(List<Syntax> written, NameScope scope, String name) {
+    Subqueries subqueries = new Subqueries();
+    List<Term> arguments = TermBinder.ofRows(scope.nest(List.of()), subqueries).bindAll(written);
     List<Term> ends = Conversions.unify(arguments.subList(0, 2));
     Term stepTerm = arguments.size() > 2 ? arguments.getLast() : Constant.integer(1);
     SqlType whole =
@@ -73,24 +76,32 @@ final class ConstantTables {
       throw new Rejection("generate_series takes integers or timestamps");
     }
     SqlType type = ends.getFirst().type().isInteger() ? whole : SqlType.TIMESTAMP;
-    long first = whole(ends.getFirst(), type);
-    long last = whole(ends.getLast(), type);
-    long step = whole(stepTerm, type.isInteger() ? SqlType.BIGINT : SqlType.INTERVAL);
-    if (step == 0 || ((double) last - first) / step >= MAX_ROWS) {
-      throw new Rejection("generate_series gives at most " + MAX_ROWS + " rows");
+    Term first = Folding.fold(Conversions.coerce(ends.getFirst(), type));
+    Term last = Folding.fold(Conversions.coerce(ends.getLast(), type));
+    long step = step(stepTerm, type.isInteger() ? SqlType.BIGINT : SqlType.INTERVAL);
+    if (!(first instanceof Constant start && last instanceof Constant end)) {
+      return ComputedSeries.of(subqueries.attach(Node.Values.ONE_ROW), first, last, step, name);
+    }
+    return column(start.isNull() || end.isNull() ? List.of() : steps(start, end.asLong(), step), type, name);
+  }
+
+  private static List<Term> steps(Constant start, long last, long step) {
+    long first = start.asLong();
+    if (((double) last - first) / step >= MAX_ROWS) {
+      throw new Rejection(SERIES_TOO_LONG);
     }
     long count = Math.floorDiv(last - first, step) + 1;
     return LongStream.range(0, count)
-        .<Term>mapToObj(i -> new Constant(type, first + i * step))
+        .<Term>mapToObj(i -> new Constant(start.type(), first + i * step))
         .toList();
   }
 
-  private static long whole(Term term, SqlType type) {
+  private static long step(Term term, SqlType type) {
     if (Folding.fold(Conversions.coerce(term, type)) instanceof Constant constant
-        && !constant.isNull()) {
+        && !constant.isNull() && constant.asLong() != 0) {
       return constant.asLong();
     }
-    throw new Rejection("generate_series takes constants");
+    throw new Rejection("the step of generate_series must be a constant, and not zero");
   }
 
   static QueryTree table(List<List<Term>> untyped, List<String> names) {

@@ -4,10 +4,14 @@ import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.muster.sql.functions.AddressArithmetic;
 import org.muster.sql.functions.Arguments;
 import org.muster.sql.functions.Functions;
+import org.muster.sql.functions.PatternFunctions;
 import org.muster.sql.syntax.Rejection;
 import org.muster.sql.syntax.Syntax;
+import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 
 /** Binds the call of a scalar function or an operator. */
@@ -48,7 +52,32 @@ final class FunctionCalls {
       return CastBinder.network(children.getFirst(), binder);
     }
 
-    return apply(binder.arguments(name, binder.bindAll(children)));
+    if (name.equals("timezone") && children.size() == 2) {
+      return AtTimeZone.bind(children, binder);
+    }
+    if (name.equals("host") && children.size() == 1 && isCallOf("broadcast", children.getFirst())
+        && children.getFirst().children("children").size() == 1) {
+      return AddressArithmetic.lastHost(argumentsOf(children.getFirst(), binder));
+    }
+
+    return apply(argumentsOf(call, binder));
+  }
+
+  /** {@code array[subscript]}. */
+  static Term element(Syntax array, Syntax subscript, TermBinder binder) {
+    if (!isCallOf("regexp_match", array)) {
+      throw new Rejection("a subscript is supported only on regexp_match");
+    }
+    Constant position = TermBinder.constant(subscript, binder.scope(), SqlType.INTEGER);
+    return PatternFunctions.matchElement(argumentsOf(array, binder), position.isNull() ? 0 : position.asLong());
+  }
+
+  private static boolean isCallOf(String name, Syntax syntax) {
+    return syntax.is("class", "FUNCTION") && nameOf(syntax).equals(name);
+  }
+
+  private static Arguments argumentsOf(Syntax call, TermBinder binder) {
+    return binder.arguments(nameOf(call), binder.bindAll(call.children("children")));
   }
 
   static Term apply(Arguments call) {
@@ -62,6 +91,8 @@ final class FunctionCalls {
               "there are no arrays in answers; use string_agg(x::text, ',' ORDER BY x::text)");
       case "random", "clock_timestamp" ->
           new Rejection(name + "() is not supported: an answer must be repeatable");
+      case "regexp_match" -> new Rejection("take one group of the match, as in (regexp_match(text, pattern))[1]");
+      case "broadcast" -> new Rejection("an inet cannot have both a prefix and host bits; write host(broadcast(x))");
       case "row" -> new Rejection("a row of values can only be compared or counted");
       default ->
           Functions.names().contains(name)

@@ -1,5 +1,9 @@
 package org.muster.sql.bind;
 
+import java.util.HashSet;
+import java.util.Set;
+import org.muster.sql.tree.Term;
+import org.muster.sql.tree.Variable;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.time.Instant;
@@ -15,6 +19,7 @@ final class StatementContext {
   /** WITH queries that each use the last one twice would otherwise grow without bound. */
   private static final int MAX_QUERY_BLOCKS = 300;
 
+  private final Set<Variable> stored = new HashSet<>();
   private final Constant now;
   private final Set<String> countedNames = new HashSet<>();
   private final Multiset<String> tableUses = HashMultiset.create();
@@ -49,5 +54,14 @@ final class StatementContext {
               + MAX_QUERY_BLOCKS
               + " SELECTs, counting a WITH query at each use");
     }
+  }
+
+  void addStored(Set<Variable> columns) {
+    stored.addAll(columns);
+  }
+
+  /** Whether the term is a column of one of the four tables, read without a subquery between. */
+  boolean isStored(Term term) {
+    return term instanceof Variable column && stored.contains(column);
   }
 }

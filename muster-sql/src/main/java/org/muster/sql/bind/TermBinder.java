@@ -199,6 +199,7 @@ final class TermBinder {
         yield Apply.of(Operator.COALESCE, values.getFirst().type(), values);
       }
       case "GROUPING_FUNCTION" -> allowed(grouping, "grouping()").setNumber(bindAll(children));
+      case "ARRAY_EXTRACT" -> FunctionCalls.element(children.getFirst(), children.getLast(), this);
       case "ARRAY_CONSTRUCTOR" ->
           throw new Rejection("an array is supported only in ANY, ALL and unnest");
       default -> throw new Rejection("this operator is not supported");

@@ -53,6 +53,8 @@ public final class AddressFunctions {
         call -> Terms.test(Operator.EQUAL, family(call.address(0)), family(call.address(1))));
     functions.add("masklen", 1, call -> length(call.address(0)));
     functions.add("host", 1, call -> Apply.of(Operator.HOST, SqlType.TEXT, call.address(0)));
+    functions.add("netmask", 1, AddressArithmetic::netmask);
+    functions.add("hostmask", 1, AddressArithmetic::hostmask);
     functions.add("text", 1, call -> ExplicitCasts.cast(call.get(0), SqlType.TEXT));
     functions.add(
         "set_masklen",
@@ -112,11 +114,11 @@ public final class AddressFunctions {
         : Terms.or(within(one, other), within(other, one));
   }
 
-  private static Term family(Term address) {
+  static Term family(Term address) {
     return Apply.of(Operator.FAMILY, SqlType.INTEGER, address);
   }
 
-  private static Term length(Term address) {
+  static Term length(Term address) {
     return Apply.of(Operator.MASKLEN, SqlType.INTEGER, address);
   }
 }

@@ -20,22 +20,14 @@ final class NumberFunctions {
   private NumberFunctions() {}
 
   static void addTo(Functions functions) {
-    functions.add(
-        "+",
-        1,
-        2,
-        call -> call.size() == 1 ? call.number(0) : Arithmetic.add(call.get(0), call.get(1)));
-    functions.add(
-        "-",
-        1,
-        2,
-        call -> call.size() == 1 ? negate(call) : Arithmetic.subtract(call.get(0), call.get(1)));
+    functions.add("+", 1, 2, call -> call.size() == 1 ? call.number(0) : add(call));
+    functions.add("-", 1, 2, call -> call.size() == 1 ? negate(call) : subtract(call));
     functions.add("*", 2, call -> Arithmetic.multiply(call.get(0), call.get(1)));
     functions.add("/", 2, call -> Arithmetic.divide(call.get(0), call.get(1)));
     functions.add("% mod", 2, call -> Arithmetic.modulo(call.get(0), call.get(1)));
     functions.add("div", 2, NumberFunctions::wholeQuotient);
-    functions.add("&", 2, call -> bitwise(Operator.BIT_AND, call));
-    functions.add("|", 2, call -> bitwise(Operator.BIT_OR, call));
+    functions.add("&", 2, call -> AddressArithmetic.appliesTo(call) ? AddressArithmetic.bitwise(Operator.ADDRESS_AND, call) : bitwise(Operator.BIT_AND, call));
+    functions.add("|", 2, call -> AddressArithmetic.appliesTo(call) ? AddressArithmetic.bitwise(Operator.ADDRESS_OR, call) : bitwise(Operator.BIT_OR, call));
     functions.add(
         "#",
         2,
@@ -64,6 +56,7 @@ final class NumberFunctions {
     functions.add("power pow ^", 2, NumberFunctions::power);
     functions.add("pi", 0, _ -> Constant.floating(Math.PI));
     functions.add("width_bucket", 4, NumberFunctions::widthBucket);
+    functions.add("pg_size_pretty", 1, NumberFormats::asSize);
   }
 
   static Term shift(Operator operator, Arguments call) {
@@ -71,7 +64,15 @@ final class NumberFunctions {
   }
 
   static Term complement(Arguments call) {
-    return Arithmetic.subtract(Constant.integer(-1), whole(call, 0));
+    return AddressArithmetic.appliesTo(call) ? AddressArithmetic.complement(call) : Arithmetic.subtract(Constant.integer(-1), whole(call, 0));
+  }
+
+  private static Term add(Arguments call) {
+    return AddressArithmetic.appliesTo(call) ? AddressArithmetic.add(call) : Arithmetic.add(call.get(0), call.get(1));
+  }
+
+  private static Term subtract(Arguments call) {
+    return AddressArithmetic.appliesTo(call) ? AddressArithmetic.subtract(call) : Arithmetic.subtract(call.get(0), call.get(1));
   }
 
   private static Term negate(Arguments call) {

@@ -7,11 +7,13 @@ import java.util.regex.Pattern;
 import org.muster.core.plan.Call.Operator;
 import org.muster.sql.syntax.Rejection;
 import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
 
 /** LIKE, and the regular expressions that mean the same to PostgreSQL and to the engine. */
-final class PatternFunctions {
+public final class PatternFunctions {
+  private static final int MAX_GROUP = 9;
   private static final Pattern ESCAPE = Pattern.compile("\\\\(.)");
 
   private PatternFunctions() {}
@@ -32,15 +34,34 @@ final class PatternFunctions {
 
   /** substring(text FROM pattern): the first group if there is one, and otherwise the match. */
   static Term extract(Arguments call) {
+    return captured(call, 1, false);
+  }
+
+  /** {@code (regexp_match(text, pattern [, flags]))[position]}. */
+  public static Term matchElement(Arguments call, long position) {
+    if (call.size() < 2 || call.size() > 3 || (call.size() == 3 && !call.constantText(2).matches("i?"))) {
+      throw new Rejection("regexp_match takes a text, a pattern, and perhaps the flag i");
+    }
+    return captured(call, position, call.size() == 3 && call.constantText(2).equals("i"));
+  }
+
+  /** The group at this position, counted from 1. A pattern without groups counts as one group. */
+  private static Term captured(Arguments call, long position, boolean anyCase) {
     RegularExpression pattern = unambiguous(call);
-    int group = pattern.groups() > 0 ? 1 : 0;
+    if (position < 1 || position > Math.max(1, pattern.groups())) {
+      return Constant.nullOf(SqlType.TEXT);
+    }
+    if (position > MAX_GROUP) {
+      throw new Rejection("only the first " + MAX_GROUP + " groups of a pattern can be read");
+    }
+    long group = pattern.groups() > 0 ? position : 0;
     Term part =
         Terms.compute(
             Operator.REGEX_EXTRACT,
             call.text(0),
-            Constant.text(pattern.inRe2(false)),
+            Constant.text(pattern.inRe2(anyCase)),
             Constant.integer(group));
-    return Terms.onlyIf(matches(call, false), part);
+    return Terms.onlyIf(matches(call, anyCase), part);
   }
 
   private static Term like(Arguments call, boolean anyCase) {

@@ -28,7 +28,8 @@ final class TimeFunctions {
       new Constant(SqlType.TIMESTAMP, 4 * IntervalText.DAY);
   private static final Pattern FORMAT_PART =
       Pattern.compile(
-          "\\G(?:YYYY|HH24|HH12|MM|DD(?!D)|MI|SS(?!S)|MS|US|Dy|Mon(?!th)|\"[^\"%\\\\]*\"|[-:/., ])");
+          "\\G(?:YYYY|HH24|HH12|MM|DD(?!D)|MI|SS(?!S)|MS|US"
+ + "|yyyy|hh24|hh12|mm|dd(?!d)|mi|ss(?!s)|ms|us|Dy|Mon(?!th)|\"[^\"%\\\\]*\"|[-:/., ])");
   private static final Map<String, String> FORMATS =
       ImmutableMap.<String, String>builder()
           .put("YYYY", "%Y")
@@ -69,16 +70,26 @@ final class TimeFunctions {
         "justify_hours",
         1,
         call -> Conversions.cast(call.as(0, SqlType.INTERVAL), SqlType.JUSTIFIED));
-    functions.add("to_char", 2, TimeFunctions::format);
-    functions.add(
-        "timezone",
-        2,
-        call -> {
-          if (!call.constantText(0).equalsIgnoreCase("UTC")) {
-            throw new Rejection("the only time zone is UTC; add an interval instead");
-          }
-          return call.as(1, SqlType.TIMESTAMP);
-        });
+    functions.add("to_char", 2, call -> call.get(0).type().isNumber() ? NumberFormats.withTemplate(call) : format(call));
+    functions.add("age", 1, 2, call -> call.size() == 1 ? age(bucket(interval(IntervalText.DAY), call.now()), call.as(0, SqlType.TIMESTAMP)) : age(call.as(0, SqlType.TIMESTAMP), call.as(1, SqlType.TIMESTAMP)));
+  }
+
+  /** Below a month, an age is the plain difference. An interval here cannot hold months. */
+  private static Term age(Term end, Term start) {
+    return Terms.failIf(
+        Terms.or(isMonthAfter(end, start), isMonthAfter(start, end)),
+        "age is supported below one month; subtract the timestamps instead",
+        Arithmetic.subtract(end, start));
+  }
+
+  /** Whether PostgreSQL counts at least one whole month from the earlier time to the later. */
+  private static Term isMonthAfter(Term later, Term earlier) {
+    Term month = Apply.of(Operator.DATE_TRUNC, SqlType.TIMESTAMP, Constant.text("month"), earlier);
+    Term next = Terms.compute(Operator.ADD_MONTHS, month, Constant.integer(1));
+    Term afterNext = Terms.compute(Operator.ADD_MONTHS, month, Constant.integer(2));
+    return Terms.or(
+        Terms.test(Operator.GREATER_OR_EQUAL, later, Arithmetic.add(next, Arithmetic.subtract(earlier, month))),
+        Terms.test(Operator.GREATER_OR_EQUAL, later, afterNext));
   }
 
   /** PostgreSQL counts from the year 2000, which decides how a fraction is rounded. */
@@ -147,12 +158,13 @@ final class TimeFunctions {
     Matcher part = FORMAT_PART.matcher(written);
     int end = 0;
     while (part.find()) {
-      format.append(FORMATS.getOrDefault(part.group(), part.group().replace("\"", "")));
+      String literal = part.group().replace("\"", "");
+      format.append(FORMATS.getOrDefault(part.group(), FORMATS.getOrDefault(part.group().toUpperCase(Locale.ROOT), literal)));
       end = part.end();
     }
     if (end < written.length()) {
       throw new Rejection(
-          "to_char supports timestamps, with " + String.join(", ", FORMATS.keySet()));
+          "to_char of a timestamp supports " + String.join(", ", FORMATS.keySet()));
     }
     return Apply.of(
         Operator.FORMAT_TIME,

@@ -101,6 +101,11 @@ final class OperatorTypes {
       case DATE_TRUNC -> are(INSTANT, TEXT, INSTANT);
       case DATE_PART -> are(NUMBER, TEXT, INSTANT);
       case FORMAT_TIME -> are(TEXT, INSTANT, TEXT);
+      case FORMAT_NUMBER -> are(TEXT, NUMBER, TEXT);
+      case ADDRESS_ADD -> are(TEXT, TEXT, WHOLE);
+      case ADDRESS_DIFFERENCE -> are(WHOLE, TEXT, TEXT);
+      case ADDRESS_AND, ADDRESS_OR -> are(TEXT, TEXT, TEXT);
+      case ADDRESS_NOT -> are(TEXT, TEXT);
       case ADD_MONTHS -> are(INSTANT, INSTANT, WHOLE);
       case UNRECOGNIZED -> false;
     };

@@ -87,6 +87,12 @@ final class Templates {
           .put(Operator.BYTE_LENGTH, "strlen($1)")
           .put(Operator.DATE_PART, "date_part($1, $2)")
           .put(Operator.FORMAT_TIME, "strftime($1, $2)")
+          .put(Operator.FORMAT_NUMBER, "format_number($1::VARCHAR, $2)")
+          .put(Operator.ADDRESS_ADD, "address_add($1, $2::BIGINT)")
+          .put(Operator.ADDRESS_DIFFERENCE, "address_difference($1, $2)")
+          .put(Operator.ADDRESS_AND, "address_and($1, $2)")
+          .put(Operator.ADDRESS_OR, "address_or($1, $2)")
+          .put(Operator.ADDRESS_NOT, "address_not($1)")
           .buildOrThrow();
 
   private Templates() {}

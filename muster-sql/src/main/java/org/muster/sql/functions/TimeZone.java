@@ -1,0 +1,111 @@
+package org.muster.sql.functions;
+
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+import java.util.ArrayList;
+import java.util.List;
+import org.muster.core.plan.Call.Operator;
+import org.muster.core.schema.IntervalText;
+import org.muster.sql.syntax.Rejection;
+import org.muster.sql.tree.Apply;
+import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.Folding;
+import org.muster.sql.tree.SqlType;
+import org.muster.sql.tree.Term;
+import org.muster.sql.tree.Terms;
+import org.muster.sql.typing.Arithmetic;
+
+/**
+ * Converts between UTC and the local time of a named zone.
+ *
+ * <p>Sites may have different time zone databases, so a plan never names a zone. The planner looks
+ * the zone up, and writes its offsets into the plan as a CASE over the times at which they change.
+ * To keep the plan small, that covers only the years around the question's own time.
+ */
+public final class TimeZone {
+  private static final int YEARS_BACK = 10;
+  private static final int YEARS_AHEAD = 1;
+  private static final long YEAR = 366 * IntervalText.DAY;
+
+  private final ZoneRules rules;
+  private final boolean toLocal;
+
+  private TimeZone(ZoneRules rules, boolean toLocal) {
+    this.rules = rules;
+    this.toLocal = toLocal;
+  }
+
+  /** Whether the call {@code timezone(zone, time)} changes nothing, whichever way it converts. */
+  public static boolean isUtc(Arguments call) {
+    return call.constantText(0).matches("(?i)(Etc/)?(UTC|GMT)");
+  }
+
+  /** Converts from UTC to the zone's local time, or else the other way. */
+  public static Term convert(Arguments call, boolean toLocal) {
+    TimeZone zone = new TimeZone(rulesOf(call.constantText(0)), toLocal);
+    Term time = Folding.fold(call.as(1, SqlType.TIMESTAMP));
+    long centre =
+        time instanceof Constant constant && !constant.isNull()
+            ? constant.asLong()
+            : call.now().asLong();
+    // Before 1970, the databases of Java and of PostgreSQL differ by design.
+    long from = Math.max(0, centre - YEARS_BACK * YEAR);
+    long to = centre + YEARS_AHEAD * YEAR;
+    Term outside =
+        Terms.or(
+            Terms.test(Operator.LESS, time, new Constant(SqlType.TIMESTAMP, from)),
+            Terms.test(Operator.GREATER, time, new Constant(SqlType.TIMESTAMP, to)));
+    return Arithmetic.add(
+        time,
+        Terms.failIf(
+            outside,
+            "a time zone is applied only to times from ten years before now() to one year after",
+            zone.shift(time, from - IntervalText.DAY, to + IntervalText.DAY)));
+  }
+
+  /** Abbreviations and offsets are left out, because PostgreSQL reads them by rules of its own. */
+  private static ZoneRules rulesOf(String name) {
+    return ZoneId.getAvailableZoneIds().stream()
+        .filter(id -> id.equalsIgnoreCase(name) && id.contains("/") && !id.startsWith("SystemV"))
+        .findAny()
+        .map(id -> ZoneId.of(id).getRules())
+        .orElseThrow(
+            () ->
+                new Rejection(
+                    "this time zone is not known; write 'UTC', or a name such as 'Europe/Berlin'"));
+  }
+
+  /**
+   * What to add to a time in this range. A local time that was skipped takes the offset from before
+   * the change, and one that happened twice takes the offset from after it, as in PostgreSQL.
+   */
+  private Term shift(Term time, long from, long to) {
+    List<Term> branches = new ArrayList<>();
+    Instant first = Instant.EPOCH.plus(from, ChronoUnit.MICROS);
+    ZoneOffsetTransition change = rules.previousTransition(Instant.EPOCH.plus(to, ChronoUnit.MICROS));
+    while (change != null && change.getInstant().isAfter(first)) {
+      long start =
+          change.toEpochSecond() + (toLocal ? 0 : change.getOffsetAfter().getTotalSeconds());
+      branches.add(
+          Terms.test(
+              Operator.GREATER_OR_EQUAL,
+              time,
+              new Constant(SqlType.TIMESTAMP, start * IntervalText.SECOND)));
+      branches.add(shift(change.getOffsetAfter()));
+      change = rules.previousTransition(change.getInstant());
+    }
+    branches.add(shift(rules.getOffset(first)));
+    return branches.size() == 1
+        ? branches.getFirst()
+        : Apply.of(Operator.CASE, SqlType.DAYLESS, branches);
+  }
+
+  private Constant shift(ZoneOffset offset) {
+    return new Constant(
+        SqlType.DAYLESS, (toLocal ? 1 : -1) * IntervalText.SECOND * offset.getTotalSeconds());
+  }
+}
