@@ -93,6 +93,8 @@ class MaskedViewTest {
                 "SELECT src_ip, dst_ip, rule, count(*) FROM recent GROUP BY 1, 2, 3 ORDER BY 1, 2, 3",
                 "SELECT src_ip, count(*) FROM recent GROUP BY 1 ORDER BY 1",
                 "SELECT min(src_ip), max(host(dst_ip)), sum(family(src_ip)) FROM recent",
+                "SELECT DISTINCT ~src_ip, src_ip + 1, src_ip | ~src_ip FROM recent ORDER BY 1",
+                "SELECT array_agg(DISTINCT src_ip) FROM recent",
                 "SELECT subnet(src_ip, 24), count(*) FROM recent GROUP BY 1 ORDER BY 1",
                 "SELECT count(*) FROM recent WHERE rule LIKE '%10.1.2.%'",
                 "SELECT count(*) FROM recent WHERE src_ip = dst_ip OR src_ip < '10.1.2.4'",

@@ -12,6 +12,8 @@ import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import org.muster.core.plan.ArrayText;
 import org.muster.core.plan.Type;
 import org.muster.core.schema.IntervalText;
 import org.muster.core.schema.IpAddress;
@@ -88,7 +90,9 @@ public final class JsonRows implements RowSink {
       case DECIMAL -> json.writeNumber(new BigDecimal(vector.text(row)).toPlainString());
       case DOUBLE -> json.writeNumber(Double.longBitsToDouble(value));
       case TEXT -> {
-        if (type.getDigits()) {
+        if (type.hasElement()) {
+ writeArray(type.getElement(), vector.text(row));
+ } else if (type.getDigits()) {
           json.writeNumber(Numerics.parse(vector.text(row)).toPlainString());
         } else {
           json.writeString(vector.text(row));
@@ -104,6 +108,24 @@ public final class JsonRows implements RowSink {
       }
       case UNRECOGNIZED -> throw QueryException.invalidPlan("unknown type");
     }
+  }
+
+  private void writeArray(Type.Kind kind, String array) throws IOException {
+    json.writeStartArray();
+    for (Optional<String> element : ArrayText.elements(array)) {
+      if (element.isEmpty()) {
+        json.writeNull();
+        continue;
+      }
+      String text = element.get();
+      switch (kind) {
+        case BOOLEAN -> json.writeBoolean(Boolean.parseBoolean(text));
+        case INTEGER, BIGINT, DECIMAL -> json.writeNumber(Numerics.parse(text).toPlainString());
+        case TIMESTAMP -> json.writeString(timestamp(Numerics.parse(text).longValue()));
+        default -> json.writeString(text);
+      }
+    }
+    json.writeEndArray();
   }
 
   private static IpAddress address(Rows run, int position, int row) {

@@ -76,10 +76,47 @@ final class QueryGenerator {
                   .formatted(select(kinds, List.of(), 2), names),
           false);
     }
+    if (chance(12)) {
+      Source source = derived(query(kinds, List.of(), 1), kinds);
+      return new Generated(with + (chance(60) ? arraysOf(source) : seriesFrom(source)), false);
+    }
     boolean ordered = chance(40);
     return new Generated(
         with + body(kinds, List.of(), 2) + (ordered ? orderBy(kinds.size(), chance(60)) : ""),
         ordered);
+  }
+
+  /** Every array has a full order, since PostgreSQL's is otherwise open. */
+  private String arraysOf(Source source) {
+    List<String> names = source.columns.stream().map(Column::sql).toList();
+    List<String> values = new ArrayList<>();
+    do {
+      // A numeric's scale may differ from PostgreSQL's, and an array is compared by its spelling.
+      Column column = expressions.pick(source.columns);
+      String name = column.kind() == Kind.NUMERIC ? "round(" + column.sql() + ", 2)" : column.sql();
+      String call =
+          chance(50)
+              ? "DISTINCT " + name + (chance(50) ? " ORDER BY " + ordering(List.of(name)) : "")
+              : name + " ORDER BY " + ordering(names);
+      String filter = chance(20) ? " FILTER (WHERE {BOOLEAN})" : "";
+      values.add("array_agg(" + call + ")" + expressions.fill(filter, source.columns, 1));
+    } while (chance(40));
+    String groupBy = chance(50) ? " GROUP BY " + expressions.pick(names) : "";
+    return "SELECT " + named(values) + " FROM " + source.sql + groupBy;
+  }
+
+  /** A series whose bounds come from each row of the source, or from a summary of all of them. */
+  private String seriesFrom(Source source) {
+    boolean ofTimes = chance(50);
+    String bound = ofTimes ? "greatest({TIME}, now() - INTERVAL '3 hours')" : "{INTEGER} % 300";
+    String first = expressions.fill(bound, source.columns, 1);
+    String last = expressions.fill(bound, source.columns, 1);
+    String step = expressions.pick(ofTimes ? "'7 minutes'; '-1 hour'; '1 day'" : "1; 17; -40");
+    return chance(50)
+        ? "SELECT n, count(*) FROM %s %s generate_series(%s, %s, %s) n ON true GROUP BY n"
+            .formatted(source.sql, expressions.pick("JOIN; LEFT JOIN"), first, last, step)
+        : "SELECT n FROM generate_series((SELECT min(%2$s) FROM %1$s), (SELECT max(%3$s) FROM %1$s), %4$s) n"
+            .formatted(source.sql, first, last, step);
   }
 
   private List<Kind> kinds() {

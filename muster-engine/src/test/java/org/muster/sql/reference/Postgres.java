@@ -11,6 +11,8 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import java.sql.Array;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
@@ -134,7 +136,8 @@ public final class Postgres implements AutoCloseable {
         while (result.next()) {
           List<JsonNode> row = new ArrayList<>();
           for (int column = 1; column <= header.size(); column++) {
-            row.add(value(result.getString(column), typeName(columns.getColumnTypeName(column))));
+            String type = typeName(columns.getColumnTypeName(column));
+            row.add(type.endsWith("[]") ? array(result.getArray(column), type.replace("[]", "")) : value(result.getString(column), type));
           }
           rows.add(row);
         }
@@ -155,8 +158,21 @@ public final class Postgres implements AutoCloseable {
         case "bool" -> "boolean";
         case "timestamptz" -> "timestamp";
         case "varchar" -> "text";
-        default -> internal;
+        default -> internal.startsWith("_") ? typeName(internal.substring(1)) + "[]" : internal;
       };
+    }
+
+    private static JsonNode array(@Nullable Array array, String elementType) throws SQLException {
+      if (array == null) {
+        return JsonNodeFactory.instance.nullNode();
+      }
+      ArrayNode list = JsonNodeFactory.instance.arrayNode();
+      try (ResultSet elements = array.getResultSet()) {
+        while (elements.next()) {
+          list.add(value(elements.getString("VALUE"), elementType));
+        }
+      }
+      return list;
     }
 
     /** The value as an answer would show it. */

@@ -122,6 +122,35 @@ class PostgresClientsIT {
   }
 
   @Test
+  void arraysArriveAsTextAndAsBinary() throws IOException, SQLException {
+    String sql =
+        """
+        SELECT array_agg(DISTINCT port) AS ports, array_agg(word ORDER BY n) AS words,
+          array_agg(DISTINCT inet '10.0.0.8' + n % 3) AS hosts, array_agg(DISTINCT TIMESTAMP '2027-01-04') AS times
+        FROM (VALUES (1, 443, 'a, "b"\\'), (2, 22, ''), (3, 22, NULL), (4, NULL, 'null')) v(n, port, word)
+        WHERE EXISTS (SELECT 1 FROM flows)""";
+
+    assertThat(psql().run("SET muster.min_coverage = 0.8", sql))
+        .contains("{22,443,NULL}|{\"a, \\\"b\\\"\\\\\",\"\",NULL,\"null\"}|{10.0.0.8,10.0.0.9,10.0.0.10}|{\"2027-01-04 00:00:00+00\"}");
+    try (var connection =
+            DriverManager.getConnection(
+                "jdbc:" + url(0) + "?prepareThreshold=1", "any", pact.site(0).token());
+        Statement settings = connection.createStatement();
+        PreparedStatement question = connection.prepareStatement(sql)) {
+      settings.execute("SET muster.min_coverage = 0.8");
+      // The driver asks for binary results once it has seen their types.
+      for (int round = 0; round < 2; round++) {
+        ResultSet rows = question.executeQuery();
+        rows.next();
+        assertThat((Object[]) rows.getArray("ports").getArray()).containsExactly(22, 443, null);
+        assertThat((Object[]) rows.getArray("words").getArray()).containsExactly("a, \"b\"\\", "", null, "null");
+        assertThat((Object[]) rows.getArray("times").getArray()).containsExactly(Timestamp.from(Instant.parse("2027-01-04T00:00:00Z")));
+        assertThat(rows.getString("hosts")).isEqualTo("{10.0.0.8,10.0.0.9,10.0.0.10}");
+      }
+    }
+  }
+
+  @Test
   void nodePostgresSeesThemWithUntypedParameters() throws Exception {
     HostAndPort address = HostAndPort.fromString(pact.site(1).sqlAddress());
     Launcher.Result run =

@@ -136,6 +136,7 @@ class DisclosureTest {
       strings = {
         "SELECT site, string_agg(host(src_ip), ',') FROM flows GROUP BY site",
         "SELECT string_agg(host(src_ip), ',') FROM flows",
+        "SELECT array_agg(DISTINCT src_ip) FROM flows",
         "SELECT string_agg(DISTINCT host(src_ip), ',') FROM flows LIMIT 1",
         "SELECT string_agg('x', ',') FROM flows GROUP BY src_ip LIMIT 1"
       })

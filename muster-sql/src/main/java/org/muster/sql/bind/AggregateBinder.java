@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import org.muster.core.plan.ArrayText;
 import org.muster.core.plan.Call.Operator;
 import org.muster.sql.functions.Arguments;
 import org.muster.sql.syntax.Rejection;
@@ -17,6 +18,7 @@ import org.muster.sql.tree.Order;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
+import org.muster.sql.typing.ArrayValues;
 import org.muster.sql.typing.Arithmetic;
 import org.muster.sql.typing.Conversions;
 import org.muster.sql.typing.IntervalParts;
@@ -39,6 +41,7 @@ final class AggregateBinder {
           "bit_and",
           "bit_or",
           "string_agg",
+          "array_agg",
           "variance",
           "var_samp",
           "var_pop",
@@ -142,6 +145,7 @@ final class AggregateBinder {
                   ? arguments.get(0)
                   : arguments.as(0, SqlType.BIGINT));
       case "string_agg" -> stringAggregate();
+      case "array_agg" -> arrayAggregate();
       case "percentile_cont", "percentile_disc", "mode" -> orderStatistic(name);
       case "corr",
           "covar_pop",
@@ -157,7 +161,7 @@ final class AggregateBinder {
 
   /** PostgreSQL compares networks as inets, and gives the least or greatest as one. */
   private Term comparand() {
-    Term value = Conversions.settle(arguments.get(0));
+    Term value = Conversions.settle(ArrayValues.rejectArray(arguments.get(0)));
     return value.type().equals(SqlType.CIDR) ? Conversions.cast(value, SqlType.PREFIXED) : value;
   }
 
@@ -200,22 +204,32 @@ final class AggregateBinder {
         sum.type().isInteger() ? Terms.cast(sum, SqlType.WHOLE) : sum, count(value));
   }
 
-  /** Without an order, any is right. Taking the values' own makes the answer repeatable. */
   private Term stringAggregate() {
     Term value = arguments.text(0);
+    return joined(value, value, arguments.constant(1, SqlType.TEXT), SqlType.TEXT);
+  }
+
+  private Term arrayAggregate() {
+    Term value = Conversions.settle(arguments.get(0));
+    return joined(value, ArrayValues.element(value), Constant.text(ArrayText.SEPARATOR), ArrayValues.arrayOf(value.type()));
+  }
+
+  /**
+   * Joins the values' texts. Without an order, any is right. Taking the values' own makes the answer
+   * repeatable.
+   */
+  private Term joined(Term value, Term text, Constant separator, SqlType type) {
     if (distinct && order.stream().anyMatch(key -> !key.term().equals(value))) {
-      throw new Rejection("with DISTINCT, string_agg can only be ordered by its own argument");
+      throw new Rejection("with DISTINCT, " + arguments.function() + " can only be ordered by its own argument");
     }
     List<Order> keys = new ArrayList<>(order);
     keys.add(Order.ascending(value));
     return collector.apply(
         new Aggregation(
             Kind.STRING_AGG,
-            SqlType.TEXT,
-            List.of(value, arguments.constant(1, SqlType.TEXT)),
+type, List.of(text, separator),
             distinct,
-            filter,
-            keys));
+filter, distinct ? List.of(keys.getFirst()) : keys));
   }
 
   private Term orderStatistic(String name) {

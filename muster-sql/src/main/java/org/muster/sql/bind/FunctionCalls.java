@@ -86,9 +86,7 @@ final class FunctionCalls {
 
   static Rejection unknown(String name) {
     return switch (name) {
-      case "array_agg", "json_agg" ->
-          new Rejection(
-              "there are no arrays in answers; use string_agg(x::text, ',' ORDER BY x::text)");
+      case "json_agg" -> new Rejection("there is no JSON in answers; use array_agg");
       case "random", "clock_timestamp" ->
           new Rejection(name + "() is not supported: an answer must be repeatable");
       case "regexp_match" -> new Rejection("take one group of the match, as in (regexp_match(text, pattern))[1]");

@@ -20,6 +20,7 @@ import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
 import org.muster.sql.tree.Variable;
+import org.muster.sql.typing.ArrayValues;
 import org.muster.sql.typing.Conversions;
 import org.muster.sql.typing.Digits;
 
@@ -48,7 +49,7 @@ final class Modifiers {
   static Order order(Syntax key, Term term) {
     boolean descending = key.is("type", "DESCENDING");
     return new Order(
-        Conversions.settle(term),
+        Conversions.settle(ArrayValues.rejectArray(term)),
         descending,
         key.is("null_order", "ORDER_DEFAULT") ? descending : key.is("null_order", "NULLS FIRST"));
   }

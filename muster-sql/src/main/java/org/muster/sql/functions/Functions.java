@@ -13,6 +13,7 @@ import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
+import org.muster.sql.typing.ArrayValues;
 import org.muster.sql.typing.Comparisons;
 import org.muster.sql.typing.Conversions;
 
@@ -78,6 +79,7 @@ public final class Functions {
           entry.fewest == entry.most ? "" + entry.most : entry.fewest + " to " + entry.most;
       throw new Rejection(call.function() + " takes " + count + " arguments, not " + call.size());
     }
+    call.terms().forEach(ArrayValues::rejectArray);
     return Optional.of(entry.build.apply(call));
   }
 }

@@ -1,9 +1,14 @@
 package org.muster.sql.tree;
 
+import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Type;
 
-/** A type as PostgreSQL sees it. Only an exact numeric has a scale. */
-public record SqlType(Kind kind, int scale) {
+/** A type as PostgreSQL sees it. Only an exact numeric has a scale, and only an array an element. */
+public record SqlType(Kind kind, int scale, @Nullable SqlType element) {
+  public SqlType(Kind kind, int scale) {
+    this(kind, scale, null);
+  }
+
   /** Numbers are listed so that each converts implicitly to all that follow it. */
   public enum Kind {
     /** A quoted literal or NULL, which takes the type that its context asks for. */
@@ -33,7 +38,9 @@ public record SqlType(Kind kind, int scale) {
     INET("inet", Type.Kind.INET),
     CIDR("cidr", Type.Kind.CIDR),
     /** An inet that may have a prefix length, as in a list of both addresses and networks. */
-    PREFIXED("inet", Type.Kind.CIDR);
+    PREFIXED("inet", Type.Kind.CIDR),
+    /** The result of array_agg. */
+    ARRAY("array", Type.Kind.TEXT);
 
     private final String sqlName;
     private final Type.Kind heldAs;
@@ -75,18 +82,22 @@ public record SqlType(Kind kind, int scale) {
     return new SqlType(Kind.NUMERIC, scale);
   }
 
+  public static SqlType arrayOf(SqlType element) {
+    return new SqlType(Kind.ARRAY, 0, element);
+  }
+
   /** The type of a column of the common schema. */
   public static SqlType ofColumn(Type type) {
     return new SqlType(Kind.valueOf(type.getKind().name()), 0);
   }
 
   public Type toPlan(boolean nullable) {
-    return Type.newBuilder()
+    Type.Builder type = Type.newBuilder()
         .setKind(equals(WHOLE) ? Type.Kind.HUGEINT : kind.heldAs)
         .setScale(scale)
         .setDigits(kind == Kind.DIGITS)
-        .setNullable(nullable)
-        .build();
+        .setNullable(nullable);
+    return (element == null ? type : type.setElement(element.kind.heldAs)).build();
   }
 
   public boolean isInteger() {
@@ -111,6 +122,6 @@ public record SqlType(Kind kind, int scale) {
 
   @Override
   public String toString() {
-    return kind.sqlName;
+    return element == null ? kind.sqlName : element + "[]";
   }
 }

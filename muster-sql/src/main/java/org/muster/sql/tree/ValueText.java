@@ -36,6 +36,7 @@ public final class ValueText {
         case DATE -> new Constant(type, time(TimeText::date, text));
         case TIMESTAMP -> new Constant(type, time(TimeText::timestamp, text));
         case INTERVAL, DAYLESS, JUSTIFIED -> interval(text);
+        case ARRAY -> emptyArray(trimmed, type);
         case INET -> address(text);
         case CIDR, PREFIXED -> new Constant(type, IpNetwork.parse(text));
       };
@@ -51,6 +52,13 @@ public final class ValueText {
   /** The microseconds in a unit such as "minutes". */
   public static long unit(String name) {
     return time(IntervalText::unit, name);
+  }
+
+  private static Constant emptyArray(String text, SqlType type) {
+    if (!text.equals("{}")) {
+      throw new Rejection("the only literal that can stand beside an array is '{}'");
+    }
+    return new Constant(type, "");
   }
 
   private static Constant interval(String text) {

@@ -79,6 +79,7 @@ public final class Conversions {
   static List<Term> comparable(List<Term> terms) {
     return convertAll(
         terms.stream()
+            .map(ArrayValues::rejectArray)
             .map(
                 term ->
                     term instanceof Constant constant
@@ -127,6 +128,9 @@ public final class Conversions {
   private static Optional<SqlType> common(SqlType one, SqlType other) {
     if (one.kind().compareTo(other.kind()) > 0) {
       return common(other, one);
+    }
+    if (one.kind() == SqlType.Kind.ARRAY) {
+      return Optional.of(one).filter(other::equals);
     }
     if (one.kind() == other.kind()) {
       return Optional.of(one.scale() > other.scale() ? one : other);

@@ -17,7 +17,7 @@ public final class ExplicitCasts {
   private ExplicitCasts() {}
 
   public static Term cast(Term written, SqlType to) {
-    Term term = Conversions.read(written, to);
+    Term term = Conversions.read(ArrayValues.rejectArray(written), to);
     SqlType from = term.type();
     if (from.equals(to) || (from.isInterval() && to.isInterval())) {
       return term;

@@ -84,7 +84,7 @@ public record ResultRows(List<String> columns, List<List<JsonNode>> rows) {
             > 0) {
           return false;
         }
-      } else if (!one.equals(other)) {
+      } else if (!text(List.of(one)).equals(text(List.of(other)))) {
         return false;
       }
     }
@@ -102,7 +102,7 @@ public record ResultRows(List<String> columns, List<List<JsonNode>> rows) {
           order =
               left.isNumber()
                   ? left.decimalValue().round(digits).compareTo(right.decimalValue().round(digits))
-                  : left.asText().compareTo(right.asText());
+                  : left.isArray() ? text(List.of(left)).compareTo(text(List.of(right))) : left.asText().compareTo(right.asText());
         }
         if (order != 0) {
           return order;

@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import org.muster.core.plan.Literal;
 import org.muster.core.plan.Measure;
 import org.muster.core.plan.SortKey;
+import org.muster.core.plan.SortKey;
 import org.muster.core.plan.Type;
 import org.muster.core.plan.WindowCall;
 
@@ -33,6 +34,12 @@ final class Measures {
         };
     String filter =
         measure.hasFilter() ? " FILTER (" + input.column(measure.getFilter()).sql() + ")" : "";
+    if (measure.getFunction() == Measure.Function.STRING_AGG
+        && measure.getDistinct()
+        && measure.getOrderByCount() == 1
+        && !measure.getArgumentsList().contains(measure.getOrderBy(0).getColumn())) {
+      return Value.unpack(distinctTextsByKey(measure, input, filter + over), measure.getType());
+    }
     String distinct = measure.getDistinct() ? "DISTINCT " : "";
     String joining =
         measure.getFunction() == Measure.Function.STRING_AGG
@@ -43,6 +50,23 @@ final class Measures {
     return Value.unpack(
         function + "(" + distinct + operand(measure, input) + joining + ")" + filter + over,
         measure.getType());
+  }
+
+  /** DuckDB orders a DISTINCT aggregate only by its argument, so the key is made part of that. */
+  private static String distinctTextsByKey(Measure measure, Select input, String clauses) {
+    SortKey key = measure.getOrderBy(0);
+    Value sorted = input.column(key.getColumn());
+    String entry =
+        "struct_pack(late := %s IS %s, key := row(%s), text := %s)"
+            .formatted(
+                sorted.part(0),
+                key.getNullsFirst() == key.getDescending() ? "NULL" : "NOT NULL",
+                String.join(", ", sorted.parts()),
+                operand(measure, input));
+    String entries =
+        "list_sort(list(DISTINCT %s)%s, '%s')".formatted(entry, clauses, key.getDescending() ? "DESC" : "ASC");
+    return "list_aggr(list_transform(%s, lambda entry: entry.text), 'string_agg', %s)"
+        .formatted(entries, Literals.quote(measure.getSeparator()));
   }
 
   static Value render(WindowCall call, Select input, Leaves leaves) {

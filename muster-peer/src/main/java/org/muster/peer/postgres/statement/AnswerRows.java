@@ -7,6 +7,8 @@ import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import org.muster.peer.postgres.wire.ArrayLiterals;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
@@ -80,6 +82,9 @@ final class AnswerRows {
   private static @Nullable String text(JsonNode value, ValueType type) {
     if (value.isNull()) {
       return null;
+    } else if (value.isArray()) {
+      ValueType element = type.element().orElse(ValueType.TEXT);
+      return ArrayLiterals.write(value.valueStream().map(each -> Optional.ofNullable(text(each, element))).toList());
     } else if (value.isBoolean()) {
       return value.asBoolean() ? "t" : "f";
     } else if (value.isBigDecimal()) {

@@ -50,12 +50,14 @@ public final class ParameterLiterals {
       case TIMESTAMP, INSTANT -> Optional.of("timestamp");
       case BOOLEAN, INTEGER, BIGINT, DOUBLE, NUMERIC, DATE, INTERVAL, INET, CIDR ->
           Optional.of(type.sqlName());
+      // The elements of an array take the type of what they are compared with.
+      default -> Optional.empty();
     };
   }
 
   private static String decode(int oid, byte[] value) throws SqlError {
     Optional<ValueType> type = oid == 0 ? Optional.of(ValueType.TEXT) : ValueType.withOid(oid);
-    if (type.isEmpty()) {
+    if (type.isEmpty() || type.get().element().isPresent()) {
       throw new SqlError(State.UNSUPPORTED, "Parameters of type " + oid + " are not supported.");
     }
     try {

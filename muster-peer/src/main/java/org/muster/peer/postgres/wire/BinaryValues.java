@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.temporal.ChronoUnit.DAYS;
 import static java.time.temporal.ChronoUnit.MICROS;
 
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
+import java.util.List;
+import java.util.Optional;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.common.primitives.Shorts;
@@ -54,6 +58,7 @@ public final class BinaryValues {
               MICROS.between(EPOCH, OffsetDateTime.parse(text.replace(' ', 'T')).toInstant()));
       case INTERVAL -> encodeInterval(text);
       case INET, CIDR -> encodeAddress(text, type == ValueType.CIDR);
+      default -> encodeArray(type.element().orElseThrow(), ArrayLiterals.read(text));
     };
   }
 
@@ -76,7 +81,26 @@ public final class BinaryValues {
       case TIMESTAMP, INSTANT -> EPOCH.plus(buffer.getLong(), MICROS).toString();
       case INTERVAL -> decodeInterval(buffer);
       case INET, CIDR -> decodeAddress(buffer, type == ValueType.CIDR);
+      default -> throw new IllegalArgumentException("an array");
     };
+  }
+
+  /** An empty array has no dimensions. Any other has one, which is counted from 1. */
+  private static byte[] encodeArray(ValueType type, List<Optional<String>> elements) {
+    ByteArrayDataOutput bytes = ByteStreams.newDataOutput();
+    bytes.writeInt(elements.isEmpty() ? 0 : 1);
+    bytes.writeInt(elements.stream().anyMatch(Optional::isEmpty) ? 1 : 0);
+    bytes.writeInt(type.oid());
+    if (!elements.isEmpty()) {
+      bytes.writeInt(elements.size());
+      bytes.writeInt(1);
+    }
+    for (Optional<String> element : elements) {
+      Optional<byte[]> value = element.map(text -> encode(type, text));
+      bytes.writeInt(value.map(encoded -> encoded.length).orElse(-1));
+      value.ifPresent(bytes::write);
+    }
+    return bytes.toByteArray();
   }
 
   private static byte[] encodeNumeric(BigDecimal number) {

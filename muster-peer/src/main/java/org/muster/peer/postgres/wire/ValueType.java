@@ -2,6 +2,7 @@ package org.muster.peer.postgres.wire;
 
 import java.util.Arrays;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The types of results and parameters, under PostgreSQL's numbers and names. */
 public enum ValueType {
@@ -19,18 +20,37 @@ public enum ValueType {
   INSTANT(1184, 8, "timestamptz", "timestamp with time zone"),
   INTERVAL(1186, 16, "interval", "interval"),
   INET(869, -1, "inet", "inet"),
-  CIDR(650, -1, "cidr", "cidr");
+  CIDR(650, -1, "cidr", "cidr"),
+  BOOLEAN_ARRAY(1000, BOOLEAN),
+  INTEGER_ARRAY(1007, INTEGER),
+  BIGINT_ARRAY(1016, BIGINT),
+  NUMERIC_ARRAY(1231, NUMERIC),
+  TEXT_ARRAY(1009, TEXT),
+  DATE_ARRAY(1182, DATE),
+  INSTANT_ARRAY(1185, INSTANT),
+  INET_ARRAY(1041, INET),
+  CIDR_ARRAY(651, CIDR);
 
   private final int oid;
   private final int length;
   private final String shortName;
   private final String sqlName;
+  private final @Nullable ValueType element;
 
   ValueType(int oid, int length, String shortName, String sqlName) {
     this.oid = oid;
     this.length = length;
     this.shortName = shortName;
     this.sqlName = sqlName;
+    this.element = null;
+  }
+
+  ValueType(int oid, ValueType element) {
+    this.oid = oid;
+    this.length = -1;
+    this.shortName = "_" + element.shortName;
+    this.sqlName = element.sqlName + "[]";
+    this.element = element;
   }
 
   public static Optional<ValueType> withOid(int oid) {
@@ -43,11 +63,16 @@ public enum ValueType {
    */
   public static ValueType ofColumn(String typeName) {
     return typeName.startsWith("timestamp")
-        ? INSTANT
+        ? (typeName.endsWith("[]") ? INSTANT_ARRAY : INSTANT)
         : Arrays.stream(values())
             .filter(type -> type.sqlName.equals(typeName))
             .findFirst()
             .orElse(TEXT);
+  }
+
+  /** The type of the elements, if this is an array. */
+  public Optional<ValueType> element() {
+    return Optional.ofNullable(element);
   }
 
   public int oid() {

@@ -1,0 +1,42 @@
+package org.muster.core.plan;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * How a plan holds an array: as one text, so that whatever packs, checks and bounds texts does the
+ * same for arrays. The elements are separated by commas. NULL is written as {@link #NULL}, and any
+ * other element as {@link #VALUE} followed by its own text, with {@link #ESCAPES} applied. The text
+ * of a timestamp is its microseconds since 1970.
+ */
+public final class ArrayText {
+  public static final String SEPARATOR = ",";
+  public static final String NULL = "n";
+  public static final String VALUE = "v";
+
+  /** Each key is replaced by its value, in this order. */
+  public static final ImmutableMap<String, String> ESCAPES =
+      ImmutableMap.of("%", "%25", SEPARATOR, "%2C");
+
+  private ArrayText() {}
+
+  /** The text of each element, which is empty for NULL. */
+  public static List<Optional<String>> elements(String array) {
+    return Splitter.on(SEPARATOR)
+        .omitEmptyStrings()
+        .splitToStream(array)
+        .map(element -> Optional.of(element).filter(text -> text.startsWith(VALUE)).map(ArrayText::unescape))
+        .toList();
+  }
+
+  private static String unescape(String element) {
+    String text = element.substring(VALUE.length());
+    for (Map.Entry<String, String> escape : ESCAPES.entrySet().asList().reverse()) {
+      text = text.replace(escape.getValue(), escape.getKey());
+    }
+    return text;
+  }
+}

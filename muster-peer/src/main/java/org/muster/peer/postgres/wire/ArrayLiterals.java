@@ -1,0 +1,42 @@
+package org.muster.peer.postgres.wire;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** PostgreSQL's text for an array of one dimension, such as {@code {22,NULL,"a b"}}. */
+public final class ArrayLiterals {
+  private static final String NULL = "NULL";
+  private static final Pattern NEEDS_NO_QUOTES = Pattern.compile("(?i)(?!null\\z)[^\\s{},\"\\\\]++");
+  private static final Pattern ELEMENT = Pattern.compile("(?s)\"((?:[^\"\\\\]++|\\\\.)*+)\"|[^{},]++");
+
+  private ArrayLiterals() {}
+
+  /** An empty element stands for NULL. */
+  public static String write(List<Optional<String>> elements) {
+    return elements.stream()
+        .map(element -> element.map(ArrayLiterals::quoted).orElse(NULL))
+        .collect(joining(",", "{", "}"));
+  }
+
+  /** Reads what {@link #write} wrote. */
+  static List<Optional<String>> read(String literal) {
+    return ELEMENT
+        .matcher(literal)
+        .results()
+        .map(
+            element ->
+                element.group(1) == null
+                    ? Optional.of(element.group()).filter(text -> !text.equals(NULL))
+                    : Optional.of(element.group(1).replaceAll("(?s)\\\\(.)", "$1")))
+        .toList();
+  }
+
+  private static String quoted(String text) {
+    return NEEDS_NO_QUOTES.matcher(text).matches()
+        ? text
+        : '"' + text.replaceAll("[\"\\\\]", "\\\\$0") + '"';
+  }
+}
