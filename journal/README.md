@@ -51,6 +51,9 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [versions.md](versions.md): exact answers while sites run different releases
 - [checking-contributions.md](checking-contributions.md): rejecting rows that no log could have produced
 - [witnesses.md](witnesses.md): noticing that a disk has gone back in time
+- [replacing-stewards.md](replacing-stewards.md): amendments, finding the sites that have vanished, and refusing without waiting for them
+- [backups.md](backups.md): copying a store while it is being written
+- [installing.md](installing.md): the package, and a rolling upgrade between two real builds
 
 **SQL and rows**
 - [sql-front-end.md](sql-front-end.md): why not Calcite
@@ -88,6 +91,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 
 **Testing, and what it found**
 - [simulator.md](simulator.md), [simulator-findings.md](simulator-findings.md)
+- [hunt.md](hunt.md): a load of everyday questions, a check of rows on many machines, and what the first dataflow made of it
 - [synthetic-load.md](synthetic-load.md), [fault-runs.md](fault-runs.md), [builds-and-test-pacts.md](builds-and-test-pacts.md)
 - [overload-runs.md](overload-runs.md): the overload drill, with the cores and the speed that it really got
 - [outside-check.md](outside-check.md): the promises, checked from outside
