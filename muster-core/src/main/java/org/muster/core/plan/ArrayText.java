@@ -28,7 +28,11 @@ public final class ArrayText {
     return Splitter.on(SEPARATOR)
         .omitEmptyStrings()
         .splitToStream(array)
-        .map(element -> Optional.of(element).filter(text -> text.startsWith(VALUE)).map(ArrayText::unescape))
+        .map(
+            element ->
+                Optional.of(element)
+                    .filter(text -> text.startsWith(VALUE))
+                    .map(ArrayText::unescape))
         .toList();
   }
 

@@ -42,7 +42,8 @@ public record NumberTemplate(boolean compact, String whole, String fraction, Str
   /** A number that is too large for the template has # in place of every digit. */
   public String format(BigDecimal number) {
     BigDecimal rounded = number.setScale(fraction.length(), RoundingMode.HALF_UP);
-    String digits = Strings.padStart(rounded.unscaledValue().abs().toString(), fraction.length(), '0');
+    String digits =
+        Strings.padStart(rounded.unscaledValue().abs().toString(), fraction.length(), '0');
     String before = digits.substring(0, digits.length() - fraction.length());
     String after = digits.substring(before.length());
     String places = whole.replace(",", "");

@@ -27,8 +27,7 @@ final class AddressNumbers {
     IpAddress one = IpAddress.parse(left);
     BigInteger difference = number(one).subtract(number(sameFamily(one, right)));
     long low = difference.longValue();
-    checkArgument(
-        difference.shiftRight(Long.SIZE).longValue() == (low < 0 ? -1 : 0), OUT_OF_RANGE);
+    checkArgument(difference.shiftRight(Long.SIZE).longValue() == (low < 0 ? -1 : 0), OUT_OF_RANGE);
     return low;
   }
 

@@ -65,24 +65,55 @@ final class ValueFunctions {
     reader(connection, "read_date", TimeText::date);
     reader(connection, "read_timestamp", TimeText::timestamp);
     reader(connection, "read_interval", IntervalText::parse);
-    onTexts(connection, "format_number", (number, template) -> NumberTemplate.parse(template).format(Numerics.parse(number)));
+    onTexts(
+        connection,
+        "format_number",
+        (number, template) -> NumberTemplate.parse(template).format(Numerics.parse(number)));
     addressArithmetic(connection);
   }
 
   private static void addressArithmetic(Connection connection) throws SQLException {
-    rowWise(connection, scalar("address_add", VARCHAR, VARCHAR, BIGINT),
-        (arguments, row, result) -> result.setString(row, AddressNumbers.add(arguments.vector(0).getString(row), arguments.vector(1).getLong(row))));
-    rowWise(connection, scalar("address_difference", BIGINT, VARCHAR, VARCHAR),
-        (arguments, row, result) -> result.setLong(row, AddressNumbers.difference(arguments.vector(0).getString(row), arguments.vector(1).getString(row))));
-    rowWise(connection, scalar("address_not", VARCHAR, VARCHAR),
-        (arguments, row, result) -> result.setString(row, AddressNumbers.complement(arguments.vector(0).getString(row))));
-    onTexts(connection, "address_and", (one, other) -> AddressNumbers.combine(one, other, BigInteger::and));
-    onTexts(connection, "address_or", (one, other) -> AddressNumbers.combine(one, other, BigInteger::or));
+    rowWise(
+        connection,
+        scalar("address_add", VARCHAR, VARCHAR, BIGINT),
+        (arguments, row, result) ->
+            result.setString(
+                row,
+                AddressNumbers.add(
+                    arguments.vector(0).getString(row), arguments.vector(1).getLong(row))));
+    rowWise(
+        connection,
+        scalar("address_difference", BIGINT, VARCHAR, VARCHAR),
+        (arguments, row, result) ->
+            result.setLong(
+                row,
+                AddressNumbers.difference(
+                    arguments.vector(0).getString(row), arguments.vector(1).getString(row))));
+    rowWise(
+        connection,
+        scalar("address_not", VARCHAR, VARCHAR),
+        (arguments, row, result) ->
+            result.setString(row, AddressNumbers.complement(arguments.vector(0).getString(row))));
+    onTexts(
+        connection,
+        "address_and",
+        (one, other) -> AddressNumbers.combine(one, other, BigInteger::and));
+    onTexts(
+        connection,
+        "address_or",
+        (one, other) -> AddressNumbers.combine(one, other, BigInteger::or));
   }
 
-  private static void onTexts(Connection connection, String name, BinaryOperator<String> operator) throws SQLException {
-    rowWise(connection, scalar(name, VARCHAR, VARCHAR, VARCHAR),
-        (arguments, row, result) -> result.setString(row, operator.apply(arguments.vector(0).getString(row), arguments.vector(1).getString(row))));
+  private static void onTexts(Connection connection, String name, BinaryOperator<String> operator)
+      throws SQLException {
+    rowWise(
+        connection,
+        scalar(name, VARCHAR, VARCHAR, VARCHAR),
+        (arguments, row, result) ->
+            result.setString(
+                row,
+                operator.apply(
+                    arguments.vector(0).getString(row), arguments.vector(1).getString(row))));
   }
 
   private static void finite(

@@ -91,8 +91,8 @@ public final class JsonRows implements RowSink {
       case DOUBLE -> json.writeNumber(Double.longBitsToDouble(value));
       case TEXT -> {
         if (type.hasElement()) {
- writeArray(type.getElement(), vector.text(row));
- } else if (type.getDigits()) {
+          writeArray(type.getElement(), vector.text(row));
+        } else if (type.getDigits()) {
           json.writeNumber(Numerics.parse(vector.text(row)).toPlainString());
         } else {
           json.writeString(vector.text(row));

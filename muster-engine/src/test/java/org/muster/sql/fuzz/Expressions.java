@@ -83,7 +83,7 @@ final class Expressions {
           """,
           Kind.ADDRESS,
           "host({NETWORK})::inet; {NETWORK}::inet; coalesce({ADDRESS}, '0.0.0.0'); netmask({NETWORK}); hostmask({NETWORK});"
- + " (~ host({ADDRESS})::inet); (host(subnet({ADDRESS}, 24))::inet + 77)",
+              + " (~ host({ADDRESS})::inet); (host(subnet({ADDRESS}, 24))::inet + 77)",
           Kind.NETWORK,
           "subnet({ADDRESS}, 24); subnet({ADDRESS}, 24); subnet({ADDRESS}, 16, 32); {ADDRESS}::cidr; network(set_masklen({ADDRESS}, 20))",
           Kind.BOOLEAN,

@@ -1,6 +1,7 @@
 package org.muster.sql.reference;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.google.common.io.MoreFiles;
@@ -11,7 +12,6 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.sql.Array;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -137,7 +137,10 @@ public final class Postgres implements AutoCloseable {
           List<JsonNode> row = new ArrayList<>();
           for (int column = 1; column <= header.size(); column++) {
             String type = typeName(columns.getColumnTypeName(column));
-            row.add(type.endsWith("[]") ? array(result.getArray(column), type.replace("[]", "")) : value(result.getString(column), type));
+            row.add(
+                type.endsWith("[]")
+                    ? array(result.getArray(column), type.replace("[]", ""))
+                    : value(result.getString(column), type));
           }
           rows.add(row);
         }

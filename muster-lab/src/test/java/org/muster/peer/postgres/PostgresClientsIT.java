@@ -131,7 +131,8 @@ class PostgresClientsIT {
         WHERE EXISTS (SELECT 1 FROM flows)""";
 
     assertThat(psql().run("SET muster.min_coverage = 0.8", sql))
-        .contains("{22,443,NULL}|{\"a, \\\"b\\\"\\\\\",\"\",NULL,\"null\"}|{10.0.0.8,10.0.0.9,10.0.0.10}|{\"2027-01-04 00:00:00+00\"}");
+        .contains(
+            "{22,443,NULL}|{\"a, \\\"b\\\"\\\\\",\"\",NULL,\"null\"}|{10.0.0.8,10.0.0.9,10.0.0.10}|{\"2027-01-04 00:00:00+00\"}");
     try (var connection =
             DriverManager.getConnection(
                 "jdbc:" + url(0) + "?prepareThreshold=1", "any", pact.site(0).token());
@@ -143,8 +144,10 @@ class PostgresClientsIT {
         ResultSet rows = question.executeQuery();
         rows.next();
         assertThat((Object[]) rows.getArray("ports").getArray()).containsExactly(22, 443, null);
-        assertThat((Object[]) rows.getArray("words").getArray()).containsExactly("a, \"b\"\\", "", null, "null");
-        assertThat((Object[]) rows.getArray("times").getArray()).containsExactly(Timestamp.from(Instant.parse("2027-01-04T00:00:00Z")));
+        assertThat((Object[]) rows.getArray("words").getArray())
+            .containsExactly("a, \"b\"\\", "", null, "null");
+        assertThat((Object[]) rows.getArray("times").getArray())
+            .containsExactly(Timestamp.from(Instant.parse("2027-01-04T00:00:00Z")));
         assertThat(rows.getString("hosts")).isEqualTo("{10.0.0.8,10.0.0.9,10.0.0.10}");
       }
     }

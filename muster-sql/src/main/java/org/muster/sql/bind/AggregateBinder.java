@@ -18,8 +18,8 @@ import org.muster.sql.tree.Order;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
-import org.muster.sql.typing.ArrayValues;
 import org.muster.sql.typing.Arithmetic;
+import org.muster.sql.typing.ArrayValues;
 import org.muster.sql.typing.Conversions;
 import org.muster.sql.typing.IntervalParts;
 
@@ -211,25 +211,32 @@ final class AggregateBinder {
 
   private Term arrayAggregate() {
     Term value = Conversions.settle(arguments.get(0));
-    return joined(value, ArrayValues.element(value), Constant.text(ArrayText.SEPARATOR), ArrayValues.arrayOf(value.type()));
+    return joined(
+        value,
+        ArrayValues.element(value),
+        Constant.text(ArrayText.SEPARATOR),
+        ArrayValues.arrayOf(value.type()));
   }
 
   /**
-   * Joins the values' texts. Without an order, any is right. Taking the values' own makes the answer
-   * repeatable.
+   * Joins the values' texts. Without an order, any is right. Taking the values' own makes the
+   * answer repeatable.
    */
   private Term joined(Term value, Term text, Constant separator, SqlType type) {
     if (distinct && order.stream().anyMatch(key -> !key.term().equals(value))) {
-      throw new Rejection("with DISTINCT, " + arguments.function() + " can only be ordered by its own argument");
+      throw new Rejection(
+          "with DISTINCT, " + arguments.function() + " can only be ordered by its own argument");
     }
     List<Order> keys = new ArrayList<>(order);
     keys.add(Order.ascending(value));
     return collector.apply(
         new Aggregation(
             Kind.STRING_AGG,
-type, List.of(text, separator),
+            type,
+            List.of(text, separator),
             distinct,
-filter, distinct ? List.of(keys.getFirst()) : keys));
+            filter,
+            distinct ? List.of(keys.getFirst()) : keys));
   }
 
   private Term orderStatistic(String name) {

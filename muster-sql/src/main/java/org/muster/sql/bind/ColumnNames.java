@@ -18,10 +18,12 @@ final class ColumnNames {
       case "COLUMN_REF" -> Optional.of(item.texts("column_names").getLast());
       case "CAST", "COLLATE" -> own(item.child("child"));
       case "CASE" -> own(item.child("else_expr"));
-      case "OPERATOR" -> item.is("type", "ARRAY_EXTRACT") ? own(item.children("children").getFirst()) :
-          Optional.ofNullable(
-              Map.of("OPERATOR_COALESCE", "coalesce", "GROUPING_FUNCTION", "grouping")
-                  .get(item.text("type")));
+      case "OPERATOR" ->
+          item.is("type", "ARRAY_EXTRACT")
+              ? own(item.children("children").getFirst())
+              : Optional.ofNullable(
+                  Map.of("OPERATOR_COALESCE", "coalesce", "GROUPING_FUNCTION", "grouping")
+                      .get(item.text("type")));
       case "FUNCTION", "WINDOW" ->
           item.flag("is_operator")
                   || item.text("function_name").matches("regexp_full_match|\\w*like_escape")

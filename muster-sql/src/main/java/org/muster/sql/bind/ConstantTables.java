@@ -61,7 +61,9 @@ final class ConstantTables {
 
   private static QueryTree column(List<Term> values, SqlType typeIfEmpty, String name) {
     QueryTree query =
-        table(List.of(values.isEmpty() ? List.of(Constant.nullOf(typeIfEmpty)) : values), List.of(name));
+        table(
+            List.of(values.isEmpty() ? List.of(Constant.nullOf(typeIfEmpty)) : values),
+            List.of(name));
     return values.isEmpty() ? query.withRoot(new Node.Values(query.columns(), List.of())) : query;
   }
 
@@ -82,7 +84,8 @@ final class ConstantTables {
     if (!(first instanceof Constant start && last instanceof Constant end)) {
       return ComputedSeries.of(subqueries.attach(Node.Values.ONE_ROW), first, last, step, name);
     }
-    return column(start.isNull() || end.isNull() ? List.of() : steps(start, end.asLong(), step), type, name);
+    return column(
+        start.isNull() || end.isNull() ? List.of() : steps(start, end.asLong(), step), type, name);
   }
 
   private static List<Term> steps(Constant start, long last, long step) {
@@ -98,7 +101,8 @@ final class ConstantTables {
 
   private static long step(Term term, SqlType type) {
     if (Folding.fold(Conversions.coerce(term, type)) instanceof Constant constant
-        && !constant.isNull() && constant.asLong() != 0) {
+        && !constant.isNull()
+        && constant.asLong() != 0) {
       return constant.asLong();
     }
     throw new Rejection("the step of generate_series must be a constant, and not zero");

@@ -55,7 +55,9 @@ final class FunctionCalls {
     if (name.equals("timezone") && children.size() == 2) {
       return AtTimeZone.bind(children, binder);
     }
-    if (name.equals("host") && children.size() == 1 && isCallOf("broadcast", children.getFirst())
+    if (name.equals("host")
+        && children.size() == 1
+        && isCallOf("broadcast", children.getFirst())
         && children.getFirst().children("children").size() == 1) {
       return AddressArithmetic.lastHost(argumentsOf(children.getFirst(), binder));
     }
@@ -69,7 +71,8 @@ final class FunctionCalls {
       throw new Rejection("a subscript is supported only on regexp_match");
     }
     Constant position = TermBinder.constant(subscript, binder.scope(), SqlType.INTEGER);
-    return PatternFunctions.matchElement(argumentsOf(array, binder), position.isNull() ? 0 : position.asLong());
+    return PatternFunctions.matchElement(
+        argumentsOf(array, binder), position.isNull() ? 0 : position.asLong());
   }
 
   private static boolean isCallOf(String name, Syntax syntax) {
@@ -89,8 +92,11 @@ final class FunctionCalls {
       case "json_agg" -> new Rejection("there is no JSON in answers; use array_agg");
       case "random", "clock_timestamp" ->
           new Rejection(name + "() is not supported: an answer must be repeatable");
-      case "regexp_match" -> new Rejection("take one group of the match, as in (regexp_match(text, pattern))[1]");
-      case "broadcast" -> new Rejection("an inet cannot have both a prefix and host bits; write host(broadcast(x))");
+      case "regexp_match" ->
+          new Rejection("take one group of the match, as in (regexp_match(text, pattern))[1]");
+      case "broadcast" ->
+          new Rejection(
+              "an inet cannot have both a prefix and host bits; write host(broadcast(x))");
       case "row" -> new Rejection("a row of values can only be compared or counted");
       default ->
           Functions.names().contains(name)

@@ -1,9 +1,5 @@
 package org.muster.sql.bind;
 
-import java.util.HashSet;
-import java.util.Set;
-import org.muster.sql.tree.Term;
-import org.muster.sql.tree.Variable;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.time.Instant;
@@ -13,6 +9,8 @@ import org.muster.sql.syntax.Rejection;
 import org.muster.sql.syntax.Syntax;
 import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.SqlType;
+import org.muster.sql.tree.Term;
+import org.muster.sql.tree.Variable;
 
 /** What the whole of one statement shares. */
 final class StatementContext {

@@ -80,7 +80,9 @@ public final class AddressArithmetic {
     return address(Terms.compute(Operator.ADDRESS_ADD, singleHost(address), distance));
   }
 
-  /** PostgreSQL's result would keep the prefix beside its host bits, which no type here can hold. */
+  /**
+   * PostgreSQL's result would keep the prefix beside its host bits, which no type here can hold.
+   */
   private static Term singleHost(Term address) {
     String advice = "this operator takes a single address; write host(network)::inet";
     if (address.type().equals(SqlType.CIDR)) {

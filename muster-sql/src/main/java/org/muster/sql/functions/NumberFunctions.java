@@ -26,8 +26,20 @@ final class NumberFunctions {
     functions.add("/", 2, call -> Arithmetic.divide(call.get(0), call.get(1)));
     functions.add("% mod", 2, call -> Arithmetic.modulo(call.get(0), call.get(1)));
     functions.add("div", 2, NumberFunctions::wholeQuotient);
-    functions.add("&", 2, call -> AddressArithmetic.appliesTo(call) ? AddressArithmetic.bitwise(Operator.ADDRESS_AND, call) : bitwise(Operator.BIT_AND, call));
-    functions.add("|", 2, call -> AddressArithmetic.appliesTo(call) ? AddressArithmetic.bitwise(Operator.ADDRESS_OR, call) : bitwise(Operator.BIT_OR, call));
+    functions.add(
+        "&",
+        2,
+        call ->
+            AddressArithmetic.appliesTo(call)
+                ? AddressArithmetic.bitwise(Operator.ADDRESS_AND, call)
+                : bitwise(Operator.BIT_AND, call));
+    functions.add(
+        "|",
+        2,
+        call ->
+            AddressArithmetic.appliesTo(call)
+                ? AddressArithmetic.bitwise(Operator.ADDRESS_OR, call)
+                : bitwise(Operator.BIT_OR, call));
     functions.add(
         "#",
         2,
@@ -64,15 +76,21 @@ final class NumberFunctions {
   }
 
   static Term complement(Arguments call) {
-    return AddressArithmetic.appliesTo(call) ? AddressArithmetic.complement(call) : Arithmetic.subtract(Constant.integer(-1), whole(call, 0));
+    return AddressArithmetic.appliesTo(call)
+        ? AddressArithmetic.complement(call)
+        : Arithmetic.subtract(Constant.integer(-1), whole(call, 0));
   }
 
   private static Term add(Arguments call) {
-    return AddressArithmetic.appliesTo(call) ? AddressArithmetic.add(call) : Arithmetic.add(call.get(0), call.get(1));
+    return AddressArithmetic.appliesTo(call)
+        ? AddressArithmetic.add(call)
+        : Arithmetic.add(call.get(0), call.get(1));
   }
 
   private static Term subtract(Arguments call) {
-    return AddressArithmetic.appliesTo(call) ? AddressArithmetic.subtract(call) : Arithmetic.subtract(call.get(0), call.get(1));
+    return AddressArithmetic.appliesTo(call)
+        ? AddressArithmetic.subtract(call)
+        : Arithmetic.subtract(call.get(0), call.get(1));
   }
 
   private static Term negate(Arguments call) {

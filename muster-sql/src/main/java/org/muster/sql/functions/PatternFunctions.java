@@ -39,7 +39,9 @@ public final class PatternFunctions {
 
   /** {@code (regexp_match(text, pattern [, flags]))[position]}. */
   public static Term matchElement(Arguments call, long position) {
-    if (call.size() < 2 || call.size() > 3 || (call.size() == 3 && !call.constantText(2).matches("i?"))) {
+    if (call.size() < 2
+        || call.size() > 3
+        || (call.size() == 3 && !call.constantText(2).matches("i?"))) {
       throw new Rejection("regexp_match takes a text, a pattern, and perhaps the flag i");
     }
     return captured(call, position, call.size() == 3 && call.constantText(2).equals("i"));

@@ -29,7 +29,7 @@ final class TimeFunctions {
   private static final Pattern FORMAT_PART =
       Pattern.compile(
           "\\G(?:YYYY|HH24|HH12|MM|DD(?!D)|MI|SS(?!S)|MS|US"
- + "|yyyy|hh24|hh12|mm|dd(?!d)|mi|ss(?!s)|ms|us|Dy|Mon(?!th)|\"[^\"%\\\\]*\"|[-:/., ])");
+              + "|yyyy|hh24|hh12|mm|dd(?!d)|mi|ss(?!s)|ms|us|Dy|Mon(?!th)|\"[^\"%\\\\]*\"|[-:/., ])");
   private static final Map<String, String> FORMATS =
       ImmutableMap.<String, String>builder()
           .put("YYYY", "%Y")
@@ -70,8 +70,18 @@ final class TimeFunctions {
         "justify_hours",
         1,
         call -> Conversions.cast(call.as(0, SqlType.INTERVAL), SqlType.JUSTIFIED));
-    functions.add("to_char", 2, call -> call.get(0).type().isNumber() ? NumberFormats.withTemplate(call) : format(call));
-    functions.add("age", 1, 2, call -> call.size() == 1 ? age(bucket(interval(IntervalText.DAY), call.now()), call.as(0, SqlType.TIMESTAMP)) : age(call.as(0, SqlType.TIMESTAMP), call.as(1, SqlType.TIMESTAMP)));
+    functions.add(
+        "to_char",
+        2,
+        call -> call.get(0).type().isNumber() ? NumberFormats.withTemplate(call) : format(call));
+    functions.add(
+        "age",
+        1,
+        2,
+        call ->
+            call.size() == 1
+                ? age(bucket(interval(IntervalText.DAY), call.now()), call.as(0, SqlType.TIMESTAMP))
+                : age(call.as(0, SqlType.TIMESTAMP), call.as(1, SqlType.TIMESTAMP)));
   }
 
   /** Below a month, an age is the plain difference. An interval here cannot hold months. */
@@ -88,7 +98,10 @@ final class TimeFunctions {
     Term next = Terms.compute(Operator.ADD_MONTHS, month, Constant.integer(1));
     Term afterNext = Terms.compute(Operator.ADD_MONTHS, month, Constant.integer(2));
     return Terms.or(
-        Terms.test(Operator.GREATER_OR_EQUAL, later, Arithmetic.add(next, Arithmetic.subtract(earlier, month))),
+        Terms.test(
+            Operator.GREATER_OR_EQUAL,
+            later,
+            Arithmetic.add(next, Arithmetic.subtract(earlier, month))),
         Terms.test(Operator.GREATER_OR_EQUAL, later, afterNext));
   }
 
@@ -159,12 +172,13 @@ final class TimeFunctions {
     int end = 0;
     while (part.find()) {
       String literal = part.group().replace("\"", "");
-      format.append(FORMATS.getOrDefault(part.group(), FORMATS.getOrDefault(part.group().toUpperCase(Locale.ROOT), literal)));
+      format.append(
+          FORMATS.getOrDefault(
+              part.group(), FORMATS.getOrDefault(part.group().toUpperCase(Locale.ROOT), literal)));
       end = part.end();
     }
     if (end < written.length()) {
-      throw new Rejection(
-          "to_char of a timestamp supports " + String.join(", ", FORMATS.keySet()));
+      throw new Rejection("to_char of a timestamp supports " + String.join(", ", FORMATS.keySet()));
     }
     return Apply.of(
         Operator.FORMAT_TIME,

@@ -86,7 +86,8 @@ public final class TimeZone {
   private Term shift(Term time, long from, long to) {
     List<Term> branches = new ArrayList<>();
     Instant first = Instant.EPOCH.plus(from, ChronoUnit.MICROS);
-    ZoneOffsetTransition change = rules.previousTransition(Instant.EPOCH.plus(to, ChronoUnit.MICROS));
+    ZoneOffsetTransition change =
+        rules.previousTransition(Instant.EPOCH.plus(to, ChronoUnit.MICROS));
     while (change != null && change.getInstant().isAfter(first)) {
       long start =
           change.toEpochSecond() + (toLocal ? 0 : change.getOffsetAfter().getTotalSeconds());

@@ -3,7 +3,9 @@ package org.muster.sql.tree;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Type;
 
-/** A type as PostgreSQL sees it. Only an exact numeric has a scale, and only an array an element. */
+/**
+ * A type as PostgreSQL sees it. Only an exact numeric has a scale, and only an array an element.
+ */
 public record SqlType(Kind kind, int scale, @Nullable SqlType element) {
   public SqlType(Kind kind, int scale) {
     this(kind, scale, null);
@@ -92,11 +94,12 @@ public record SqlType(Kind kind, int scale, @Nullable SqlType element) {
   }
 
   public Type toPlan(boolean nullable) {
-    Type.Builder type = Type.newBuilder()
-        .setKind(equals(WHOLE) ? Type.Kind.HUGEINT : kind.heldAs)
-        .setScale(scale)
-        .setDigits(kind == Kind.DIGITS)
-        .setNullable(nullable);
+    Type.Builder type =
+        Type.newBuilder()
+            .setKind(equals(WHOLE) ? Type.Kind.HUGEINT : kind.heldAs)
+            .setScale(scale)
+            .setDigits(kind == Kind.DIGITS)
+            .setNullable(nullable);
     return (element == null ? type : type.setElement(element.kind.heldAs)).build();
   }
 

@@ -102,7 +102,9 @@ public record ResultRows(List<String> columns, List<List<JsonNode>> rows) {
           order =
               left.isNumber()
                   ? left.decimalValue().round(digits).compareTo(right.decimalValue().round(digits))
-                  : left.isArray() ? text(List.of(left)).compareTo(text(List.of(right))) : left.asText().compareTo(right.asText());
+                  : left.isArray()
+                      ? text(List.of(left)).compareTo(text(List.of(right)))
+                      : left.asText().compareTo(right.asText());
         }
         if (order != 0) {
           return order;

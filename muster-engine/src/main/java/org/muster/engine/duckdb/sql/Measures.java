@@ -9,7 +9,6 @@ import java.util.stream.Collectors;
 import org.muster.core.plan.Literal;
 import org.muster.core.plan.Measure;
 import org.muster.core.plan.SortKey;
-import org.muster.core.plan.SortKey;
 import org.muster.core.plan.Type;
 import org.muster.core.plan.WindowCall;
 
@@ -64,7 +63,8 @@ final class Measures {
                 String.join(", ", sorted.parts()),
                 operand(measure, input));
     String entries =
-        "list_sort(list(DISTINCT %s)%s, '%s')".formatted(entry, clauses, key.getDescending() ? "DESC" : "ASC");
+        "list_sort(list(DISTINCT %s)%s, '%s')"
+            .formatted(entry, clauses, key.getDescending() ? "DESC" : "ASC");
     return "list_aggr(list_transform(%s, lambda entry: entry.text), 'string_agg', %s)"
         .formatted(entries, Literals.quote(measure.getSeparator()));
   }

@@ -8,12 +8,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import org.muster.peer.postgres.wire.ArrayLiterals;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
 import org.muster.client.display.CoverageText;
 import org.muster.client.display.DeclineText;
+import org.muster.peer.postgres.wire.ArrayLiterals;
 import org.muster.peer.postgres.wire.ResultColumn;
 import org.muster.peer.postgres.wire.ValueType;
 
@@ -84,7 +84,8 @@ final class AnswerRows {
       return null;
     } else if (value.isArray()) {
       ValueType element = type.element().orElse(ValueType.TEXT);
-      return ArrayLiterals.write(value.valueStream().map(each -> Optional.ofNullable(text(each, element))).toList());
+      return ArrayLiterals.write(
+          value.valueStream().map(each -> Optional.ofNullable(text(each, element))).toList());
     } else if (value.isBoolean()) {
       return value.asBoolean() ? "t" : "f";
     } else if (value.isBigDecimal()) {

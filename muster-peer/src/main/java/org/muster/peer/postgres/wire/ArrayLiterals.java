@@ -9,8 +9,10 @@ import java.util.regex.Pattern;
 /** PostgreSQL's text for an array of one dimension, such as {@code {22,NULL,"a b"}}. */
 public final class ArrayLiterals {
   private static final String NULL = "NULL";
-  private static final Pattern NEEDS_NO_QUOTES = Pattern.compile("(?i)(?!null\\z)[^\\s{},\"\\\\]++");
-  private static final Pattern ELEMENT = Pattern.compile("(?s)\"((?:[^\"\\\\]++|\\\\.)*+)\"|[^{},]++");
+  private static final Pattern NEEDS_NO_QUOTES =
+      Pattern.compile("(?i)(?!null\\z)[^\\s{},\"\\\\]++");
+  private static final Pattern ELEMENT =
+      Pattern.compile("(?s)\"((?:[^\"\\\\]++|\\\\.)*+)\"|[^{},]++");
 
   private ArrayLiterals() {}
 
