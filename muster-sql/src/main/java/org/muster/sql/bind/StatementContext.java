@@ -9,12 +9,15 @@ import org.muster.sql.syntax.Rejection;
 import org.muster.sql.syntax.Syntax;
 import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.SqlType;
+import org.muster.sql.tree.Term;
+import org.muster.sql.tree.Variable;
 
 /** What the whole of one statement shares. */
 final class StatementContext {
   /** WITH queries that each use the last one twice would otherwise grow without bound. */
   private static final int MAX_QUERY_BLOCKS = 300;
 
+  private final Set<Variable> stored = new HashSet<>();
   private final Constant now;
   private final Set<String> countedNames = new HashSet<>();
   private final Multiset<String> tableUses = HashMultiset.create();
@@ -49,5 +52,14 @@ final class StatementContext {
               + MAX_QUERY_BLOCKS
               + " SELECTs, counting a WITH query at each use");
     }
+  }
+
+  void addStored(Set<Variable> columns) {
+    stored.addAll(columns);
+  }
+
+  /** Whether the term is a column of one of the four tables, read without a subquery between. */
+  boolean isStored(Term term) {
+    return term instanceof Variable column && stored.contains(column);
   }
 }
