@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.muster.core.plan.Plan;
+import org.muster.core.plan.checks.InvalidPlanException;
+import org.muster.core.plan.checks.PlanChecker;
 import org.muster.core.query.Query;
 import org.muster.engine.LocalPact;
 import org.muster.engine.rows.QueryException;
@@ -69,9 +71,14 @@ public final class PlanFuzzer {
     return Edits.apply(sound, ByteBuffer.wrap(input, 2, input.length - 2));
   }
 
-  /** The dataflow lets no plan of fewer stages reach an engine. */
+  /** No peer lets a plan reach its engine before the plan has passed this check. */
   private static boolean isSound(Plan plan) {
-    return plan.getStagesCount() >= 2;
+    try {
+      PlanChecker.check(plan);
+      return true;
+    } catch (InvalidPlanException malformed) {
+      return false;
+    }
   }
 
   private static LocalPact openSite() {
