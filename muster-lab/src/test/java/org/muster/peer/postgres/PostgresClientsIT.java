@@ -11,6 +11,7 @@ import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Array;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -148,7 +149,8 @@ class PostgresClientsIT {
             .containsExactly("a, \"b\"\\", "", null, "null");
         assertThat((Object[]) rows.getArray("times").getArray())
             .containsExactly(Timestamp.from(Instant.parse("2027-01-04T00:00:00Z")));
-        assertThat(rows.getString("hosts")).isEqualTo("{10.0.0.8,10.0.0.9,10.0.0.10}");
+        // For this type the driver has to read the catalogue.
+        assertThat((Object[]) ((Array) rows.getObject("hosts")).getArray()).extracting(Object::toString).containsExactly("10.0.0.8", "10.0.0.9", "10.0.0.10");
       }
     }
   }

@@ -63,9 +63,12 @@ FROM fields JOIN types ON types.oid = fields.type ORDER BY attrelid, attnum;
 
 CREATE TABLE pg_type AS
 SELECT oid, short_name AS typname, 11 AS typnamespace, length AS typlen, 'b' AS typtype,
-  false AS typnotnull, -1 AS typtypmod, 0 AS typbasetype, 0 AS typelem, 0 AS typarray,
-  0 AS typrelid, 0 AS typcollation, short_name || 'in' AS typinput
-FROM types;
+  false AS typnotnull, -1 AS typtypmod, 0 AS typbasetype, ',' AS typdelim,
+  coalesce((SELECT oid FROM types e WHERE '_' || e.short_name = t.short_name), 0) AS typelem,
+  coalesce((SELECT oid FROM types a WHERE a.short_name = '_' || t.short_name), 0) AS typarray,
+  0 AS typrelid, 0 AS typcollation,
+  CASE WHEN sql_name LIKE '%[]' THEN 'pg_catalog.array_in' ELSE short_name || 'in' END AS typinput
+FROM types t;
 
 CREATE TABLE pg_tables AS
 SELECT 'public' AS schemaname, relname AS tablename, 'muster' AS tableowner FROM pg_class;
