@@ -55,6 +55,7 @@ and picks 2N + 60 candidates. T is half the gap between the Nth group and the la
 
 A hint is disclosure. As addresses, 280 candidate pairs would cost 280 of an asker's 12,000 rows an hour, and an analyst asks some 45 rankings in that time. So the scout returns only sorted
 hash buckets, with 128 buckets or more for each key, and the threshold on a logarithmic scale. The policy now knows that a mask limits a number's bits, and that sorted numbers carry no order.
+At first it took the number of possible values from the column's weight. A review showed that this charged 16,569 bytes for a result that can hold 48,900, made from texts in the asker's own logs. It now takes that number from the mask.
 That comes to about 0.3 rows a candidate. One other key in 128 gets through by chance, and is simply exact as well.
 
 The test for a bucket is one operator that gives a boolean. Written as `IN` over a hash, it would have counted as turning addresses into numbers, for which the policy charges every column of the result.
@@ -80,8 +81,8 @@ The rows of both ways were the same. This was before large rankings got their fu
 On eight real peers, an earlier build took 25 ms a site for the top talkers in one pass and 32 ms in two, and put 274 and 22 kB on the network. For the conversations it took 296 and 218 ms, and 4,250 and 66 kB.
 
 So where the proof holds, bytes fall by 8 to over 7,000 times. **Processor time does not fall for a ranking of 40,000 groups**, and falls little for a larger one, because each site groups its logs twice. It falls a lot where the hint filters a scan.
-A pass also adds about a second. The planner therefore asks for a saving of 60,000 rows a site in a calm pact. While work is queueing it asks for 12,000, since thin links are then the limit.
-Those two figures are judgements from this table, and the second has not been tried in a surge.
+A pass also adds about a second. The planner therefore asks for a saving of 60,000 rows a site, which is a judgement from this table.
+At first it asked for only 12,000 while work was queueing. That [lost a quarter of a surge's answers](rehearsing-the-surge.md), and was removed.
 
 Ten real peers at three tenths of full size, under the default policy, answered 111 questions of 12 such shapes while 30% of them a minute failed. The planner took every hint that saved anything.
 The reference found none wrong. That run showed a scout waiting 12 s for coverage, and then falling back to the heavy plan. A scout now needs only half the coverage.

@@ -123,6 +123,16 @@ public final class TamperedPact {
     }
 
     @Override
+    public void identify(String address, Consumer<String> answered) {
+      real.identify(address, answered);
+    }
+
+    @Override
+    public long dialsAccepted() {
+      return real.dialsAccepted();
+    }
+
+    @Override
     public long backlogMillis() {
       return real.backlogMillis();
     }
@@ -177,7 +187,7 @@ public final class TamperedPact {
     public Cancellable reduce(
         Query query,
         int stage,
-        List<Bundle> slices,
+        List<Bundle> blocks,
         Layout layout,
         Consumer<Computed<List<Bundle>>> done) {
       return split(query, bundle(), layout, done);
@@ -185,7 +195,7 @@ public final class TamperedPact {
 
     @Override
     public Cancellable finish(
-        Query query, List<Bundle> slices, Consumer<Computed<ByteString>> done) {
+        Query query, List<Bundle> blocks, Consumer<Computed<ByteString>> done) {
       return give(ByteString.copyFromUtf8("[]"), done);
     }
 
