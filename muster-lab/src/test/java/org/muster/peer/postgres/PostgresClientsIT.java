@@ -150,7 +150,9 @@ class PostgresClientsIT {
         assertThat((Object[]) rows.getArray("times").getArray())
             .containsExactly(Timestamp.from(Instant.parse("2027-01-04T00:00:00Z")));
         // For this type the driver has to read the catalogue.
-        assertThat((Object[]) ((Array) rows.getObject("hosts")).getArray()).extracting(Object::toString).containsExactly("10.0.0.8", "10.0.0.9", "10.0.0.10");
+        assertThat((Object[]) ((Array) rows.getObject("hosts")).getArray())
+            .extracting(Object::toString)
+            .containsExactly("10.0.0.8", "10.0.0.9", "10.0.0.10");
       }
     }
   }
