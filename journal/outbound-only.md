@@ -50,6 +50,22 @@ aggregator was itself outbound-only.
 The wrong guess was that a relay's failure could not cost coverage, since aggregators have direct links. An aggregator of last resort has none,
 and it took a silent relay for a silent site. Now a probe that is unanswered after half its timeout is repeated through three other relays.
 
+The second run had 8 holes in 6,337, which is 99.87% and **still a failure**. Four came from a newcomer that was the only member of its cell
+that could be dialled. A mate had no link to it for some seconds. The likely cause is that the mate did not know the newcomer's key, and so dropped its
+relayed frames: a newcomer shows its admission in a handshake, and here there was none. Now a peer that is relayed a frame from a stranger compares
+rosters with the relay.
+
+The third run **failed too**, with 49 holes in 3,736. That cell had none. The pact was slower throughout, for a reason that was not found.
+
+| run | answers | median wait | coverage of healthy sites |
+| --- | --- | --- | --- |
+| first | 111 | 3.1 s | 99.77% |
+| with other relays tried | 117 | 2.9 s | 99.87% |
+| and strangers asked about | 72 | 4.7 s | 98.7% |
+| the second build with no firewall (`chaos churn --sites 60 --churn 20`) | 123 | 2.7 s | at least 99.9% |
+
+Each is a single run. Every other check held in all four. The drill has not yet passed, and has not been run with the target's CPU.
+
 ## Limits
 
 - Relays can read what they pass on. That includes rows only when a contribution cannot go directly, as in a cell with an outbound-only aggregator.

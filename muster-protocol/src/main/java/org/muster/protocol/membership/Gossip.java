@@ -59,6 +59,7 @@ final class Gossip {
     overlay.calls().serve(HINT, (hint, responder) -> answerHint(responder.caller(), hint));
     overlay.calls().serve(COMPARE, this::compare);
     overlay.calls().serve(PAGE, this::servePage);
+    overlay.links().onUnprovenFrame(this::askAboutStranger);
   }
 
   /**
@@ -133,6 +134,16 @@ final class Gossip {
               }
             },
             done);
+  }
+
+  /**
+   * A newcomer shows its admission in a handshake, but it cannot dial an outbound-only site. That
+   * site therefore learns of it from the relay.
+   */
+  private void askAboutStranger(String origin, String relay) {
+    if (!directory.get().knows(origin)) {
+      hintTo(relay, false);
+    }
   }
 
   private void hintToNeighbour() {

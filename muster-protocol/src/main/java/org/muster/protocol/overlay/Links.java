@@ -27,6 +27,7 @@ public final class Links {
   private final Router router;
   private final FailureDetector detector;
   private Supplier<LoadReport> ownLoad = LoadReport::getDefaultInstance;
+  private BiConsumer<String, String> onUnproven = (_, _) -> {};
   private BiConsumer<String, LoadReport> onLoad = (_, _) -> {};
 
   Links(
@@ -64,6 +65,11 @@ public final class Links {
   public void shareLoad(Supplier<LoadReport> own, BiConsumer<String, LoadReport> heard) {
     ownLoad = own;
     onLoad = heard;
+  }
+
+  /** Has the listener told the claimed origin and the relay of each frame whose proof fails. */
+  public void onUnprovenFrame(BiConsumer<String, String> listener) {
+    onUnproven = listener;
   }
 
   void start() {
@@ -112,7 +118,10 @@ public final class Links {
           String origin = frame.getFromRelay().getSite();
           if (!origin.equals(self)) {
             Route route = site.equals(self) ? Route.direct(origin) : new Route(origin, site);
-            router.unwrap(site, frame.getFromRelay()).ifPresent(inner -> deliver(route, inner));
+            router
+                .unwrap(site, frame.getFromRelay())
+                .ifPresentOrElse(
+                    inner -> deliver(route, inner), () -> onUnproven.accept(origin, site));
           }
         }
         default -> deliver(Route.direct(site), frame);
