@@ -11,7 +11,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 | [Seal each cell, then choose the manifest](sealed-cells.md) | a manifest fixed first | that had 19% of queries in time at 3,000 sites (in a model) |
 | [One owner in each cell for each track](tracks.md) | any peer owns any key | 13 hops for about 22 (counted) |
 | [Hedge on a custodian](failover.md) | two custodians in every cell | a p99 of 3.9 s against 19.1 s (simulated) |
-| [Send a backlog as differences](convoys.md) | a first pass that only filters | 2 to 6 times less on the thinnest link, against about 1.8 |
+| [Push sealed rows in chunks, to reducers of their own](pushed-dataflow.md) | pulling whole cells | no limit on size, at the same speed |
 | [DuckDB's parser and our own binder](sql-front-end.md) | Calcite | of 30 queries it parsed 29, and Calcite 12 or 19 |
 | [A snapshot is a condition on rows](site-store.md) | a transaction for each | it costs 0.2 µs; as first built it [gave wrong answers](snapshot-race.md) |
 | [Two witnesses write before they reply](witnesses.md) | none, or all eight | 16 kB written for a batch against 42, and it outlasts a blackout |
@@ -25,10 +25,12 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [main-job.md](main-job.md): the target, and what the arithmetic said beforehand
 - [attack-runs.md](attack-runs.md): following the bottleneck on real machines, up to 3,000 sites
 - [the-burst.md](the-burst.md): where the surge's misses are; a window that lost, and the run that met the target
+- [rehearsing-the-surge.md](rehearsing-the-surge.md): five builds in a surge on 188 sites, and where the processor goes
 - [pier.md](pier.md): what comes from PIER, and what does not
 - [libraries.md](libraries.md): what is taken from libraries, and why no existing engine or DHT serves
 
 **The protocol**
+- [pushed-dataflow.md](pushed-dataflow.md): the present dataflow, what it gained over the first, and what was lost
 - [sealed-cells.md](sealed-cells.md): exact answers while sites fail
 - [tracks.md](tracks.md): making every hop direct
 - [failover.md](failover.md): twins, hedging, and who gets a role
@@ -58,6 +60,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 
 **SQL and rows**
 - [sql-front-end.md](sql-front-end.md): why not Calcite
+- [zones-addresses-and-arrays.md](zones-addresses-and-arrays.md): adding the SQL that analysts missed, without new kinds of value
 - [plans-that-send-little.md](plans-that-send-little.md): the planner's rewrites
 - [one-pass-rewrites.md](one-pass-rewrites.md): extremes, series, ranks, moments and band joins, and why bitmaps lost
 - [estimating-costs.md](estimating-costs.md): estimates from the asking site's own logs, and when a question is too expensive
@@ -73,6 +76,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 
 **A real site**
 - [real-logs.md](real-logs.md): formats, following and collecting
+- [more-formats.md](more-formats.md): sFlow, nfdump, four firewalls and a mapping of columns, with each byte counted once
 - [two-way-logs.md](two-way-logs.md): bytes counted twice, guessed verdicts, and a cookbook that blamed victims
 - [wrong-clocks.md](wrong-clocks.md): a bug that lost acknowledged logs
 - [ruinous-questions.md](ruinous-questions.md): questions that swelled or occupied every peer
@@ -104,6 +108,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [speaking-for-oneself.md](speaking-for-oneself.md): a member that forges, replays and takes rows without a role
 - [mute-members.md](mute-members.md): a member that is linked and says nothing
 - [reviewing-the-fast-paths.md](reviewing-the-fast-paths.md): a second reader on the work for the surge
+- [first-reading.md](first-reading.md): a newcomer follows a query and two failovers through the new dataflow
 
 **What is missing.** Some choices were argued and never measured against another. Their entries say so:
 sealed cells (whose figures come from an earlier timing model), tracks and keeping answers (but for how many
@@ -134,7 +139,9 @@ Entries keep the words of their day. This table gives the present ones. Some of 
 | `CellSeat`, `Seats` | `CellTracker` and `CellTrackers`, since replaced by `GroupTracker` |
 | `Appointee` | `AggregatorAttempt`, since replaced by `Holder` |
 | `Turnout` | `ContributionTracker` |
-| `Lineup` | `ShuffleAttempt` |
+| `Lineup`, `ShuffleAttempt` | `RoundTracker` |
+| `Mandate` | `RootContext` |
+| `Summons` | `RollCallRequest` |
 | slice | block: the rows that one step has for one partition |
 | `DuckDbEngine` | `LocalEngine` |
 | `Convener`, `Delegate`, `Gathering` | `RollCallCoordinator`, `CellRollCall`, `ScatterGather` |

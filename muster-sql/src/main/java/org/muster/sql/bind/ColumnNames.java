@@ -19,9 +19,11 @@ final class ColumnNames {
       case "CAST", "COLLATE" -> own(item.child("child"));
       case "CASE" -> own(item.child("else_expr"));
       case "OPERATOR" ->
-          Optional.ofNullable(
-              Map.of("OPERATOR_COALESCE", "coalesce", "GROUPING_FUNCTION", "grouping")
-                  .get(item.text("type")));
+          item.is("type", "ARRAY_EXTRACT")
+              ? own(item.children("children").getFirst())
+              : Optional.ofNullable(
+                  Map.of("OPERATOR_COALESCE", "coalesce", "GROUPING_FUNCTION", "grouping")
+                      .get(item.text("type")));
       case "FUNCTION", "WINDOW" ->
           item.flag("is_operator")
                   || item.text("function_name").matches("regexp_full_match|\\w*like_escape")
