@@ -131,3 +131,11 @@ The same steady load ran on 1de3ad0b. With everything on, the p50 was 1,645 ms (
 
 None can be told from the placebo, not even the two that were worth most to the old dataflow. We have not found out why. They should be measured
 at 3,000 sites before they are removed. [docs/mechanisms.md](../docs/mechanisms.md) has the fault tests that fail without each mechanism.
+
+## Down to twenty
+
+Seven more were removed, since none had a measured gain or a test that failed without it: the backup for an overdue probe, drawing the key again, stopping the aggregators once
+the manifest is chosen, keeping reducers off sites that did not contribute, the 5 s wait for more sites, the resignation of a root that is cut off, and retrying a few suspected
+owners in each review. The last commit that has them is `25bd8f0f`.
+
+Probing several successors at once was removed too, and was put back. Without it, a query that lost a whole cell with its reducer ran out of time (`LostAggregatorTest`).

@@ -119,15 +119,6 @@ public final class Dht {
     overlay.calls().serve(namespace, handler);
   }
 
-  /** Whether the key's first owner is as good a choice as any peer could be. */
-  public boolean hasFitOwner(Key key, @Nullable String unwanted) {
-    String first = Iterables.getFirst(owners(key), null);
-    return first != null
-        && !first.equals(unwanted)
-        && !overlay.detector().suspects(first)
-        && penalty(key, first) == 0;
-  }
-
   /**
    * The one rule by which an owner is chosen: the lowest penalty wins, and rank breaks ties. Each
    * drawback outweighs all the later ones together.

@@ -20,9 +20,6 @@ public final class Holder {
   private final long since;
   State state = State.LIVE;
 
-  /** When a probe of it was last found to be overdue. */
-  long overdueAt = Long.MIN_VALUE;
-
   Holder(String site, long id, long since) {
     this.site = site;
     this.id = id;

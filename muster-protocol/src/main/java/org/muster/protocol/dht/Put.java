@@ -1,7 +1,6 @@
 package org.muster.protocol.dht;
 
 import com.google.common.collect.FluentIterable;
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.MessageLite;
 import java.util.HashSet;
@@ -55,8 +54,7 @@ public final class Put<Q extends MessageLite, R extends MessageLite> implements 
     void replied(Holder holder, R reply);
 
     /**
-     * A holder has ended, changed its state or become overdue, or the redialling of a suspected
-     * owner has ended.
+     * A holder has ended or changed its state, or the redialling of a suspected owner has ended.
      */
     void changed();
   }
@@ -75,7 +73,7 @@ public final class Put<Q extends MessageLite, R extends MessageLite> implements 
   private final Set<String> hasForgotten = new HashSet<>();
   private Predicate<String> isAvoided = _ -> false;
   private int appointed;
-  private int retries;
+
   private boolean lookedAgain;
   private int openLooks;
   private boolean cancelled;
@@ -106,14 +104,6 @@ public final class Put<Q extends MessageLite, R extends MessageLite> implements 
     return sessions.keySet().stream().anyMatch(Holder::isLive);
   }
 
-  /**
-   * Whether the holder is late with a sign of life, though not yet for long enough to be suspected.
-   */
-  public boolean isOverdue(Holder holder) {
-    return holder.overdueAt > Long.MIN_VALUE
-        && !detector.hasHeardSince(holder.site(), holder.overdueAt - 1);
-  }
-
   /** Whether there is no live holder, and some suspected owners are being dialled again. */
   public boolean isSeeking() {
     return !isHeld() && openLooks > 0;
@@ -132,19 +122,14 @@ public final class Put<Q extends MessageLite, R extends MessageLite> implements 
     if (cancelled || isHeldByAnother() || (addHolder("failover") && isHeldByAnother())) {
       return;
     }
-    List<String> owners = ImmutableList.copyOf(Iterables.limit(dht.owners(key), MOST_PROBED));
+
     if (!lookedAgain) {
       // A whole cell is too much to leave out on a suspicion that may be seconds old.
       lookedAgain = true;
-      for (String owner : owners) {
+      for (String owner : Iterables.limit(dht.owners(key), MOST_PROBED)) {
         if (openLooks < SECOND_LOOKS && detector.takeSecondLook(owner, this::lookEnded)) {
           openLooks++;
         }
-      }
-    } else {
-      // A peer that starts again dials only its own neighbours, and this one may not be among them.
-      for (int tried = 0; tried < Math.min(SECOND_LOOKS, owners.size()); tried++) {
-        detector.retryNow(owners.get(retries++ % owners.size()));
       }
     }
   }
@@ -301,12 +286,6 @@ public final class Put<Q extends MessageLite, R extends MessageLite> implements 
       } else {
         decline(holder);
       }
-    }
-
-    @Override
-    public void overdue() {
-      holder.overdueAt = loop.now();
-      listener.changed();
     }
 
     @Override

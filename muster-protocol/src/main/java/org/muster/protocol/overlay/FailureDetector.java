@@ -265,14 +265,6 @@ public final class FailureDetector {
     }
   }
 
-  /** Tries a suspected site now, rather than at its next retry, which may be seconds away. */
-  public void retryNow(String site) {
-    Contact contact = contacts.get(site);
-    if (contact != null && contact.state.isSuspected()) {
-      hurry(contact);
-    }
-  }
-
   /** Forgets the sites that have no link and that nobody has asked about lately. */
   void forgetIdle() {
     for (Contact contact : List.copyOf(contacts.values())) {

@@ -86,8 +86,7 @@ final class RoleMessages {
             .collect(joining(" and "));
     return "aggregate group %d of %d"
             .formatted(request.getGroup().getPrefix() + 1, 1 << request.getGroup().getBits())
-        + (reducers.isEmpty() ? "" : ", push to " + reducers)
-        + (request.getFrozen() ? ", ask no more sites" : "");
+        + (reducers.isEmpty() ? "" : ", push to " + reducers);
   }
 
   private static String instruction(ReduceRequest request) {

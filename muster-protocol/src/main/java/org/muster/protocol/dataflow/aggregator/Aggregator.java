@@ -76,7 +76,7 @@ public final class Aggregator implements BlockStore.Listener {
   private final List<Effort> efforts = new ArrayList<>();
   private State state = State.COLLECTING;
   private Assignment assignment = Assignment.getDefaultInstance();
-  private boolean frozen;
+
   private boolean merging;
   private long graceEndsAt = Long.MAX_VALUE;
   private long lastMergeAt;
@@ -163,7 +163,7 @@ public final class Aggregator implements BlockStore.Listener {
                 reducer -> context.appointments().isBarred(reducer.getSite(), job.query()))) {
       assignment = given;
     }
-    frozen = request.getFrozen();
+
     job.reviewSoon();
   }
 
@@ -171,15 +171,7 @@ public final class Aggregator implements BlockStore.Listener {
     if (state == State.SPLITTING) {
       return;
     }
-    if (frozen) {
-      // The root has chosen its manifest. Cancel the open requests, so that slow sites can spend
-      // their links on the next query.
-      sites.cancel();
-      state = State.CLOSED;
-      owed = 0;
-    } else {
-      collect();
-    }
+    collect();
     if (state != State.SPLITTING) {
       seals.forEach(seal -> seal.advance(assignment));
       report();

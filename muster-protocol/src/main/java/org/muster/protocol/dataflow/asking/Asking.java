@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
@@ -23,14 +22,12 @@ import org.muster.protocol.dataflow.engine.Archive;
 import org.muster.protocol.dataflow.role.Context;
 import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.role.Job;
-import org.muster.protocol.dataflow.wire.Groups;
 import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.dataflow.wire.ProgressRequest;
 import org.muster.protocol.dataflow.wire.RoleKeys;
 import org.muster.protocol.dataflow.wire.RunRequest;
 import org.muster.protocol.dataflow.wire.SignedQuery;
 import org.muster.protocol.dht.Holder;
-import org.muster.protocol.dht.Key;
 import org.muster.protocol.dht.Put;
 import org.muster.protocol.overlay.Cells;
 import org.slf4j.Logger;
@@ -63,7 +60,6 @@ public final class Asking implements Cancellable {
   private static final long SHORTEST_PATIENCE_MILLIS = 2_000;
 
   private static final long SEARCH_GAP_MILLIS = 250;
-  private static final int MOST_KEY_DRAWS = 8;
 
   private final Context context;
   private final AnswerCheck answerCheck;
@@ -91,7 +87,7 @@ public final class Asking implements Cancellable {
   private final Map<Outcome.KindCase, Outcome> unconfirmed = new EnumMap<>(Outcome.KindCase.class);
 
   private @Nullable Outcome ownRefusal;
-  private boolean oneHasResigned;
+
   private Cancellable progressCall = Cancellable.NOTHING;
   private Cancellable storage = Cancellable.NOTHING;
 
@@ -116,7 +112,7 @@ public final class Asking implements Cancellable {
 
     Query unstamped =
         Query.newBuilder()
-            .setKey(drawKey(context, cells, lastResort))
+            .setKey(context.loop().random().nextLong())
             .setAskingSite(context.self())
             .setAnalyst(question.analyst())
             .setIssuedAtMillis(context.loop().wallClock())
@@ -214,25 +210,6 @@ public final class Asking implements Cancellable {
   public void cancel() {
     job.cancel();
     storage.cancel();
-  }
-
-  /**
-   * A key whose first owners in this cell are fit to be the root and the aggregator, if a few draws
-   * find one. That spreads the load too.
-   */
-  private static long drawKey(Context context, Cells cells, @Nullable String unwanted) {
-    int home = cells.cellOf(context.self());
-    for (int draws = 1; ; draws++) {
-      long key = context.loop().random().nextLong();
-      Stream<Key> roles =
-          Stream.of(
-              RoleKeys.root(key, cells.bits(), home),
-              RoleKeys.aggregator(key, cells.bits(), Groups.of(cells.bits(), home)));
-      if (draws == MOST_KEY_DRAWS
-          || roles.allMatch(role -> context.dht().hasFitOwner(role, unwanted))) {
-        return key;
-      }
-    }
   }
 
   private void review() {
@@ -342,12 +319,10 @@ public final class Asking implements Cancellable {
     @Override
     public RunRequest itemFor(Holder root) {
       context.counters().add(Counter.ROOT_FAILOVERS, roots.appointed() > 1 ? 1 : 0);
-      // If the next root is cut off too then so is this peer, and that root's refusal will say so.
-      oneHasResigned |= root.site().equals(lastResort);
+
       return RunRequest.newBuilder()
           .setQuery(signed)
           .setRemainingMillis(remainingMillis())
-          .setMayResign(!oneHasResigned)
           .setAppointment(context.appointments().ofRoot(signed, root.site()))
           .build();
     }
@@ -373,9 +348,7 @@ public final class Asking implements Cancellable {
           || outcome.hasAnswer()
           || outcome.getKindCase() == Outcome.KindCase.KIND_NOT_SET) {
         roots.dismiss(root);
-      } else if (outcome.getRefusal().getResigned()) {
-        oneHasResigned = true;
-      } else {
+      } else if (!outcome.getRefusal().getResigned()) {
         weigh(root, outcome);
       }
     }

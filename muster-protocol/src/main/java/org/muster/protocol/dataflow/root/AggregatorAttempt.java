@@ -1,7 +1,6 @@
 package org.muster.protocol.dataflow.root;
 
 import org.jspecify.annotations.Nullable;
-import org.muster.core.query.MissingSite.Reason;
 import org.muster.protocol.dataflow.wire.AggregateReport;
 import org.muster.protocol.dataflow.wire.Assignment;
 import org.muster.protocol.dataflow.wire.Seal;
@@ -23,9 +22,6 @@ final class AggregatorAttempt {
 
   /** Its progress when it was given a backup; negative if it has had none. */
   int backedUpAt = -1;
-
-  /** Whether it has been told to stop asking its sites. */
-  boolean frozen;
 
   AggregatorAttempt(Holder holder) {
     this.holder = holder;
@@ -52,11 +48,5 @@ final class AggregatorAttempt {
   /** Whether it was given a backup, and has got no further since. */
   boolean isStuck(Assignment assignment) {
     return progress(assignment) <= backedUpAt;
-  }
-
-  /** Whether it is still asking some site that is alive. */
-  boolean isAsking() {
-    return report.getMissingList().stream()
-        .anyMatch(site -> site.getReason() == Reason.LATE || site.getReason() == Reason.RECOVERING);
   }
 }

@@ -105,11 +105,6 @@ record Choice(List<Offer> offers, Manifest manifest) {
         .isPresent();
   }
 
-  /** Whether no missing site may yet contribute. */
-  boolean isWidestPossible() {
-    return manifest.getMissingList().stream().noneMatch(Choice::mayYetContribute);
-  }
-
   Outcome refusal(String message) {
     var refusal =
         Outcome.Refusal.newBuilder()

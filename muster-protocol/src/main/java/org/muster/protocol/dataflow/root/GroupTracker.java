@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,7 +42,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   private final Put<AggregateRequest, AggregateReport> put;
   private final Map<Holder, AggregatorAttempt> attempts = new LinkedHashMap<>();
   private final Set<String> outdated = new HashSet<>();
-  private final Set<String> silenced = new LinkedHashSet<>();
+
   private Assignment assignment = Assignment.getDefaultInstance();
 
   private @Nullable Holder firstHolder;
@@ -72,11 +71,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
       if (hasEarlier && attempt.holder.isLive() && attempt.progress(assignment) == 0) {
         put.release(attempt.holder);
       }
-      hasEarlier |=
-          attempt.holder.isLive()
-              && !attempt.isStuck(assignment)
-              && !isAsker(attempt)
-              && !put.isOverdue(attempt.holder);
+      hasEarlier |= attempt.holder.isLive() && !attempt.isStuck(assignment) && !isAsker(attempt);
     }
   }
 
@@ -84,22 +79,6 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   void assign(Assignment reducers) {
     if (reducers.getNumber() != assignment.getNumber()) {
       assignment = reducers;
-      put.update();
-    }
-  }
-
-  /** Has an aggregator whose seals have been chosen stop asking the sites that it lacks. */
-  void freeze(AggregatorAttempt attempt) {
-    if (attempt.isAsking()) {
-      attempt.frozen = true;
-      put.update();
-    }
-  }
-
-  /** Has the aggregators ask again, since the query no longer has enough sites. */
-  void thaw() {
-    if (attempts.values().stream().anyMatch(attempt -> attempt.frozen)) {
-      attempts.values().forEach(attempt -> attempt.frozen = false);
       put.update();
     }
   }
@@ -124,12 +103,6 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     return put.isSeeking()
         || attempts.values().stream()
             .anyMatch(attempt -> attempt.holder.isLive() && !attempt.report.getComplete());
-  }
-
-  /** Whether an aggregator has fallen silent, and none has come back since on a direct link. */
-  boolean hasMetSilence() {
-    return !silenced.isEmpty()
-        && silenced.stream().noneMatch(job.context().overlay().detector()::isLinkedDirectly);
   }
 
   /**
@@ -175,20 +148,13 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   }
 
   @Override
-  public boolean isOverdue() {
-    return put.holders().stream().filter(Holder::isLive).allMatch(put::isOverdue);
-  }
-
-  @Override
   public long appointedAt() {
     return appointedAt;
   }
 
   @Override
   public boolean backUp() {
-    // One that is only overdue is not stuck if it is heard again.
-    List<AggregatorAttempt> earlier =
-        attempts.values().stream().filter(attempt -> !put.isOverdue(attempt.holder)).toList();
+    List<AggregatorAttempt> earlier = List.copyOf(attempts.values());
     boolean found = put.backUp();
     if (found) {
       earlier.forEach(attempt -> attempt.backedUpAt = attempt.progress(assignment));
@@ -213,7 +179,6 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
         .setCountedElsewhere(
             !holder.equals(firstHolder) || !Groups.isFirstOfCell(group, job.query().getCellBits()))
         .setAssignment(assignment)
-        .setFrozen(requireNonNull(attempts.get(holder)).frozen)
         .build();
   }
 
@@ -247,9 +212,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
 
   @Override
   public void changed() {
-    put.holders().stream()
-        .filter(holder -> !holder.isLive())
-        .forEach(holder -> silenced.add(holder.site()));
+
     job.reviewSoon();
   }
 

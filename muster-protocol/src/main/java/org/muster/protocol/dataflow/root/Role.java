@@ -8,9 +8,6 @@ interface Role {
   /** How far its furthest holder has got. It is comparable only among roles of one kind. */
   int progress();
 
-  /** Whether every live holder is late in answering a probe. */
-  boolean isOverdue();
-
   /** When its newest holder was appointed. */
   long appointedAt();
 

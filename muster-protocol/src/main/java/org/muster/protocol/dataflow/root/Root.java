@@ -57,18 +57,6 @@ final class Root implements Cancellable {
   private static final int MOST_UNDERESTIMATE = 4;
 
   /**
-   * How long a query that had too few sites waits for more, once it has enough. After a network
-   * partition, links come back one by one, and it would otherwise answer with the bare minimum.
-   */
-  private static final long HEALING_MILLIS = 5_000;
-
-  /**
-   * The root resigns when this share of the other cells is silent, since it is then probably the
-   * one that is cut off.
-   */
-  private static final double CUT_OFF_SHARE = 0.75;
-
-  /**
    * How long a split group's old aggregator is kept, so that its sites go on computing until the
    * new aggregators have asked.
    */
@@ -81,7 +69,7 @@ final class Root implements Cancellable {
   private final Timetable timetable;
   private final RootContext rootContext;
   private final Consumer<Outcome> done;
-  private final boolean mayResign;
+
   private final List<GroupTracker> groups = new ArrayList<>();
   private final Speculation forAggregators;
   private final Speculation forReducers;
@@ -90,7 +78,7 @@ final class Root implements Cancellable {
   private Assignment assignment = Assignment.getDefaultInstance();
   private @Nullable Shuffle shuffle;
   private @Nullable Choice answered;
-  private long healingUntil = Long.MIN_VALUE;
+
   private boolean ended;
 
   Root(Context context, Archive archive, Query query, RunRequest request, Consumer<Outcome> done) {
@@ -101,7 +89,7 @@ final class Root implements Cancellable {
     this.job = new Job(context, query, this::review, ending -> fail(ending.getFailure()));
     this.timetable = Timetable.of(job.now(), request.getRemainingMillis(), query.getCellBits());
     this.rootContext = new RootContext(job, request, timetable, this::fail);
-    this.mayResign = request.getMayResign();
+
     this.forAggregators = new Speculation(job, timetable.replyBy());
     this.vanished = new VanishedSites(job);
     this.forReducers = new Speculation(job, timetable.replyBy());
@@ -140,8 +128,7 @@ final class Root implements Cancellable {
       Optional<RoundTracker.Result> result = shuffle == null ? Optional.empty() : shuffle.result();
       if (result.isPresent()) {
         pack(result.get());
-      } else if (mayResign && isCutOff()) {
-        finish(RESIGNATION);
+
       } else {
         lead();
       }
@@ -178,8 +165,7 @@ final class Root implements Cancellable {
   private void decide(Choice choice) {
     Optional<String> objection = choice.objection(query.getTerms());
     if (objection.isPresent()) {
-      groups.forEach(GroupTracker::thaw);
-      healingUntil = Math.min(job.now() + HEALING_MILLIS, timetable.chooseBy());
+
       if (job.hasReached(timetable.coverBy()) || choice.isHopeless(query.getTerms())) {
         finish(choice.refusal(objection.get()));
       } else {
@@ -187,7 +173,7 @@ final class Root implements Cancellable {
             .whyHopeless(choice, site -> groupOf(Member.idOf(site)).isLongSilent(site))
             .ifPresent(why -> finish(choice.refusal(objection.get() + " " + why)));
       }
-    } else if (job.hasReached(healingUntil) || choice.isWidestPossible()) {
+    } else {
       Layout wanted = layoutFor(choice.offers());
       if (shuffle == null
           || (!shuffle.hasBegun()
@@ -255,11 +241,6 @@ final class Root implements Cancellable {
         .filter(group -> Groups.contains(group.group(), id))
         .findFirst()
         .orElseThrow();
-  }
-
-  private boolean isCutOff() {
-    long silent = groups.stream().filter(GroupTracker::hasMetSilence).count();
-    return silent > 2 && silent >= CUT_OFF_SHARE * (groups.size() - 1);
   }
 
   private void pack(RoundTracker.Result result) {

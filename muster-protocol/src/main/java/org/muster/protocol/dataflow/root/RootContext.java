@@ -1,15 +1,10 @@
 package org.muster.protocol.dataflow.root;
 
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Sets;
 import com.google.protobuf.MessageLite;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
-import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.protocol.dataflow.role.Job;
@@ -32,8 +27,6 @@ import org.muster.protocol.overlay.Procedure;
  * reducers, and weighs the failures that they report.
  */
 final class RootContext {
-  private static final ImmutableSet<Reason> UNFIT =
-      Sets.immutableEnumSet(Reason.UNREACHABLE, Reason.OUTDATED, Reason.FAILED);
 
   private final Job job;
   private final SignedQuery signed;
@@ -43,7 +36,6 @@ final class RootContext {
   private final FailureReports.Tally failures;
   private final Consumer<String> onFailure;
   private final Map<String, Appointment> appointments = new HashMap<>();
-  private final Set<String> unfit = new HashSet<>();
 
   /**
    * @param onFailure hears of a failure of the query once that is believed
@@ -105,16 +97,9 @@ final class RootContext {
     }
   }
 
-  /** Takes note of what an aggregator has found out about its sites. */
+  /** Weighs the failures that an aggregator has heard from its sites. */
   void heard(AggregateReport report) {
-    report.getMissingList().stream()
-        .filter(site -> UNFIT.contains(site.getReason()))
-        .forEach(site -> unfit.add(site.getSite()));
-    failures.add(report.getFailuresList()).ifPresent(onFailure);
-  }
 
-  /** Whether an aggregator has reported the site as unreachable, outdated or failed. */
-  boolean seemsUnfit(String site) {
-    return unfit.contains(site);
+    failures.add(report.getFailuresList()).ifPresent(onFailure);
   }
 }

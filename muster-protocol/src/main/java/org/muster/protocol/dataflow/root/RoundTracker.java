@@ -59,7 +59,6 @@ final class RoundTracker {
 
   void start() {
     partitions.forEach(partition -> partition.run(round));
-    choice.offers().forEach(offer -> offer.group().freeze(offer.attempt()));
   }
 
   /** Whether one of its peers has been lost or has needed a backup. It may finish all the same. */

@@ -16,18 +16,11 @@ import org.muster.protocol.dataflow.role.Job;
  * <p>A role is behind while at least half of the others have got further, and none has got less
  * far. It gets its backup once it has been behind for as long as the query had run when it fell
  * behind, or for a third of the time that was left if that is less. While the pact is busy, falling
- * behind earns no backup, since that would add to the queues that are the likely cause. Early in a
- * query, a role that is late in answering a probe gets its backup at once.
+ * behind earns no backup, since that would add to the queues that are the likely cause.
  */
 final class Speculation {
   /** A role may always be behind for this long, or for a tenth of the deadline if that is more. */
   private static final long LEAST_LAG_MILLIS = 1_000;
-
-  /**
-   * Up to this age of the query, a late probe is enough for a backup. Later, the half second that
-   * this saves is not worth the extra work.
-   */
-  private static final long YOUNG_MILLIS = 2_500;
 
   private static final int LEAST_BUDGET = 2;
   private static final int ROLES_PER_BACKUP = 8;
@@ -61,9 +54,7 @@ final class Speculation {
     boolean someLag = least < finished && 2 * ahead >= held.size() - 1;
     int budget = Math.max(LEAST_BUDGET, roles.size() / ROLES_PER_BACKUP);
     for (Role role : held) {
-      if (role.progress() < finished && job.now() - startedAt < YOUNG_MILLIS && role.isOverdue()) {
-        backUp(role, budget);
-      }
+
       Lag lag = lags.get(role);
       if (!someLag || role.progress() > least) {
         lags.remove(role);
