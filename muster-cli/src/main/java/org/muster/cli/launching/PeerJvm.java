@@ -97,9 +97,9 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
       // Left to itself the young generation starts tiny, and a query's garbage is kept as old.
       return List.of("-Xmn48m", "-Xms144m");
     }
-    long heap = megabytes.getAsLong() * 5 / 8;
+    long heap = megabytes.getAsLong() / 2;
     return List.of(
-        "-Xmn" + Math.min(heap * 35 / 100, MOST_YOUNG_MEGABYTES) + "m",
+        "-Xmn" + Math.min(heap / 4, MOST_YOUNG_MEGABYTES) + "m",
         "-Xms" + heap + "m",
         "-Xmx" + heap + "m",
         "-XX:+AlwaysPreTouch",

@@ -24,7 +24,7 @@ class PeerJvmTest {
   void theCpuDecidesTheCompilersAndTheMemoryDecidesTheHeap() {
     assertThat(options("0.33", "2G"))
         .contains(
-            "-Xms1280m", "-Xmx1280m", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1");
+            "-Xms1024m", "-Xmx1024m", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1");
     assertThat(options("3.5", "").toString())
         .contains("ActiveProcessorCount=4")
         .doesNotContain("TieredStop");
