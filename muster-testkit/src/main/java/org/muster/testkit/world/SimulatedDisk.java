@@ -1,13 +1,13 @@
 package org.muster.testkit.world;
 
 import com.google.common.collect.ImmutableSortedMap;
-import com.google.common.collect.Interner;
-import com.google.common.collect.Interners;
+import com.google.common.collect.MapMaker;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.muster.core.runtime.Disk;
@@ -15,10 +15,12 @@ import org.muster.core.runtime.Disk;
 /** Files in memory, which keep what {@link Disk} promises and nothing more. */
 public final class SimulatedDisk implements Disk {
   /**
-   * Equal contents are shared, because every answer is on 16 disks, and at 10,000 sites it takes a
-   * third of a megabyte.
+   * What was last written under each name, on any disk. Equal contents are shared, because every
+   * answer is on 16 disks, and at 10,000 sites it takes a third of a megabyte. They are found by
+   * name, since hashing every peer's roster files took a third of such a run.
    */
-  private static final Interner<ByteString> CONTENTS = Interners.newWeakInterner();
+  private static final ConcurrentMap<String, ByteString> LAST_WRITTEN =
+      new MapMaker().weakValues().makeMap();
 
   private static final long AMPLE_BYTES = 1L << 50;
 
@@ -54,7 +56,8 @@ public final class SimulatedDisk implements Disk {
     if (full) {
       throw new IOException("No space left on device");
     }
-    files.put(name, CONTENTS.intern(content));
+    files.put(
+        name, LAST_WRITTEN.merge(name, content, (last, next) -> last.equals(next) ? last : next));
   }
 
   @Override
