@@ -7,6 +7,7 @@ import java.util.SortedMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.muster.core.identity.Notary;
+import org.muster.core.plan.Plan;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Query;
@@ -120,12 +121,17 @@ public final class ProtocolStack {
     return answers.isCaughtUp() ? Readiness.READY : Readiness.AWAITING_ANSWERS;
   }
 
-  /** To be asked once for each question, before it is planned. See {@link Dataflow#turnAway}. */
+  /** To be asked once for each question, before it is planned. */
   public Optional<Outcome> turnAway(long remainingMillis) {
     return answers
         .quotaObjection()
         .map(message -> Outcome.newBuilder().setOverloaded(message).build())
         .or(() -> dataflow.turnAway(remainingMillis));
+  }
+
+  /** To be asked once for each question, when its first pass has been planned. */
+  public Optional<Outcome> turnAway(Plan plan, long remainingMillis) {
+    return dataflow.turnAway(plan, remainingMillis);
   }
 
   public Asking ask(PlannedQuestion question, long remainingMillis, Consumer<Outcome> done) {

@@ -271,6 +271,9 @@ final class PeerQuestions implements Questions {
     }
 
     private void put(Pass pass, int announced) {
+      if (!isPut && !verdict.isDone()) {
+        stack.turnAway(pass.plan(), deadline - loop.now()).ifPresent(this::conclude);
+      }
       if (verdict.isDone()) {
         return;
       }

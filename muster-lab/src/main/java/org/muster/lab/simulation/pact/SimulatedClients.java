@@ -50,7 +50,11 @@ public final class SimulatedClients {
     waiting++;
     world.schedule(
         terms.getDeadlineMillis() + GRACE_MILLIS, () -> ending.accept(new Reply.TimedOut()));
-    Optional<Outcome> turnedAway = asker.stack().turnAway(terms.getDeadlineMillis());
+    Optional<Outcome> turnedAway =
+        asker
+            .stack()
+            .turnAway(terms.getDeadlineMillis())
+            .or(() -> asker.stack().turnAway(shape.plan(), terms.getDeadlineMillis()));
     if (turnedAway.isPresent()) {
       world.schedule(0, () -> ending.accept(read(turnedAway.get())));
       return;

@@ -2,113 +2,153 @@ package org.muster.protocol.dataflow.admission;
 
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.function.ToDoubleFunction;
 import org.muster.core.runtime.Loop;
 
 /**
- * The admission rule. It has two states: normally every query is admitted, and during a flood only
- * those that are expected to finish in under half their time.
+ * The admission rule: a query is admitted if the wait that it can expect is within a limit. The
+ * wait follows from Little's law, and the limit from the state of the pact's queue.
  *
- * <p>A long queue alone is no flood. Analysts who ask again with each answer make a queue that
- * stops growing, and they are best left to wait. A flood begins when many queries run out of time,
- * or when the queue is growing steadily towards that point, and is longer than any that the pact
- * has lately carried. The queue is then kept short, since a longer one would serve no more queries,
- * and any slowing would lose all that are in it.
+ * <p>A long queue alone sets no limit. Analysts who ask again with each answer make a queue that
+ * stops growing, and they are best left to wait. If queries do run out of time, the pact is
+ * <em>full</em>, and turns away only those that would not make their deadlines. So such analysts
+ * are all let in again as soon as the pact can carry them.
+ *
+ * <p>A queue that grows steadily towards the deadline is a <em>flood</em>. It is then kept to half
+ * the deadline, since a longer one would serve no more queries, and any slowing would lose all that
+ * are in it.
  */
 final class FloodRule {
+  private static final double FULL_SHARE = 0.8;
+  private static final double FLOOD_SHARE = 0.4;
+
   /**
-   * During a flood, a query is admitted for sure if it is expected to need this share of its time,
-   * and the flood lasts for as long as queries keep needing more.
+   * Over this further share of the deadline, a query's chance falls to nothing. With a sharp limit,
+   * the peer whose figures are lowest would take all the room, and would fill it in bursts.
    */
-  private static final double LOW_SHARE = 0.4;
+  private static final double TAPER_SHARE = 0.12;
 
-  /** From the low share to this one, its chance falls to nothing. */
-  private static final double HIGH_SHARE = 0.52;
+  /** A limit stays in force for this long after the queue has last reached it. */
+  private static final long MEMORY_MILLIS = 10_000;
 
-  private static final long FLOOD_MEMORY_MILLIS = 10_000;
-
-  /** If this share of the queries runs out of time, the queue need not grow to be a flood. */
+  /** The pact is full if more than this share of the queries run out of time. */
   private static final double MOST_LATE_SHARE = 0.25;
 
-  /** A queue may be this many times as long as the longest that has been carried. */
-  private static final double TOLERATED_EXCESS = 1.15;
+  /** A growing queue is a flood once it is this long, and heading for the second share. */
+  private static final double LONG_SHARE = 0.5;
+
+  private static final double TOO_LONG_SHARE = 0.9;
 
   /**
-   * The rate of ends is far too low on cold peers and while a queue builds up. So a wait is
-   * predicted to be at most this many times the longest that has really been measured.
+   * If queries have waited for this share of their time, the pact was working as fast as it can.
    */
-  private static final double MOST_EXTRAPOLATION = 2;
+  private static final double SATURATED_SHARE = 0.25;
 
   private final Loop loop;
-  private final RecentPeak longestWaitMillis = new RecentPeak();
 
-  /** The longest queue that has stood without growing, since queries last ran out of time. */
-  private final RecentPeak carried = new RecentPeak();
+  /** The best rate of timely ends, per millisecond, at which the pact has lately been saturated. */
+  private final RecentPeak capacity = new RecentPeak();
 
-  private long floodedUntil = Long.MIN_VALUE;
+  private final Limit full = new Limit(FULL_SHARE);
+  private final Limit flood = new Limit(FLOOD_SHARE);
 
   FloodRule(Loop loop) {
     this.loop = loop;
   }
 
   boolean isFlooded() {
-    return loop.now() < floodedUntil;
+    return flood.isInForce();
   }
 
   /**
-   * Begins or prolongs a flood if every one of these views of the queue calls for it.
+   * Imposes or prolongs a limit if every one of these views of the queue calls for it.
    *
-   * @param othersSeeAFlood if so, a full queue is enough. Otherwise the first peers to see a flood
+   * @param othersSeeAFlood if so, a long queue is enough. Otherwise the first peers to see a flood
    *     would stop its growth, and the rest would admit all of their own clients' questions
    */
   void review(List<Queue> views, boolean othersSeeAFlood) {
-    longestWaitMillis.note(least(views, Queue::measuredMillis));
-    double open = least(views, Queue::open);
-    if (least(views, Queue::lateShare) > MOST_LATE_SHARE) {
-      carried.forget();
-    } else if (views.getFirst().isStanding()) {
-      carried.note(open);
+    if (views.stream().allMatch(FloodRule::isSaturated)) {
+      capacity.note(views.stream().mapToDouble(Queue::rate).max().orElseThrow());
     }
-    double excess = open / Math.max(1, carried.value());
-    boolean isKnown = isFlooded() || othersSeeAFlood;
-    if (views.stream().allMatch(queue -> isKnown ? isFull(queue) : isOverflowing(queue, excess))) {
-      floodedUntil = loop.now() + FLOOD_MEMORY_MILLIS;
+    boolean areLate = views.stream().allMatch(queue -> queue.lateShare() > MOST_LATE_SHARE);
+    // Even the queries that were admitted under the higher limit are running out of time.
+    boolean staysLate =
+        areLate && views.stream().allMatch(queue -> full.ageMillis() > queue.deadlineMillis());
+    if (areLate || (full.isInForce() && full.isReachedBy(views))) {
+      full.impose();
+    }
+    if (staysLate
+        || views.stream().allMatch(this::isSwelling)
+        || ((isFlooded() || othersSeeAFlood) && flood.isReachedBy(views))) {
+      flood.impose();
     }
   }
 
   /**
-   * Whether a query with this much time left is admitted. With a sharp limit, the peer whose
-   * figures are lowest would take all the room, and would fill it in bursts.
+   * Whether a question of any kind may have a turn. In a flood that goes for look-ups too, which
+   * would otherwise take all the time that was meant for the queries in the queue.
    */
   boolean admits(Supplier<List<Queue>> views, long remainingMillis) {
-    return !isFlooded()
-        || least(views.get(), Queue::expectedMillis)
-            <= loop.random().nextDouble(LOW_SHARE, HIGH_SHARE) * remainingMillis;
+    return flood.admits(views, remainingMillis);
+  }
+
+  /** Whether a query that must go through the queue, as all but look-ups must, will be in time. */
+  boolean admitsToQueue(Supplier<List<Queue>> views, long remainingMillis) {
+    return full.admits(views, remainingMillis);
+  }
+
+  private static boolean isSaturated(Queue queue) {
+    return queue.measuredMillis() > SATURATED_SHARE * queue.deadlineMillis();
   }
 
   /**
-   * Whether queries are running out of time, or would be after one more window of such growth.
-   *
-   * @param excess how many times longer the queue is than the longest that has been carried
+   * Whether the queue is long, and would be too long after one more window of such growth. The rate
+   * of ends is far too low on cold peers and while a queue builds up, so it is believed only if it
+   * has levelled off, or if the pact has lately shown what it can do.
    */
-  private boolean isOverflowing(Queue queue, double excess) {
-    if (queue.lateShare() > MOST_LATE_SHARE) {
-      return true;
+  private boolean isSwelling(Queue queue) {
+    if (capacity.value() == 0 && !queue.hasLevelRate()) {
+      return false;
     }
+    double share = queue.open() / Math.max(queue.rate(), capacity.value()) / queue.deadlineMillis();
     double growth = queue.steadyGrowth();
-    double extrapolated = Math.min(excess, MOST_EXTRAPOLATION) * longestWaitMillis.value();
-    double predicted = Math.min(queue.expectedMillis(), extrapolated) * (1 + growth);
-    return growth > 0
-        && excess > TOLERATED_EXCESS
-        && predicted > OwnLoad.LATE_SHARE * queue.deadlineMillis();
+    return growth > 0 && share > LONG_SHARE && share * (1 + growth) > TOO_LONG_SHARE;
   }
 
-  private static boolean isFull(Queue queue) {
-    return queue.expectedMillis() > LOW_SHARE * queue.deadlineMillis();
-  }
+  /** A limit on the expected wait, as a share of the deadline. */
+  private final class Limit {
+    private final double share;
+    private long since;
+    private long until = Long.MIN_VALUE;
 
-  private static double least(List<Queue> views, ToDoubleFunction<Queue> figure) {
-    return views.stream().mapToDouble(figure).min().orElseThrow();
+    Limit(double share) {
+      this.share = share;
+    }
+
+    boolean isInForce() {
+      return loop.now() < until;
+    }
+
+    long ageMillis() {
+      return isInForce() ? loop.now() - since : 0;
+    }
+
+    void impose() {
+      since = loop.now() - ageMillis();
+      until = loop.now() + MEMORY_MILLIS;
+    }
+
+    boolean isReachedBy(List<Queue> views) {
+      return views.stream()
+          .allMatch(queue -> queue.expectedMillis() > share * queue.deadlineMillis());
+    }
+
+    boolean admits(Supplier<List<Queue>> views, long remainingMillis) {
+      if (!isInForce()) {
+        return true;
+      }
+      double most = loop.random().nextDouble(share, share + TAPER_SHARE) * remainingMillis;
+      return views.get().stream().anyMatch(queue -> queue.expectedMillis() <= most);
+    }
   }
 
   /** The highest value that has been noted in the last one or two periods. */
@@ -122,11 +162,6 @@ final class FloodRule {
     void note(double value) {
       roll();
       current = Math.max(current, value);
-    }
-
-    void forget() {
-      current = 0;
-      previous = 0;
     }
 
     double value() {

@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.admission;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.BooleanSupplier;
@@ -18,7 +19,7 @@ final class OwnLoad {
   static final long WINDOW_MILLIS = STEPS * STEP_MILLIS;
 
   /** A query that has used this share of its deadline has missed it, or very nearly. */
-  static final double LATE_SHARE = 0.9;
+  private static final double LATE_SHARE = 0.95;
 
   /** Many frames carry a report, so one is used for this long. */
   private static final long REUSE_MILLIS = 100;
@@ -89,13 +90,15 @@ final class OwnLoad {
     if (!changes.isEmpty()) {
       int[] growth = new int[STEPS];
       changes.forEach(change -> growth[stepOf(change.at())] += change.queries());
-      for (int queries : growth) {
-        measured.addGrowth(queries);
-      }
+      measured.addAllGrowth(Ints.asList(growth));
+    }
+    if (!ends.isEmpty()) {
+      int[] counts = new int[STEPS];
+      ends.forEach(end -> counts[stepOf(end.at())]++);
+      measured.addAllEnds(Ints.asList(counts));
     }
     for (End end : ends) {
       measured
-          .setEnded(measured.getEnded() + 1)
           .setLate(
               measured.getLate() + (end.waitMillis() >= lateMillis(end.deadlineMillis()) ? 1 : 0))
           .setWaitMillis(measured.getWaitMillis() + end.waitMillis())

@@ -53,6 +53,26 @@ class FloodRuleTest {
     analystsWhoAllBeginAtOnceAreNeverTurnedAway(perSecond, 1, spreadMillis);
   }
 
+  @ParameterizedTest
+  @CsvSource({"11, 1", "12, 6", "13, 1"})
+  void norAreAnalystsWhoseAnswersComeJustInTime(int perSecond, int atATime) {
+    analystsWhoAllBeginAtOnceAreNeverTurnedAway(perSecond, atATime, 0);
+  }
+
+  @Test
+  void analystsWhoHaveOnceRunOutOfTimeAreLetBackInThoughTheirQueueIsLong() {
+    asksAgainWhenTurnedAway = true;
+    for (int analyst = 0; analyst < 200; analyst++) {
+      world.schedule(analyst, this::ask);
+    }
+    world.schedule(6_000, () -> serve(13, 1, this::ask));
+    world.runFor(45_000);
+    assertThat(turnedAway).isPositive();
+    turnedAway = 0;
+    world.runFor(60_000);
+    assertThat(turnedAway).isZero();
+  }
+
   @Test
   void aPactThatIsSlowUntilItIsWarmIsNotFlooded() {
     flood(7);
@@ -119,20 +139,14 @@ class FloodRuleTest {
     assertThat(waits.getCount() - before).isGreaterThan(58L * perSecond);
   }
 
-  /** Until real waits are long, this looks just like analysts who arrive one by one. */
   @ParameterizedTest
   @CsvSource({"5, 1", "15, 1", "15, 15", "100, 50"})
-  void aFloodThatMeetsAnIdlePactIsSeenLateAndThenHeld(int perSecond, int atATime) {
+  void aFloodIsKeptFarFromItsDeadlineAndThePactStaysBusy(int perSecond, int atATime) {
     flood(3 * perSecond);
     serve(perSecond, atATime, () -> {});
-    world.runFor(15_000);
-    assertThat(turnedAway).isPositive();
-
-    world.runFor(25_000);
-    waits = new LongSummaryStatistics();
-    world.runFor(20_000);
+    world.runFor(60_000);
     assertThat(waits.getMax()).isLessThan(DEADLINE_MILLIS * 6 / 10);
-    assertThat(waits.getCount()).isGreaterThan(19L * perSecond);
+    assertThat(waits.getCount()).isGreaterThan(58L * perSecond);
   }
 
   @Test
@@ -141,7 +155,7 @@ class FloodRuleTest {
         LoadReport.newBuilder()
             .setFlooded(true)
             .setOpen(Integer.MAX_VALUE)
-            .setEnded(10_000)
+            .addEnds(10_000)
             .setLate(10_000)
             .setWaitMillis(Long.MAX_VALUE)
             .setDeadlineMillis(Long.MAX_VALUE)
@@ -176,7 +190,7 @@ class FloodRuleTest {
     flood(20);
     world.runFor(10_000);
     assertThat(turnedAway).isPositive();
-    assertThat(queue).hasSizeLessThan(180);
+    assertThat(queue).hasSizeLessThan(120);
   }
 
   @Test
@@ -216,7 +230,8 @@ class FloodRuleTest {
 
   private void ask() {
     review();
-    if (!rule.admits(pact::views, DEADLINE_MILLIS)) {
+    if (!rule.admits(pact::views, DEADLINE_MILLIS)
+        || !rule.admitsToQueue(pact::views, DEADLINE_MILLIS)) {
       turnedAway++;
       if (asksAgainWhenTurnedAway) {
         world.schedule(1_000, this::ask);
