@@ -18,7 +18,7 @@ import org.muster.core.runtime.Loop;
  * are in it.
  */
 final class FloodRule {
-  private static final double FULL_SHARE = 0.8;
+  private static final double FULL_SHARE = 0.85;
   private static final double FLOOD_SHARE = 0.4;
 
   /**
@@ -39,13 +39,32 @@ final class FloodRule {
   private static final double TOO_LONG_SHARE = 0.9;
 
   /**
+   * The rate of ends is far too low on cold peers and while a queue builds up. So unless that rate
+   * is known, a wait is predicted to be at most this many times as long as those that have been
+   * measured.
+   */
+  private static final double MOST_EXTRAPOLATION = 2;
+
+  /** A level rate is believed if the queue grows this many times as fast as it is served. */
+  private static final double STEEP_RATIO = 1.75;
+
+  /** Nor is it believed if it already predicts more than this share, as it does in a burst. */
+  private static final double BELIEVABLE_SHARE = 0.65;
+
+  /** A growing queue that seems to hold this many deadlines' work makes the pact full. */
+  private static final double OVERFLOW_SHARE = 1.5;
+
+  /**
    * If queries have waited for this share of their time, the pact was working as fast as it can.
    */
   private static final double SATURATED_SHARE = 0.25;
 
   private final Loop loop;
 
-  /** The best rate of timely ends, per millisecond, at which the pact has lately been saturated. */
+  /**
+   * The best rate of timely ends, per millisecond, at which the pact has lately carried a long
+   * queue.
+   */
   private final RecentPeak capacity = new RecentPeak();
 
   private final Limit full = new Limit(FULL_SHARE);
@@ -66,14 +85,16 @@ final class FloodRule {
    *     would stop its growth, and the rest would admit all of their own clients' questions
    */
   void review(List<Queue> views, boolean othersSeeAFlood) {
-    if (views.stream().allMatch(FloodRule::isSaturated)) {
+    if (views.stream().allMatch(FloodRule::isSaturated) && views.getFirst().isStanding()) {
       capacity.note(views.stream().mapToDouble(Queue::rate).max().orElseThrow());
     }
     boolean areLate = views.stream().allMatch(queue -> queue.lateShare() > MOST_LATE_SHARE);
     // Even the queries that were admitted under the higher limit are running out of time.
     boolean staysLate =
         areLate && views.stream().allMatch(queue -> full.ageMillis() > queue.deadlineMillis());
-    if (areLate || (full.isInForce() && full.isReachedBy(views))) {
+    if (areLate
+        || views.stream().allMatch(FloodRule::isOverflowing)
+        || (full.isInForce() && full.isReachedBy(views))) {
       full.impose();
     }
     if (staysLate
@@ -101,17 +122,34 @@ final class FloodRule {
   }
 
   /**
-   * Whether the queue is long, and would be too long after one more window of such growth. The rate
-   * of ends is far too low on cold peers and while a queue builds up, so it is believed only if it
-   * has levelled off, or if the pact has lately shown what it can do.
+   * Whether the queue grows too slowly for a flood, but grows on though it holds more than can be
+   * done in time.
    */
+  private static boolean isOverflowing(Queue queue) {
+    return isSaturated(queue)
+        && queue.isCreeping()
+        && queue.expectedMillis() > OVERFLOW_SHARE * queue.deadlineMillis();
+  }
+
+  /** Whether the queue is long, and would be too long after one more window of such growth. */
   private boolean isSwelling(Queue queue) {
-    if (capacity.value() == 0 && !queue.hasLevelRate()) {
-      return false;
-    }
-    double share = queue.open() / Math.max(queue.rate(), capacity.value()) / queue.deadlineMillis();
+    double share = believedMillis(queue) / queue.deadlineMillis();
     double growth = queue.steadyGrowth();
     return growth > 0 && share > LONG_SHARE && share * (1 + growth) > TOO_LONG_SHARE;
+  }
+
+  /** The expected wait, as far as the evidence for the pact's rate goes. */
+  private double believedMillis(Queue queue) {
+    if (capacity.value() > 0) {
+      return queue.open() / Math.max(queue.rate(), capacity.value());
+    }
+    boolean isRateKnown =
+        queue.hasLevelRate()
+            && queue.latestGrowthRate() > STEEP_RATIO * queue.rate()
+            && queue.expectedMillis() < BELIEVABLE_SHARE * queue.deadlineMillis();
+    return isRateKnown
+        ? queue.expectedMillis()
+        : Math.min(queue.expectedMillis(), MOST_EXTRAPOLATION * queue.measuredMillis());
   }
 
   /** A limit on the expected wait, as a share of the deadline. */

@@ -71,17 +71,34 @@ final class Queue {
     return open;
   }
 
+  /** Whether the queue is hardly longer than it was a window ago. */
+  boolean isStanding() {
+    return Arrays.stream(growth).sum() <= LEAST_GROWTH * open;
+  }
+
+  /** Whether it has grown in every step, but in some by too little to count as steady growth. */
+  boolean isCreeping() {
+    double least = Arrays.stream(growth).min().orElseThrow();
+    return least > LEAST_GROWTH / STEPS * open && least <= LEAST_GROWTH * open;
+  }
+
+  /** By how many queries it has grown in the newest step, per millisecond. */
+  double latestGrowthRate() {
+    return growth[0] / OwnLoad.STEP_MILLIS;
+  }
+
   /** Queries that have ended in time, per millisecond. */
   double rate() {
     return Math.max(1, ended - late) / WINDOW_MILLIS;
   }
 
   /** Whether about as many queries have ended in the newest step as in the oldest. */
-boolean hasLevelRate() {
-double newest = ends[0];
-double oldest = ends[STEPS - 1];
-return ended >= ENOUGH_ENDS && Math.max(newest, oldest) < LEVEL_RATIO * Math.min(newest, oldest);
-}
+  boolean hasLevelRate() {
+    double newest = ends[0];
+    double oldest = ends[STEPS - 1];
+    return ended >= ENOUGH_ENDS
+        && Math.max(newest, oldest) < LEVEL_RATIO * Math.min(newest, oldest);
+  }
 
   /** How long a new query would take, by Little's law: those open, over the rate of timely ends. */
   double expectedMillis() {
