@@ -51,9 +51,6 @@ final class FloodRule {
   /** Nor is it believed if it already predicts more than this share, as it does in a burst. */
   private static final double BELIEVABLE_SHARE = 0.65;
 
-  /** A growing queue that seems to hold this many deadlines' work makes the pact full. */
-  private static final double OVERFLOW_SHARE = 1.5;
-
   /**
    * If queries have waited for this share of their time, the pact was working as fast as it can.
    */
@@ -92,9 +89,7 @@ final class FloodRule {
     // Even the queries that were admitted under the higher limit are running out of time.
     boolean staysLate =
         areLate && views.stream().allMatch(queue -> full.ageMillis() > queue.deadlineMillis());
-    if (areLate
-        || views.stream().allMatch(FloodRule::isOverflowing)
-        || (full.isInForce() && full.isReachedBy(views))) {
+    if (areLate || (full.isInForce() && full.isReachedBy(views))) {
       full.impose();
     }
     if (staysLate

@@ -76,12 +76,6 @@ final class Queue {
     return Arrays.stream(growth).sum() <= LEAST_GROWTH * open;
   }
 
-  /** Whether it has grown in every step, but in some by too little to count as steady growth. */
-  boolean isCreeping() {
-    double least = Arrays.stream(growth).min().orElseThrow();
-    return least > LEAST_GROWTH / STEPS * open && least <= LEAST_GROWTH * open;
-  }
-
   /** By how many queries it has grown in the newest step, per millisecond. */
   double latestGrowthRate() {
     return growth[0] / OwnLoad.STEP_MILLIS;
