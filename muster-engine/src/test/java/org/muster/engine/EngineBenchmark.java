@@ -145,9 +145,12 @@ public final class EngineBenchmark {
             ? new QuestionMix(scenario, 3000, QuestionKind.ofAttack(), 1)
             : new ShapeMix(new HuntQuestions(scenario, 3000).shapes(), Long.getLong("seed", 1));
     Planner planner = new Planner();
+    long started = processMillis();
+    long warm = started;
     for (int number = 0; number < questions; number++) {
       if (number == questions / 3) {
         totals.clear();
+        warm = processMillis();
       }
       long now = ORIGIN_MILLIS + number * 1000L / 7;
       IntStream.range(0, stores.size()).forEach(site -> ingest(site, now));
@@ -181,6 +184,9 @@ public final class EngineBenchmark {
     totals.forEach(EngineBenchmark::print);
     classes.forEach(EngineBenchmark::print);
     System.out.printf("%nMB of rows in memory: %d%n", memory.copiedBytes() >> 20);
+    System.out.printf(
+        "ms of the whole process: %d in the warm-up, %d after%n",
+        warm - started, processMillis() - warm);
     ManagementFactory.getGarbageCollectorMXBeans()
         .forEach(
             collector ->
@@ -297,6 +303,11 @@ public final class EngineBenchmark {
 
   private void add(Figure figure, double amount) {
     figures[figure.ordinal()] += amount;
+  }
+
+  /** Includes the compilers, the collector, planning and ingest. */
+  private static long processMillis() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis();
   }
 
   private static long cpuNanos() {
