@@ -153,6 +153,11 @@ class LongQuestionTest {
           }
 
           @Override
+          public boolean reachesBefore(long micros) {
+            return true;
+          }
+
+          @Override
           public void readBatchesAfter(long sequence, long fromMicros, RowSink sink) {}
         };
     try {

@@ -1,42 +1,51 @@
 package org.muster.engine.memory;
 
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
-import org.muster.core.runtime.SplitMix;
 import org.muster.engine.memory.expressions.Constants;
 import org.muster.engine.rows.Field;
+import org.muster.engine.rows.NarrowVector;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 
 /**
- * Finds the few rows that could meet a condition on particular addresses, by reading one field in
- * its stored form. It may pass too many rows, since the condition itself is tested afterwards.
+ * Finds the rows that could meet a condition on particular addresses. It looks those up in the
+ * column's dictionary, and then reads only the rows' codes, or nothing if the site has seen none of
+ * the addresses. It may pass too many rows, since the condition itself is tested afterwards.
  */
 interface AddressSieve {
-  /** A bitmap of the segment's rows. The array is room to work in. */
-  long[] candidates(Segment segment, int[] room);
+  /** A bitmap of the segment's rows. */
+  long[] candidates(Segment segment);
 
   /** For an address that equals a constant, or is in a list or a network, and for AND and OR. */
-  static Optional<AddressSieve> of(Expression condition, List<Type> types) {
+  static Optional<AddressSieve> of(
+      Expression condition, Pipeline.Stored source, RecentRows recent) {
     List<Expression> operands = condition.getCall().getArgumentsList();
-    Stream<Optional<AddressSieve>> parts = operands.stream().map(operand -> of(operand, types));
+    Stream<Optional<AddressSieve>> parts =
+        operands.stream().map(operand -> of(operand, source, recent));
     return switch (condition.getCall().getOperator()) {
       case AND -> parts.flatMap(Optional::stream).findFirst();
       case OR ->
           parts
               .reduce((one, other) -> one.flatMap(first -> other.map(first::or)))
               .flatMap(either -> either);
-      case EQUAL, IN, IP_IN -> of(operands.getFirst(), operands.subList(1, operands.size()), types);
+      case EQUAL -> of(operands, source, recent).or(() -> of(operands.reversed(), source, recent));
+      case IN, IP_IN -> of(operands, source, recent);
       default -> Optional.empty();
     };
   }
 
+  /** The first operand is the subject, and the others must be constants. */
   private static Optional<AddressSieve> of(
-      Expression subject, List<Expression> constants, List<Type> types) {
+      List<Expression> operands, Pipeline.Stored source, RecentRows recent) {
+    Expression subject = operands.getFirst();
+    List<Expression> constants = operands.subList(1, operands.size());
     // An address whose subnet is a given network is in that network.
     Expression address =
         subject.getCall().getOperator() == Call.Operator.SUBNET
@@ -44,66 +53,65 @@ interface AddressSieve {
             ? subject.getCall().getArguments(0)
             : subject;
     if (!address.hasColumn()
-        || types.get(address.getColumn()).getKind() != Type.Kind.INET
+        || source.onlyAddressOf(List.of(address)).isEmpty()
         || !constants.stream().allMatch(constant -> constant.getLiteral().hasNetwork())) {
       return Optional.empty();
     }
-    int[] fields = Field.positions(types, List.of(address.getColumn()));
-    Type type = constants.getFirst().getType();
-    Rows values = Constants.column(constants.stream().map(Expression::getLiteral).toList(), type);
-    if (type.getKind() == Type.Kind.CIDR) {
-      return values.size() == 1 ? Optional.of(inNetwork(fields, values)) : Optional.empty();
-    }
-    Vector lows = values.vector(2);
+    Rows networks =
+        Constants.column(
+            constants.stream().map(Expression::getLiteral).toList(),
+            constants.getFirst().getType());
+    AddressDictionary dictionary = recent.dictionaryOf(address.getColumn());
     return Optional.of(
-        values.size() == 1
-            ? between(fields[2], lows.value(0), lows.value(0))
-            : among(fields[2], lows));
+        among(
+            recent.vectorOf(address.getColumn()),
+            codesIn(networks, dictionary),
+            dictionary.size()));
   }
 
-  private static AddressSieve inNetwork(int[] fields, Rows network) {
-    boolean v4 = network.vector(0).value(0) == 4;
-    long bits = network.vector(3).value(0) + (v4 ? 32 : 0);
-    long first = network.vector(v4 ? 2 : 1).value(0);
-    return between(fields[v4 ? 2 : 1], first, first | (bits >= Long.SIZE ? 0 : -1L >>> bits));
-  }
-
-  private static AddressSieve between(int field, long least, long greatest) {
-    return (segment, room) ->
-        Bitmaps.ofRows(
-            room,
-            segment.vector(field).select(Segment.EVERY_ROW, segment.size(), least, greatest, room));
-  }
-
-  /** A Bloom filter with one hash, which passes about one in a hundred of the other rows. */
-  private static AddressSieve among(int field, Vector lows) {
-    long[] marks = new long[Math.max(256, 2 * Integer.highestOneBit(lows.size()))];
-    for (int row = 0; row < lows.size(); row++) {
-      int hash = hash(lows.value(row));
-      marks[(hash >>> 6) & (marks.length - 1)] |= 1L << hash;
+  /** The codes of the addresses that are among these addresses, or in these networks. */
+  private static BitSet codesIn(Rows networks, AddressDictionary dictionary) {
+    int[] codes = dictionary.codesInOrder();
+    long[] first = new long[AddressDictionary.FIELDS.size()];
+    long[] last = new long[first.length];
+    BitSet ranks = new BitSet();
+    for (int row = 0; row < networks.size(); row++) {
+      Band.endsOf(networks, row, first, last);
+      ranks.set(
+          dictionary.countBefore(first[0], first[1], first[2], false),
+          dictionary.countBefore(last[0], last[1], last[2], true));
     }
-    Vector stored = new Vector(Field.UBIGINT);
-    return (segment, room) -> {
-      stored.clear();
-      segment.appendTo(field, stored, Segment.EVERY_ROW, segment.size());
-      long[] values = stored.values();
+    BitSet found = new BitSet();
+    ranks.stream().forEach(rank -> found.set(codes[rank]));
+    return found;
+  }
+
+  private static AddressSieve among(int vector, BitSet wanted, int codes) {
+    long[] words = Arrays.copyOf(wanted.toLongArray(), Math.ceilDiv(codes, Long.SIZE));
+    Vector room = new Vector(Field.INTEGER);
+    return segment -> {
+      NarrowVector stored = segment.vector(vector);
+      int next = wanted.nextSetBit((int) stored.least());
       long[] bitmap = new long[Bitmaps.WORDS];
-      for (int row = 0, size = segment.size(); row < size; row++) {
-        int hash = hash(values[row]);
-        if ((marks[(hash >>> 6) & (marks.length - 1)] >>> hash & 1) != 0) {
-          bitmap[row >>> 6] |= 1L << row;
-        }
+      if (next >= 0 && next <= stored.greatest()) {
+        mark(segment.read(vector, room), segment.size(), words, bitmap);
       }
       return bitmap;
     };
   }
 
-  private static int hash(long value) {
-    return (int) ((value * SplitMix.GOLDEN_RATIO) >>> Integer.SIZE);
+  private static void mark(long[] codes, int size, long[] wanted, long[] bitmap) {
+    for (int first = 0; first < size; first += Long.SIZE) {
+      long bits = 0;
+      for (int row = Math.min(size, first + Long.SIZE) - 1; row >= first; row--) {
+        int code = (int) codes[row];
+        bits = bits << 1 | (wanted[code >>> 6] >>> code & 1);
+      }
+      bitmap[first >>> 6] = bits;
+    }
   }
 
   private AddressSieve or(AddressSieve other) {
-    return (segment, room) ->
-        Bitmaps.or(candidates(segment, room), other.candidates(segment, room));
+    return segment -> Bitmaps.or(candidates(segment), other.candidates(segment));
   }
 }

@@ -1,15 +1,12 @@
 package org.muster.engine.memory;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.muster.core.plan.Expression;
-import org.muster.core.plan.Type;
 import org.muster.engine.memory.expressions.Interpreter;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
@@ -18,6 +15,7 @@ import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.Combiner;
+import org.muster.engine.rows.operators.KeyTable;
 import org.muster.engine.rows.operators.Totals;
 
 /**
@@ -29,8 +27,8 @@ import org.muster.engine.rows.operators.Totals;
  * the same window reads only the rows that have arrived since the first.
  */
 final class Aggregation {
-  /** Using an index costs time for each of its keys, so hashing is quicker for fewer rows. */
-  private static final int LEAST_ROWS_FOR_INDEX = 10_000;
+  /** With fewer rows than this share of a dictionary, hashing is quicker than an array by code. */
+  private static final int MOST_CODES_PER_ROW = 8;
 
   /** The totals of fewer rows are made again about as quickly as they are brought up to date. */
   private static final int LEAST_ROWS_TO_KEEP = 2 * Segment.MOST_ROWS;
@@ -40,10 +38,10 @@ final class Aggregation {
       Set<Expression> conditions,
       List<Expression> columns,
       int keyCount,
-      List<? extends Record> measures) {}
+      List<? extends Record> measures,
+      List<Pipeline.Stored.Search> searches) {}
 
-  private record Kept(
-      Totals totals, GroupNumbers.State numbering, Position end, TimeWindow window) {}
+  private record Kept(Totals totals, Optional<KeyTable> table, Position end, TimeWindow window) {}
 
   /** A place among the rows of a lineage, which only ever gain rows at their end. */
   private record Position(int segment, int row) {
@@ -63,7 +61,7 @@ final class Aggregation {
   private final Pipeline input;
   private final Combiner combiner;
   private final Resources resources;
-  private final Interpreter interpreter;
+
   private final Pipeline keys;
   private final Scalar arguments;
   private final List<Vector> unreadKeys;
@@ -78,10 +76,10 @@ final class Aggregation {
     this.resources = resources;
     List<Expression> columns = input.outputs();
     keys = new Pipeline(input.source(), List.of(), columns.subList(0, grouping.keyCount()));
-    interpreter = new Interpreter(input.source().types(), resources);
+    Interpreter interpreter = new Interpreter(input.source().types(), resources);
     arguments = interpreter.compile(columns.subList(grouping.keyCount(), columns.size()));
     unreadKeys = Rows.empty(Field.of(keys.types())).vectors();
-    numbers = new GroupNumbers(keys, Map.of(), Optional.empty(), interpreter);
+    numbers = GroupNumbers.of(keys, interpreter);
     totals = combiner.totals(1);
   }
 
@@ -107,13 +105,16 @@ final class Aggregation {
             pages.timeless(),
             input.outputs(),
             keys.outputs().size(),
-            combiner.measures());
+            combiner.measures(),
+            pages.stored().source().searches());
     Position end = Position.endOf(pages.recent().segments());
     Optional<Kept> kept =
-        memory.take(name, Kept.class).filter(earlier -> helps(earlier, pages, end));
-    boolean worthKeeping = kept.isPresent() && resume(kept.get(), pages);
+        memory.takeTotals(name, Kept.class).filter(earlier -> helps(earlier, pages, end));
+    boolean worthKeeping = kept.isPresent();
     if (worthKeeping) {
       Kept earlier = kept.get();
+      totals = earlier.totals;
+      numbers = GroupNumbers.of(keys, pages.stored(), earlier.table, earlier.table.isEmpty());
       for (TimeWindow lost : earlier.window.without(pages.window())) {
         change(pages, Position.START, earlier.end, lost, true);
       }
@@ -124,25 +125,32 @@ final class Aggregation {
     } else {
       long rows = pages.count();
       worthKeeping = rows >= LEAST_ROWS_TO_KEEP;
-      if (rows >= LEAST_ROWS_FOR_INDEX) {
-        numbers = new GroupNumbers(keys, indexesOf(pages), Optional.empty(), interpreter);
-      }
+      long codes =
+          pages
+              .stored()
+              .source()
+              .onlyAddressOf(keys.outputs())
+              .map(column -> pages.recent().dictionaryOf(column).size())
+              .orElse(0);
+      numbers =
+          GroupNumbers.of(
+              keys, pages.stored(), Optional.empty(), rows * MOST_CODES_PER_ROW >= codes);
       change(pages, Position.START, end, pages.window(), false);
     }
     makeRoom();
     Rows result = numbers.result(totals);
-    GroupNumbers.State numbering = numbers.state();
+
     // A table never loses a key, so it is dropped once most of its keys have left the window.
-    if (worthKeeping && numbering.table().count() <= 2 * result.size() + Page.MOST_ROWS) {
+    if (worthKeeping
+        && numbers.table().map(KeyTable::count).orElse(0) <= 2 * result.size() + Page.MOST_ROWS) {
 
       long bytesOfName =
           Stream.concat(name.conditions.stream(), name.columns.stream())
-              .mapToLong(expression -> 10L * expression.getSerializedSize())
-              .sum();
-      memory.keep(
-          name,
-          new Kept(totals, numbering, end, pages.window()),
-          totals.bytes() + numbers.bytes() + bytesOfName);
+                  .mapToLong(expression -> 10L * expression.getSerializedSize())
+                  .sum()
+              + name.searches.stream().mapToLong(search -> search.networks().bytes()).sum();
+      memory.keepTotals(
+          name, new Kept(totals, numbers.table(), end, pages.window()), bytes() + bytesOfName);
     }
     return result;
   }
@@ -161,34 +169,6 @@ final class Aggregation {
         < cost.applyAsLong(window);
   }
 
-  /** Goes on from the kept totals, unless an index that numbered them has been replaced. */
-  private boolean resume(Kept kept, StoredPages pages) {
-    Map<Integer, Object> lineages = kept.numbering.lineages();
-    Map<Integer, KeyIndex> indexes = lineages.isEmpty() ? Map.of() : indexesOf(pages);
-    if (!GroupNumbers.lineagesOf(indexes).equals(lineages)) {
-      return false;
-    }
-    totals = kept.totals;
-    numbers = new GroupNumbers(keys, indexes, Optional.of(kept.numbering.table()), interpreter);
-    return true;
-  }
-
-  /** By the place of the key. Only addresses are indexed, since they cost the most to hash. */
-  private Map<Integer, KeyIndex> indexesOf(StoredPages pages) {
-    Map<Integer, KeyIndex> indexes = new HashMap<>();
-    for (int place = 0; place < keys.outputs().size(); place++) {
-      Expression key = keys.outputs().get(place);
-      Optional<KeyIndex> index =
-          key.hasColumn() && keys.types().get(place).getKind() == Type.Kind.INET
-              ? resources.index(pages.table(), key.getColumn(), pages.window().from())
-              : Optional.empty();
-      if (index.isPresent() && index.get().rows().equals(pages.recent())) {
-        indexes.put(place, index.get());
-      }
-    }
-    return indexes;
-  }
-
   /** Adds or subtracts the rows between two positions that are in a window. */
   private void change(
       StoredPages pages, Position start, Position end, TimeWindow window, boolean subtracting) {
@@ -202,16 +182,19 @@ final class Aggregation {
       if (count == 0) {
         continue;
       }
-      page.turnTo(segments.get(place), rows, count);
-      numbers.number(page, segments.get(place), rows, groups);
+      numbers.number(page.turnTo(pages.stored().blockOf(segments.get(place)), rows, count), groups);
       change(page, subtracting);
     }
+  }
+
+  private long bytes() {
+    return totals.bytes() + numbers.table().map(KeyTable::bytes).orElse(0L);
   }
 
   private void makeRoom() {
     int groupCount = numbers.count();
     // The totals' own bytes include the values that DISTINCT measures have seen.
-    long needed = numbers.bytes() + totals.bytes() + (long) groupCount * combiner.bytesPerGroup();
+    long needed = bytes() + (long) groupCount * combiner.bytesPerGroup();
     if (needed > reservedBytes) {
       Fallback.unless(resources.reserveHeap(needed - reservedBytes, 1));
       reservedBytes = needed;

@@ -117,11 +117,17 @@ public record Band(
     }
   }
 
-  /** The first and the last address of a network, where each half is ordered as a signed number. */
-  private static void endsOf(Rows networks, int row, long[] first, long[] last) {
+  /**
+   * The first and the last address of a network, where each half is ordered as a signed number. An
+   * address stands for the network of itself alone.
+   */
+  static void endsOf(Rows networks, int row, long[] first, long[] last) {
     first[0] = networks.vector(0).value(row);
     last[0] = first[0];
-    long bits = networks.vector(3).value(row) + (first[0] == 4 ? 96 : 0);
+    long bits =
+        networks.vectors().size() == 3
+            ? 128
+            : networks.vector(3).value(row) + (first[0] == 4 ? 96 : 0);
     for (int half = 1; half <= 2; half++, bits -= Long.SIZE) {
       long prefix = networks.vector(half).value(row);
       first[half] = bits <= 0 ? Long.MIN_VALUE : prefix;

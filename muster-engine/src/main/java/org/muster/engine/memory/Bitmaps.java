@@ -1,19 +1,44 @@
 package org.muster.engine.memory;
 
-import java.util.Arrays;
-import java.util.BitSet;
-
 /** Sets of a segment's rows, with one bit for each row. None is changed once it has been made. */
 final class Bitmaps {
   static final int WORDS = Segment.MOST_ROWS / Long.SIZE;
+
+  /** A de Bruijn sequence: its first six bits differ for every shift to the left. */
+  private static final long DE_BRUIJN = 0x03f7_9d71_b4cb_0a89L;
+
+  /** The shift that gives those bits. The quick compiler has no instruction for trailing zeros. */
+  private static final byte[] SHIFTS = new byte[Long.SIZE];
+
+  static {
+    for (byte shift = 0; shift < Long.SIZE; shift++) {
+      SHIFTS[(int) (DE_BRUIJN << shift >>> 58)] = shift;
+    }
+  }
 
   private Bitmaps() {}
 
   /** The rows from one to just before another. */
   static long[] ofRange(int first, int end) {
-    BitSet bits = new BitSet(Segment.MOST_ROWS);
-    bits.set(first, end);
-    return Arrays.copyOf(bits.toLongArray(), WORDS);
+    long[] bitmap = new long[WORDS];
+    for (int word = first >>> 6; word << 6 < end; word++) {
+      bitmap[word] =
+          (word == first >>> 6 ? -1L << first : -1) & (word == end >>> 6 ? ~(-1L << end) : -1);
+    }
+    return bitmap;
+  }
+
+  /** The rows whose truth is one rather than zero. */
+  static long[] ofTruths(long[] truths, int count) {
+    long[] bitmap = new long[WORDS];
+    for (int first = 0; first < count; first += Long.SIZE) {
+      long bits = 0;
+      for (int row = Math.min(count, first + Long.SIZE) - 1; row >= first; row--) {
+        bits = bits << 1 | truths[row];
+      }
+      bitmap[first >>> 6] = bits;
+    }
+    return bitmap;
   }
 
   static long[] ofRows(int[] rows, int count) {
@@ -43,13 +68,14 @@ final class Bitmaps {
   static int count(long[] bitmap) {
     int count = 0;
     for (long word : bitmap) {
-      count += Long.bitCount(word);
+      count += word == 0 ? 0 : Long.bitCount(word);
     }
     return count;
   }
 
   /** Writes the rows in ascending order, and says how many they are. */
   static int toRows(long[] bitmap, int[] rows) {
+    byte[] shifts = SHIFTS;
     int count = 0;
     for (int word = 0; word < WORDS; word++) {
       if (bitmap[word] == -1) {
@@ -58,7 +84,7 @@ final class Bitmaps {
         continue;
       }
       for (long bits = bitmap[word]; bits != 0; bits &= bits - 1) {
-        rows[count++] = (word << 6) + Long.numberOfTrailingZeros(bits);
+        rows[count++] = (word << 6) + shifts[(int) ((bits & -bits) * DE_BRUIJN >>> 58)];
       }
     }
     return count;

@@ -1,15 +1,12 @@
 package org.muster.engine.memory;
 
-import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Maps;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Iterator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
-import org.muster.core.plan.Type;
+import org.muster.core.plan.Expression;
+import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.memory.expressions.Interpreter;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
@@ -19,118 +16,164 @@ import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.KeyTable;
 import org.muster.engine.rows.operators.Totals;
 
-/**
- * Numbers the groups of an aggregate. A key that has a {@link KeyIndex} is read as its number in
- * that dictionary, which is much shorter than an address. If it is the only key, that is the
- * group's number too. Otherwise the keys are looked up in a hash table.
- */
-final class GroupNumbers {
-  /** What must be kept with an aggregate's totals, for a later query to go on with them. */
-  record State(KeyTable table, Map<Integer, Object> lineages) {}
+/** Gives each row of an aggregate the number of its group, and later each group its keys. */
+sealed interface GroupNumbers {
+  /** Writes the group of each row of a page. */
+  void number(Page page, int[] groups);
 
-  private final List<Type> types;
-  private final Map<Integer, KeyIndex> indexes;
-  private final List<Scalar> keys = new ArrayList<>();
-  private final KeyTable table;
-  private final Vector[] codes;
-
-  /**
-   * @param indexes by the place of their key
-   * @param earlier the table of a state with the same lineages, if there is one
-   */
-  GroupNumbers(
-      Pipeline keyColumns,
-      Map<Integer, KeyIndex> indexes,
-      Optional<KeyTable> earlier,
-      Interpreter interpreter) {
-    types = keyColumns.types();
-    this.indexes = indexes;
-    keyColumns.outputs().forEach(key -> keys.add(interpreter.compile(key)));
-    codes = new Vector[types.size()];
-    Arrays.setAll(codes, _ -> new Vector(Field.INTEGER));
-    table =
-        earlier.orElseGet(
-            () ->
-                new KeyTable(
-                    IntStream.range(0, types.size())
-                        .boxed()
-                        .flatMap(key -> fieldsOf(key).stream())
-                        .toList()));
-  }
-
-  static Map<Integer, Object> lineagesOf(Map<Integer, KeyIndex> indexes) {
-    return ImmutableMap.copyOf(Maps.transformValues(indexes, KeyIndex::lineage));
-  }
-
-  State state() {
-    return new State(table, lineagesOf(indexes));
-  }
-
-  /** More than the greatest number so far. Without keys, every row is of group 0. */
-  int count() {
-    return onlyIndex().map(KeyIndex::keyCount).orElse(Math.max(1, table.count()));
-  }
-
-  long bytes() {
-    return table.bytes();
-  }
-
-  /** Writes the group of each row of a page. There must be no indexes. */
-  void number(Page page, int[] groups) {
-    if (!keys.isEmpty()) {
-      table.add(keys.stream().flatMap(key -> key.evaluate(page).stream()).toList(), groups);
-    }
-  }
-
-  /** The same for a page that holds these rows of a segment. */
-  void number(Page page, Segment segment, int[] rows, int[] groups) {
-    Optional<KeyIndex> only = onlyIndex();
-    if (only.isPresent()) {
-      only.get().numbersOf(segment).getSmall(rows, page.size(), groups);
-    } else if (!keys.isEmpty()) {
-      List<Vector> fields = new ArrayList<>();
-      for (int key = 0; key < keys.size(); key++) {
-        KeyIndex index = indexes.get(key);
-        if (index == null) {
-          fields.addAll(keys.get(key).evaluate(page));
-        } else {
-          codes[key].clear();
-          index.numbersOf(segment).appendTo(codes[key], rows, page.size());
-          fields.add(codes[key]);
-        }
-      }
-      table.add(fields, groups);
-    }
-  }
+  /** More than the greatest number so far. */
+  int count();
 
   /** A row for each group that has any. */
-  Rows result(Totals totals) {
-    if (keys.isEmpty()) {
+  Rows result(Totals totals);
+
+  /** The table that gave the numbers, which a later query needs if it is to go on with them. */
+  default Optional<KeyTable> table() {
+    return Optional.empty();
+  }
+
+  /** For rows from anywhere but a site's logs. */
+  static GroupNumbers of(Pipeline keys, Interpreter interpreter) {
+    return keys.outputs().isEmpty()
+        ? new OneGroup()
+        : new Hashed(
+            interpreter.compile(keys.outputs()), new KeyTable(Field.of(keys.types())), Map.of());
+  }
+
+  /**
+   * For a site's logs, where an address's code stands for it.
+   *
+   * @param earlier the table of an earlier query with the same keys, to go on with
+   * @param mayUseCodes whether a code may be the group's number, which costs time for every code
+   */
+  static GroupNumbers of(
+      Pipeline keys, StoredRows stored, Optional<KeyTable> earlier, boolean mayUseCodes) {
+    List<Expression> outputs = keys.outputs();
+    if (outputs.isEmpty()) {
+      return new OneGroup();
+    }
+    List<Expression> coded = new ArrayList<>();
+    Map<Integer, AddressDictionary> dictionaries = new HashMap<>();
+    int field = 0;
+    for (Expression key : outputs) {
+      boolean isAddress =
+          key.hasColumn() && stored.source().onlyAddressOf(List.of(key)).isPresent();
+      coded.add(isAddress ? stored.source().codesOf(key.getColumn()) : key);
+      if (isAddress) {
+        dictionaries.put(field, stored.recent().dictionaryOf(key.getColumn()));
+      }
+      field = Field.of(Expressions.typesOf(coded, stored.source().types())).size();
+    }
+    Scalar fields = stored.interpreter().compile(coded);
+    if (mayUseCodes && field == 1 && dictionaries.get(0) instanceof AddressDictionary only) {
+      return new ByCode(fields, only);
+    }
+    Hashed hashed =
+        new Hashed(
+            fields,
+            earlier.orElseGet(
+                () -> new KeyTable(Field.of(Expressions.typesOf(coded, stored.source().types())))),
+            dictionaries);
+    return stored
+        .source()
+        .onlyAddressOf(coded)
+        .<GroupNumbers>map(
+            column -> new OncePerAddress(stored.memo(column, hashed::number), hashed))
+        .orElse(hashed);
+  }
+
+  /** Without keys, every row is of group 0, which exists even if it has no rows. */
+  record OneGroup() implements GroupNumbers {
+    @Override
+    public void number(Page page, int[] groups) {}
+
+    @Override
+    public int count() {
+      return 1;
+    }
+
+    @Override
+    public Rows result(Totals totals) {
       return totals.result(List.of(), new int[] {0});
     }
-    return onlyIndex().map(index -> index.result(totals)).orElseGet(() -> resultOfTable(totals));
   }
 
-  private Rows resultOfTable(Totals totals) {
-    int[] present = totals.placesWithRows(Rows.numbers(0, table.count()));
-    Iterator<Vector> stored = table.keys(present).iterator();
-    List<Vector> fields = new ArrayList<>();
-    for (int key = 0; key < keys.size(); key++) {
-      KeyIndex index = indexes.get(key);
-      if (index == null) {
-        fieldsOf(key).forEach(_ -> fields.add(stored.next()));
-      } else {
-        fields.addAll(index.keysOf(stored.next()).vectors());
+  /** The only key is a stored address, and its code is the group's number. The result is sorted. */
+  record ByCode(Scalar codes, AddressDictionary dictionary) implements GroupNumbers {
+    @Override
+    public void number(Page page, int[] groups) {
+      long[] values = codes.evaluate(page).getFirst().values();
+      for (int row = 0, size = page.size(); row < size; row++) {
+        groups[row] = (int) values[row];
       }
     }
-    return totals.result(fields, present);
+
+    @Override
+    public int count() {
+      return dictionary.size();
+    }
+
+    @Override
+    public Rows result(Totals totals) {
+      int[] present = totals.withRows(dictionary.codesInOrder());
+      Vector keys = new Vector(Field.INTEGER);
+      keys.append(present, present.length);
+      return totals.result(dictionary.decode(keys), present);
+    }
   }
 
-  private Optional<KeyIndex> onlyIndex() {
-    return Optional.ofNullable(keys.size() == 1 ? indexes.get(0) : null);
+  /** The keys are looked up in a hash table. The fields that are codes have dictionaries. */
+  record Hashed(Scalar keys, KeyTable numbers, Map<Integer, AddressDictionary> dictionaries)
+      implements GroupNumbers {
+    @Override
+    public void number(Page page, int[] groups) {
+      numbers.add(keys.evaluate(page), groups);
+    }
+
+    @Override
+    public int count() {
+      return Math.max(1, numbers.count());
+    }
+
+    @Override
+    public Rows result(Totals totals) {
+      int[] present = totals.withRows(Rows.numbers(0, numbers.count()));
+      List<Vector> stored = numbers.keys(present);
+      List<Vector> fields = new ArrayList<>();
+      for (int field = 0; field < stored.size(); field++) {
+        AddressDictionary dictionary = dictionaries.get(field);
+        fields.addAll(
+            dictionary == null ? List.of(stored.get(field)) : dictionary.decode(stored.get(field)));
+      }
+      return totals.result(fields, present);
+    }
+
+    @Override
+    public Optional<KeyTable> table() {
+      return Optional.of(numbers);
+    }
   }
 
-  private List<Field> fieldsOf(int key) {
-    return indexes.containsKey(key) ? List.of(Field.INTEGER) : Field.of(types.get(key));
+  /** The keys are functions of one stored address, such as its subnet. */
+  record OncePerAddress(AddressMemo memo, Hashed hashed) implements GroupNumbers {
+    @Override
+    public void number(Page page, int[] groups) {
+      memo.apply(page, groups);
+    }
+
+    @Override
+    public int count() {
+      return hashed.count();
+    }
+
+    @Override
+    public Rows result(Totals totals) {
+      return hashed.result(totals);
+    }
+
+    @Override
+    public Optional<KeyTable> table() {
+      return hashed.table();
+    }
   }
 }

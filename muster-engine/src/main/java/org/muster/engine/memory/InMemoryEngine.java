@@ -99,17 +99,17 @@ public final class InMemoryEngine {
     }
 
     // Rows that are known not to fit should not be unpacked or paired in vain.
+    Pages source = Pages.of(pipeline, resources);
     long expected =
         switch (pipeline.source()) {
           case Pipeline.Streamed streamed when pipeline.conditions().isEmpty() ->
               streamed.rows().count();
           case Pairs pairs when pipeline.conditions().isEmpty() -> pairs.count();
-          default -> 0;
+          default -> source instanceof StoredPages stored ? stored.count() : 0;
         };
     Scalar outputs = outputsOf(pipeline);
     Iterator<Rows> pages =
-        Iterators.transform(
-            Pages.of(pipeline, resources).read(), page -> new Rows(outputs.evaluate(page)));
+        Iterators.transform(source.read(), page -> new Rows(outputs.evaluate(page)));
     return gather(pages, pipeline.types(), expected, resources);
   }
 
@@ -126,7 +126,26 @@ public final class InMemoryEngine {
 
   /** A semi, anti or mark join that asks whether one of the networks holds a column's address. */
   public Pipeline search(Pipeline left, int column, NetworkSet networks, Join.Kind kind) {
-    return marked(left, kind, List.of(Expressions.column(column)), networks::holds);
+    Expression address = left.outputs().get(column);
+    if (!(left.source() instanceof Pipeline.Stored stored) || !address.hasColumn()) {
+      return marked(left, kind, List.of(Expressions.column(column)), networks::holds);
+    }
+    // Over the logs the search is one more column, so that no row has to be copied.
+    Expression found = Expressions.column(stored.types().size());
+    Pipeline.Stored searched =
+        new Pipeline.Stored(
+            stored.table(),
+            plus(stored.searches(), new Pipeline.Stored.Search(address.getColumn(), networks)));
+    if (kind == Join.Kind.MARK) {
+      return new Pipeline(searched, left.conditions(), plus(left.outputs(), found));
+    }
+    Expression kept =
+        kind == Join.Kind.SEMI ? found : Expressions.condition(Call.Operator.NOT, found);
+    return new Pipeline(searched, plus(left.conditions(), kept), left.outputs());
+  }
+
+  private static <T> List<T> plus(List<T> list, T last) {
+    return Stream.concat(list.stream(), Stream.of(last)).toList();
   }
 
   /**

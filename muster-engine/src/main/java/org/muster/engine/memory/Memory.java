@@ -24,16 +24,23 @@ public final class Memory {
       CacheBuilder.newBuilder().expireAfterAccess(MOST_IDLE).build();
   private final Cache<Record, Derived> derived;
 
+  /** Apart from the rest, since one query's totals can be as large as hundreds of bitmaps. */
+  private final Cache<Record, Derived> totals;
+
   public Memory(long maxBytes, Ticker ticker) {
     this.ticker = ticker;
-    bytesForTables = maxBytes * 9 / 10;
-    derived =
-        CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .expireAfterAccess(MOST_IDLE)
-            .maximumWeight(maxBytes - bytesForTables)
-            .<Record, Derived>weigher((_, entry) -> Ints.saturatedCast(4096 + entry.bytes))
-            .build();
+    bytesForTables = maxBytes * 80 / 100;
+    totals = cacheOf(maxBytes * 12 / 100);
+    derived = cacheOf(maxBytes * 8 / 100);
+  }
+
+  private static Cache<Record, Derived> cacheOf(long maxBytes) {
+    return CacheBuilder.newBuilder()
+        .concurrencyLevel(1)
+        .expireAfterAccess(MOST_IDLE)
+        .maximumWeight(maxBytes)
+        .<Record, Derived>weigher((_, entry) -> Ints.saturatedCast(4096 + entry.bytes))
+        .build();
   }
 
   /**
@@ -55,9 +62,13 @@ public final class Memory {
     return Optional.ofNullable(derived.getIfPresent(key)).map(entry -> type.cast(entry.value));
   }
 
-  /** The same, but the value is then the caller's alone, to change and perhaps keep again. */
-  <T> Optional<T> take(Record key, Class<T> type) {
-    return Optional.ofNullable(derived.asMap().remove(key)).map(entry -> type.cast(entry.value));
+  void keepTotals(Record key, Object value, long bytes) {
+    totals.put(key, new Derived(value, bytes));
+  }
+
+  /** The value is then the caller's alone, to change and perhaps keep again. */
+  <T> Optional<T> takeTotals(Record key, Class<T> type) {
+    return Optional.ofNullable(totals.asMap().remove(key)).map(entry -> type.cast(entry.value));
   }
 
   /** The bytes of rows that are copied from the stores. */
@@ -69,6 +80,7 @@ public final class Memory {
   public void tidy() {
     tables.cleanUp();
     derived.cleanUp();
+    totals.cleanUp();
   }
 
   private long room() {

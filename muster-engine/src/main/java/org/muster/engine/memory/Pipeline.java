@@ -1,7 +1,11 @@
 package org.muster.engine.memory;
 
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.muster.core.plan.Column;
@@ -17,6 +21,7 @@ import org.muster.engine.rows.Field;
 import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.RowSource;
 import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.operators.NetworkSet;
 
 /**
  * Filters and projections over some rows, not yet run. However many of them are stacked, they come
@@ -31,11 +36,57 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
     List<Type> types();
   }
 
-  /** A table of the site's, with every column but {@code site}. */
-  record Stored(Table table) implements Source {
+  /**
+   * A table of the site's, with every column but {@code site}. After those come columns that no
+   * plan can name: the code of each address in its {@link AddressDictionary}, and the result of
+   * each search.
+   */
+  record Stored(Table table, List<Search> searches) implements Source {
+    /** Whether one of the networks holds the address in a column. */
+    record Search(int column, NetworkSet networks) {}
+
+    private static final Type CODE = Type.newBuilder().setKind(Type.Kind.INTEGER).build();
+
     @Override
     public List<Type> types() {
-      return Schema.ingestedColumns(table).stream().map(Column::getType).toList();
+      List<Type> types =
+          new ArrayList<>(Lists.transform(Schema.ingestedColumns(table), Column::getType));
+      types.addAll(Collections.nCopies(countAddresses(types.size()), CODE));
+      types.addAll(Collections.nCopies(searches.size(), Expressions.truth().getType()));
+      return types;
+    }
+
+    /** The stored column of addresses that these expressions read, if they read nothing else. */
+    Optional<Integer> onlyAddressOf(List<Expression> expressions) {
+      List<Integer> read =
+          expressions.stream()
+              .flatMap(each -> Expressions.columnsOf(each).stream())
+              .distinct()
+              .toList();
+      return read.size() == 1 && types().get(read.getFirst()).getKind() == Type.Kind.INET
+          ? Optional.of(read.getFirst())
+          : Optional.empty();
+    }
+
+    /** The column that has the codes of a column of addresses. */
+    Expression codesOf(int column) {
+      return Expressions.column(Schema.ingestedColumns(table).size() + countAddresses(column));
+    }
+
+    /** The searches that must be the same for these expressions to mean the same. */
+    List<Search> searchesOf(List<Expression> expressions) {
+      int firstSearch = types().size() - searches.size();
+      return expressions.stream().allMatch(each -> Expressions.readsOnly(each, firstSearch))
+          ? List.of()
+          : searches;
+    }
+
+    private int countAddresses(int columns) {
+      return (int)
+          Schema.ingestedColumns(table).stream()
+              .limit(columns)
+              .filter(column -> column.getType().getKind() == Type.Kind.INET)
+              .count();
     }
   }
 
@@ -61,7 +112,7 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
 
   public static Pipeline of(Scan scan, String site) {
     return new Pipeline(
-        new Stored(scan.getTable()),
+        new Stored(scan.getTable(), List.of()),
         List.of(),
         scan.getColumnsList().stream()
             .map(column -> column == 0 ? Expressions.text(site) : Expressions.column(column - 1))

@@ -1,44 +1,90 @@
 package org.muster.engine.memory;
 
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
 import org.muster.core.schema.Schema;
+import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.Vector;
 
-/** An immutable copy of a table's later rows. Copies that follow one another share segments. */
+/**
+ * An immutable copy of a table's later rows. Copies that follow one another share segments, and
+ * agree on the codes of addresses.
+ */
 public final class RecentRows {
+  /**
+   * Which of a segment's vectors a field is read from. For an address, the part says which field.
+   */
+  private record Origin(int vector, int part) {
+    static final int AS_STORED = -1;
+  }
 
-  private final List<Type> types;
+  /** How a table's columns are stored. The fields are those of {@link Pipeline.Stored#types}. */
+  private record Layout(
+      List<Type> columns, List<Field> vectors, List<Origin> fields, List<Integer> vectorOfColumn) {
+    static Layout of(Table table) {
+      List<Type> columns = Schema.ingestedColumns(table).stream().map(Column::getType).toList();
+      List<Field> vectors = new ArrayList<>();
+      List<Origin> fields = new ArrayList<>();
+      List<Origin> codes = new ArrayList<>();
+      List<Integer> vectorOfColumn = new ArrayList<>();
+      for (Type column : columns) {
+        vectorOfColumn.add(vectors.size());
+        if (column.getKind() == Type.Kind.INET) {
+          for (int part = 0; part < AddressDictionary.FIELDS.size(); part++) {
+            fields.add(new Origin(vectors.size(), part));
+          }
+          codes.add(new Origin(vectors.size(), Origin.AS_STORED));
+          vectors.add(Field.INTEGER);
+        } else {
+          for (Field field : Field.of(column)) {
+            fields.add(new Origin(vectors.size(), Origin.AS_STORED));
+            vectors.add(field);
+          }
+        }
+      }
+      fields.addAll(codes);
+      return new Layout(columns, vectors, fields, vectorOfColumn);
+    }
+  }
+
+  private final Layout layout;
   private final List<Segment> segments;
+
+  /** By the place of the vector that holds the codes. */
+  private final Map<Integer, AddressDictionary> dictionaries;
+
   private final long bytes;
   private final Object lineage;
 
-  private RecentRows(List<Type> types, List<Segment> segments, Object lineage) {
+  private RecentRows(
+      Layout layout,
+      List<Segment> segments,
+      Map<Integer, AddressDictionary> dictionaries,
+      Object lineage) {
     this.lineage = lineage;
-    this.types = types;
+    this.layout = layout;
     this.segments = segments;
-    bytes = segments.stream().mapToLong(Segment::bytes).sum();
+    this.dictionaries = dictionaries;
+    bytes =
+        segments.stream().mapToLong(Segment::bytes).sum()
+            + dictionaries.values().stream().mapToLong(AddressDictionary::bytes).sum();
   }
 
   static RecentRows none(Table table) {
-    return new RecentRows(
-        Schema.ingestedColumns(table).stream().map(Column::getType).toList(),
-        List.of(),
-        new Object());
+    return new RecentRows(Layout.of(table), List.of(), Map.of(), new Object());
   }
 
   /** The same for copies of which one is the other with more rows at its end. */
   Object lineage() {
     return lineage;
-  }
-
-  List<Type> types() {
-    return types;
   }
 
   List<Segment> segments() {
@@ -49,26 +95,70 @@ public final class RecentRows {
     return bytes;
   }
 
+  /** The dictionary of a column of addresses. */
+  AddressDictionary dictionaryOf(int column) {
+    return dictionaries.getOrDefault(vectorOf(column), AddressDictionary.EMPTY);
+  }
+
+  /** The place of a column's first vector in each segment. */
+  int vectorOf(int column) {
+    return layout.vectorOfColumn.get(column);
+  }
+
+  /** The number of fields that a block has: those of the columns, and then the addresses' codes. */
+  int fieldCount() {
+    return layout.fields.size();
+  }
+
+  Page.Block blockOf(Segment segment) {
+    return (field, target, rows, count) -> {
+      Origin origin = layout.fields.get(field);
+      int first = target.size();
+      segment.vector(origin.vector).appendTo(target, rows, count);
+      if (origin.part != Origin.AS_STORED) {
+        Objects.requireNonNull(dictionaries.get(origin.vector)).decode(origin.part, target, first);
+      }
+    };
+  }
+
   /** Fills up the last segment first, so that many small batches do not make many segments. */
-  RecentRows plus(Rows more) {
+  RecentRows plus(Rows run) {
+    Map<Integer, AddressDictionary> larger = new HashMap<>(dictionaries);
+    Rows more = encode(run, larger);
     List<Segment> longer = new ArrayList<>(segments);
-    int[] numbers = Rows.numbers(0, more.size());
-    Rows open = Rows.empty(more.fields());
+    Rows open = Rows.empty(layout.vectors);
     if (!longer.isEmpty() && longer.getLast().size() < Segment.MOST_ROWS) {
       Segment last = longer.removeLast();
       open = rowsOf(last, Segment.EVERY_ROW, last.size());
     }
-
     for (int next = 0; next < more.size(); open.clear()) {
       int taken = Math.min(Segment.MOST_ROWS - open.size(), more.size() - next);
-      open.append(more, numbers, next, next + taken);
+      open.append(more, next, next + taken);
       longer.add(new Segment(open));
       next += taken;
     }
-    return new RecentRows(types, longer, lineage);
+    return new RecentRows(layout, longer, larger, lineage);
   }
 
-  /** Without any row from before this time. */
+  /** The rows with codes in the place of addresses. The map is given the dictionaries of those. */
+  private Rows encode(Rows run, Map<Integer, AddressDictionary> larger) {
+    List<Vector> vectors = new ArrayList<>();
+    for (int column = 0, field = 0; column < layout.columns.size(); column++) {
+      Type type = layout.columns.get(column);
+      List<Vector> parts = run.vectors().subList(field, field + Field.of(type).size());
+      field += parts.size();
+      if (type.getKind() == Type.Kind.INET) {
+        AddressDictionary.Encoded encoded = dictionaryOf(column).encode(new Rows(parts));
+        larger.put(vectors.size(), encoded.dictionary());
+        vectors.add(encoded.codes());
+      } else {
+        vectors.addAll(parts);
+      }
+    }
+    return new Rows(vectors);
+  }
+
+  /** Without any row from before this time, or the addresses that only such rows had. */
   RecentRows since(long micros) {
     TimeWindow later = TimeWindow.since(micros);
     List<Segment> kept = new ArrayList<>();
@@ -80,23 +170,41 @@ public final class RecentRows {
         kept.add(new Segment(rowsOf(segment, rows, segment.keepWithin(later, rows, rows.length))));
       }
     }
-    return new RecentRows(types, kept, new Object());
+    Map<Integer, AddressDictionary> smaller = new HashMap<>();
+    dictionaries.forEach(
+        (vector, dictionary) -> smaller.put(vector, recode(kept, vector, dictionary)));
+    return new RecentRows(layout, kept, smaller, new Object());
+  }
+
+  /** Gives the dictionary of just these segments' addresses, and changes the list to its codes. */
+  private static AddressDictionary recode(
+      List<Segment> segments, int vector, AddressDictionary dictionary) {
+    Vector codes = new Vector(Field.INTEGER);
+    boolean[] used = new boolean[dictionary.size()];
+    for (Segment segment : segments) {
+      long[] values = segment.read(vector, codes);
+      for (int row = 0; row < segment.size(); row++) {
+        used[(int) values[row]] = true;
+      }
+    }
+    AddressDictionary.Encoded smaller = dictionary.keepingOnly(used);
+    long[] newCodes = smaller.codes().values();
+    segments.replaceAll(
+        segment -> {
+          long[] values = segment.read(vector, codes);
+          for (int row = 0; row < segment.size(); row++) {
+            values[row] = newCodes[(int) values[row]];
+          }
+          return segment.with(vector, codes);
+        });
+    return smaller.dictionary();
   }
 
   private Rows rowsOf(Segment segment, int[] picks, int count) {
-    Rows rows = Rows.empty(Field.of(types));
-    for (int field = 0; field < rows.vectors().size(); field++) {
-      segment.vector(field).appendTo(rows.vector(field), picks, count);
+    Rows rows = Rows.empty(layout.vectors);
+    for (int place = 0; place < rows.vectors().size(); place++) {
+      segment.vector(place).appendTo(rows.vector(place), picks, count);
     }
     return rows;
-  }
-
-  int[] fieldsOf(int column) {
-    return Field.positions(types, List.of(column));
-  }
-
-  Rows emptyRows(int[] fields) {
-    List<Field> all = Field.of(types);
-    return Rows.empty(Arrays.stream(fields).mapToObj(all::get).toList());
   }
 }

@@ -16,9 +16,4 @@ public interface Resources extends Interpreter.Delegate {
   default Optional<RecentRows> recentRows(Table table, long fromMicros) {
     return Optional.empty();
   }
-
-  /** As {@link TableCopy#indexed}, for the step's snapshot. */
-  default Optional<KeyIndex> index(Table table, int column, long fromMicros) {
-    return Optional.empty();
-  }
 }

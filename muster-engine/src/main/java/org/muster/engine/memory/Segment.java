@@ -1,17 +1,22 @@
 package org.muster.engine.memory;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.muster.engine.memory.expressions.Page;
+import org.muster.engine.rows.Field;
 import org.muster.engine.rows.NarrowVector;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 
-/** Some thousands of rows that arrived together, and never change. */
-final class Segment implements Page.Block {
+/**
+ * Some thousands of rows that arrived together, and never change. A column of addresses is one
+ * vector here, which holds their codes in an {@link AddressDictionary}.
+ */
+final class Segment {
   static final int MOST_ROWS = Page.MOST_ROWS;
   static final int[] EVERY_ROW = Rows.numbers(0, MOST_ROWS);
 
-  /** The place of {@code ts} among the stored columns of both logs, and among their fields. */
+  /** The place of {@code ts} among the stored columns of both logs, and among their vectors. */
   static final int TIME = 0;
 
   private final List<NarrowVector> vectors;
@@ -19,8 +24,12 @@ final class Segment implements Page.Block {
   private final long bytes;
 
   Segment(Rows rows) {
-    vectors = rows.vectors().stream().map(NarrowVector::new).toList();
-    size = rows.size();
+    this(rows.vectors().stream().map(NarrowVector::new).toList(), rows.size());
+  }
+
+  private Segment(List<NarrowVector> vectors, int size) {
+    this.vectors = vectors;
+    this.size = size;
     bytes = vectors.stream().mapToLong(NarrowVector::bytes).sum();
   }
 
@@ -32,15 +41,25 @@ final class Segment implements Page.Block {
     return bytes;
   }
 
-  NarrowVector vector(int field) {
-    return vectors.get(field);
+  NarrowVector vector(int place) {
+    return vectors.get(place);
   }
 
-  @Override
-  public void appendTo(int field, Vector target, int[] rows, int count) {
-    vectors.get(field).appendTo(target, rows, count);
+  /** The same rows, with other values in one vector. */
+  Segment with(int place, Vector values) {
+    List<NarrowVector> changed = new ArrayList<>(vectors);
+    changed.set(place, new NarrowVector(values));
+    return new Segment(changed, size);
   }
 
+  /** All of one vector's values, in a vector that is emptied first. */
+  long[] read(int place, Vector room) {
+    room.clear();
+    vectors.get(place).appendTo(room, EVERY_ROW, size);
+    return room.values();
+  }
+
+  /** The blocklist's first column is no time, but its window is always the whole. */
   boolean overlaps(TimeWindow window) {
     NarrowVector times = vectors.get(TIME);
     return !window.isEmpty() && window.from() <= times.greatest() && window.until() > times.least();
@@ -53,8 +72,20 @@ final class Segment implements Page.Block {
 
   /** Keeps those of the first {@code count} rows named that are in the window, and counts them. */
   int keepWithin(TimeWindow window, int[] rows, int count) {
-    return isWithin(window)
-        ? count
-        : vectors.get(TIME).select(rows, count, window.from(), window.until() - 1, rows);
+    if (isWithin(window)) {
+      return count;
+    }
+    Vector vector = new Vector(Field.TIMESTAMP);
+    vectors.get(TIME).appendTo(vector, rows, count);
+    long[] times = vector.values();
+    long from = window.from();
+    long until = window.until();
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      if (times[i] >= from && times[i] < until) {
+        rows[kept++] = rows[i];
+      }
+    }
+    return kept;
   }
 }

@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Expression;
-import org.muster.engine.memory.expressions.Interpreter;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
 import org.muster.engine.rows.Fallback;
@@ -21,7 +20,8 @@ final class StoredCondition {
   /** If other conjuncts have left fewer rows of a segment, only those rows are tested. */
   private static final int FEW_ROWS = Segment.MOST_ROWS / 16;
 
-  private record Name(Object lineage, Expression condition) {}
+  private record Name(
+      Object lineage, Expression condition, List<Pipeline.Stored.Search> searches) {}
 
   /** The rows that pass, among the first so many of a segment. The last segment grows. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -31,19 +31,27 @@ final class StoredCondition {
   private record Cache(AtomicReferenceArray<@Nullable Known> bitmaps) {}
 
   private final List<Segment> segments;
+  private final StoredRows stored;
   private final Scalar test;
   private final Optional<AddressSieve> sieve;
   private final Page page;
   private final Cache cache;
   private final int[] rows = new int[Segment.MOST_ROWS];
 
-  StoredCondition(
-      Expression condition, RecentRows recent, Interpreter interpreter, Page page, Memory memory) {
-    segments = recent.segments();
-    test = interpreter.compile(condition);
-    sieve = AddressSieve.of(condition, recent.types());
+  /** The conditions of one scan may share the page. */
+  StoredCondition(Expression condition, StoredRows stored, Page page, Memory memory) {
+    this.stored = stored;
     this.page = page;
-    cache = cacheOf(new Name(recent.lineage(), condition), memory);
+    segments = stored.recent().segments();
+    sieve = AddressSieve.of(condition, stored.source(), stored.recent());
+    test = stored.compileCondition(condition);
+    cache =
+        cacheOf(
+            new Name(
+                stored.recent().lineage(),
+                condition,
+                stored.source().searchesOf(List.of(condition))),
+            memory);
   }
 
   /** Whether it asks for particular addresses, and so is likely to leave the fewest rows. */
@@ -62,9 +70,7 @@ final class StoredCondition {
       return passing(segment, bitmap);
     }
     long[] candidates =
-        sieve.isPresent()
-            ? sieve.get().candidates(segment, rows)
-            : Bitmaps.ofRange(0, segment.size());
+        sieve.isPresent() ? sieve.get().candidates(segment) : Bitmaps.ofRange(0, segment.size());
     try {
       long[] all = passing(segment, candidates);
       cache.bitmaps.set(place, new Known(segment.size(), all));
@@ -76,9 +82,13 @@ final class StoredCondition {
 
   private long[] passing(Segment segment, long[] candidates) {
     int count = Bitmaps.toRows(candidates, rows);
-    return count == 0
-        ? candidates
-        : Bitmaps.ofRows(rows, test.select(page.turnTo(segment, rows, count), rows, rows));
+    if (count == 0) {
+      return candidates;
+    }
+    page.turnTo(stored.blockOf(segment), rows, count);
+    return count == segment.size()
+        ? Bitmaps.ofTruths(test.evaluate(page).getFirst().values(), count)
+        : Bitmaps.ofRows(rows, test.select(page, rows, rows));
   }
 
   /** The kept bitmaps, with room for all the segments and some that are still to come. */
@@ -93,7 +103,12 @@ final class StoredCondition {
       larger.bitmaps.set(place, kept.get().bitmaps.get(place));
     }
     long bytesOfBitmaps = (Bitmaps.WORDS + 5L) * Long.BYTES * larger.bitmaps.length();
-    memory.keep(name, larger, bytesOfBitmaps + 10L * name.condition.getSerializedSize());
+    memory.keep(
+        name,
+        larger,
+        bytesOfBitmaps
+            + 10L * name.condition.getSerializedSize()
+            + name.searches.stream().mapToLong(search -> search.networks().bytes()).sum());
     return larger;
   }
 }

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Table;
-import org.muster.engine.memory.expressions.Interpreter;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.rows.Fallback;
 
@@ -20,7 +19,7 @@ import org.muster.engine.rows.Fallback;
  * window, which passes over most segments whole. The others give each segment a bitmap.
  */
 final class StoredPages implements Pages {
-  private final Pipeline.Stored source;
+  private final StoredRows stored;
   private final TimeWindow window;
   private final Set<Expression> timeless = new LinkedHashSet<>();
   private final RecentRows recent;
@@ -28,7 +27,7 @@ final class StoredPages implements Pages {
   private final long[] @Nullable [] bitmaps;
 
   StoredPages(Pipeline.Stored source, List<Expression> all, Resources resources) {
-    this.source = source;
+
     TimeWindow asked = TimeWindow.ALL;
     for (Expression condition : all) {
       Optional<TimeWindow> bound =
@@ -40,19 +39,19 @@ final class StoredPages implements Pages {
     }
     window = asked;
     recent = resources.recentRows(source.table(), window.from()).orElseThrow(Fallback::new);
-    Interpreter interpreter = new Interpreter(source.types(), resources);
+    stored = new StoredRows(source, recent, resources);
     Page page = new Page(source.types());
     Memory memory = resources.memory().orElseThrow();
     conditions =
         timeless.stream()
-            .map(each -> new StoredCondition(each, recent, interpreter, page, memory))
+            .map(each -> new StoredCondition(each, stored, page, memory))
             .sorted(Comparator.comparing(condition -> !condition.isLookUp()))
             .toList();
     bitmaps = new long[recent.segments().size()][];
   }
 
-  Table table() {
-    return source.table();
+  StoredRows stored() {
+    return stored;
   }
 
   RecentRows recent() {
@@ -73,9 +72,8 @@ final class StoredPages implements Pages {
     int[] rows = new int[Page.MOST_ROWS];
     long count = 0;
     for (int segment = 0; segment < bitmaps.length; segment++) {
-      Segment stored = recent.segments().get(segment);
       count +=
-          stored.isWithin(window)
+          recent.segments().get(segment).isWithin(window)
               ? Bitmaps.count(bitmap(segment))
               : select(segment, 0, Page.MOST_ROWS, window, rows);
     }
@@ -88,7 +86,7 @@ final class StoredPages implements Pages {
   }
 
   Iterator<Page> read(boolean newestFirst) {
-    Page page = new Page(source.types());
+    Page page = new Page(stored.source().types());
     int[] rows = new int[Page.MOST_ROWS];
     Iterator<Page> all =
         Iterators.transform(
@@ -96,7 +94,7 @@ final class StoredPages implements Pages {
             place -> {
               int segment = newestFirst ? bitmaps.length - 1 - place : place;
               int count = select(segment, 0, Page.MOST_ROWS, window, rows);
-              return page.turnTo(recent.segments().get(segment), rows, count);
+              return page.turnTo(stored.blockOf(recent.segments().get(segment)), rows, count);
             });
     return Iterators.filter(all, each -> each.size() > 0);
   }
@@ -106,15 +104,15 @@ final class StoredPages implements Pages {
    * meet the other conditions. Says how many they are.
    */
   int select(int segment, int firstRow, int endRow, TimeWindow within, int[] rows) {
-    Segment stored = recent.segments().get(segment);
-    if (firstRow >= Math.min(endRow, stored.size()) || !stored.overlaps(within)) {
+    Segment whole = recent.segments().get(segment);
+    if (firstRow >= Math.min(endRow, whole.size()) || !whole.overlaps(within)) {
       return 0;
     }
     long[] bitmap = bitmap(segment);
-    if (firstRow > 0 || endRow < stored.size()) {
+    if (firstRow > 0 || endRow < whole.size()) {
       bitmap = Bitmaps.and(bitmap, Bitmaps.ofRange(firstRow, endRow));
     }
-    return stored.keepWithin(within, rows, Bitmaps.toRows(bitmap, rows));
+    return whole.keepWithin(within, rows, Bitmaps.toRows(bitmap, rows));
   }
 
   private long[] bitmap(int segment) {

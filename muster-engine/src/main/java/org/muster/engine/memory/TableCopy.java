@@ -4,9 +4,7 @@ import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
@@ -15,7 +13,7 @@ import org.muster.engine.rows.RowSink;
 import org.muster.store.Head;
 
 /**
- * Keeps the {@link RecentRows} of one table, and their indexes, in step with the store.
+ * Keeps the {@link RecentRows} of one table in step with the store.
  *
  * <p>It holds the span of time that queries have lately asked for, up to a fixed span and size, and
  * reads only the batches that it has not seen. A query that it cannot serve reads the store.
@@ -25,8 +23,8 @@ import org.muster.store.Head;
  * as long as reading the store would take.
  */
 public final class TableCopy {
-  /** An hour, and a little more for a question whose {@code now()} is behind the newest record. */
-  private static final long MOST_SPAN_MICROS = Duration.ofMinutes(65).toMillis() * 1000;
+  /** Enough for a question that compares the last hour with the minutes before it. */
+  private static final long MOST_SPAN_MICROS = Duration.ofMinutes(90).toMillis() * 1000;
 
   private static final long MOST_BYTES = 256 << 20;
   private static final Duration MOST_WAIT = Duration.ofMillis(100);
@@ -46,14 +44,13 @@ public final class TableCopy {
     void readSpan(long fromMicros, long untilMicros, RowSink sink) throws SQLException;
 
     void readBatchesAfter(long sequence, long fromMicros, RowSink sink) throws SQLException;
+
+    /** Whether the store seems to have records from before this time. It need not be exact. */
+    boolean reachesBefore(long micros) throws SQLException;
   }
 
   private interface Reading {
     void into(RowSink sink) throws SQLException;
-  }
-
-  private interface Update<T> {
-    Optional<T> apply() throws SQLException;
   }
 
   /** All the rows that one snapshot has from one time on. */
@@ -70,9 +67,6 @@ public final class TableCopy {
   private final Table table;
   private final LongSupplier sharedRoom;
   private final Ticker ticker;
-
-  /** Columns whose index is too large have an empty entry. Written only under the lock. */
-  private final Map<Integer, Optional<KeyIndex>> indexes = new ConcurrentHashMap<>();
 
   // These are written only under the lock.
   private final Lock updating = new ReentrantLock();
@@ -101,42 +95,30 @@ public final class TableCopy {
    */
   public Optional<RecentRows> covering(long fromMicros, Head head, Reader reader)
       throws SQLException {
-    long wanted = stepBefore(fromMicros);
-    if (!mayHold(wanted, head)) {
+    long horizon = horizon(head);
+    // A young store has nothing before the horizon, so all of its rows serve a window of any
+    // length.
+    long wanted = fromMicros < horizon ? TimeWindow.ALWAYS : stepBefore(fromMicros);
+    if ((fromMicros == TimeWindow.ALWAYS && horizon != TimeWindow.ALWAYS)
+        || (!isTrimDue() && isTooEarly(wanted))) {
       return Optional.empty();
     }
     Optional<RecentRows> ready = ready(wanted, head);
-    return ready.isPresent() ? ready : update(() -> bringUpTo(wanted, head, reader));
-  }
-
-  /**
-   * The same rows, indexed by a stored column of addresses. Also empty if it has too many values.
-   */
-  @SuppressWarnings("ReferenceEquality") // An index is of one particular copy of the rows.
-  public Optional<KeyIndex> indexed(int column, long fromMicros, Head head, Reader reader)
-      throws SQLException {
-    long wanted = stepBefore(fromMicros);
-    if (!mayHold(wanted, head)) {
-      return Optional.empty();
+    if (ready.isPresent()
+        || loadingSpan
+        || !Uninterruptibles.tryLockUninterruptibly(updating, MOST_WAIT)) {
+      return ready;
     }
-    Optional<KeyIndex> ready =
-        ready(wanted, head)
-            .flatMap(
-                rows ->
-                    indexes
-                        .getOrDefault(column, Optional.empty())
-                        .filter(index -> index.rows() == rows));
-    return ready.isPresent()
-        ? ready
-        : update(() -> bringUpTo(wanted, head, reader).flatMap(_ -> index(column, wanted)));
+    try {
+      return bringUpTo(wanted, head, reader);
+    } finally {
+      measure();
+      updating.unlock();
+    }
   }
 
   long bytes() {
     return bytes;
-  }
-
-  private boolean mayHold(long wanted, Head head) {
-    return wanted >= horizon(head) && (isTrimDue() || !isTooEarly(wanted));
   }
 
   private boolean isTooEarly(long wanted) {
@@ -170,29 +152,22 @@ public final class TableCopy {
     return serves ? Optional.of(held.rows) : Optional.empty();
   }
 
-  private <T> Optional<T> update(Update<T> update) throws SQLException {
-    if (loadingSpan || !Uninterruptibles.tryLockUninterruptibly(updating, MOST_WAIT)) {
-      return Optional.empty();
-    }
-    try {
-      return update.apply();
-    } finally {
-      measure();
-      updating.unlock();
-    }
-  }
-
   private Optional<RecentRows> bringUpTo(long wanted, Head head, Reader reader)
       throws SQLException {
-    trimIfDue();
+    trimIfDue(horizon(head));
     if (versionOf(head) < contents.version
         || head.retainedFromMillis() < contents.retainedFromMillis
         || isTooEarly(wanted)) {
       return Optional.empty();
     }
     catchUp(head, reader);
+    makeRoomForBatches();
     if (wanted < contents.fromMicros) {
-      if (!reachBackTo(wanted, reader)) {
+      if (isTooEarly(wanted)) {
+        return Optional.empty();
+      }
+      boolean tooLong = wanted < horizon(head) && reader.reachesBefore(horizon(head));
+      if (tooLong || !reachBackTo(wanted, reader)) {
         tooEarly = Optional.of(wanted);
         return Optional.empty();
       }
@@ -202,42 +177,36 @@ public final class TableCopy {
     return Optional.of(contents.rows);
   }
 
-  private Optional<KeyIndex> index(int column, long wanted) {
-    Optional<KeyIndex> known = indexes.getOrDefault(column, emptyIndex(column));
-    Optional<KeyIndex> index = known.flatMap(earlier -> earlier.updatedTo(contents.rows));
-    if (known.isPresent()
-        && index.isEmpty()
-        && contents.fromMicros < wanted - SMALL_MARGIN_MICROS) {
-      // The rows of a much longer window must not cost the short ones their index.
-      tooEarly = Optional.of(wanted - SMALL_MARGIN_MICROS);
-      dropBefore(wanted);
-      index = emptyIndex(column).flatMap(empty -> empty.updatedTo(contents.rows));
+  /** Drops the oldest quarter of a copy that is nearly full, since the next batches must fit. */
+  private void makeRoomForBatches() {
+    if (table != Table.BLOCKLIST && room() < bytes / 32) {
+      long[] times =
+          contents.rows.segments().stream()
+              .mapToLong(segment -> segment.vector(Segment.TIME).least())
+              .sorted()
+              .toArray();
+      long from =
+          times.length == 0 ? NOTHING : stepBefore(times[times.length / 4]) + SPAN_STEP_MICROS;
+      if (from > contents.fromMicros) {
+        dropBefore(from);
+        tooEarly = Optional.of(from - 1);
+      }
     }
-    indexes.put(column, index);
-    long before = bytes;
-    measure();
-    if (bytes > before && room() < 0) {
-      // Building it anew for every query would cost more than going without.
-      indexes.put(column, Optional.empty());
-    }
-    return index;
-  }
-
-  private Optional<KeyIndex> emptyIndex(int column) {
-    return Optional.of(KeyIndex.empty(column, RecentRows.none(table)));
   }
 
   private boolean isTrimDue() {
     return ticker.read() - trimmedAtNanos > TRIM_PERIOD.toNanos();
   }
 
-  /** Drops what no query of the last period wanted. */
-  private void trimIfDue() {
+  /** Drops what no query of the last period wanted, and what has passed beyond the horizon. */
+  private void trimIfDue(long horizon) {
     if (isTrimDue()) {
-      if (earliestWanted > contents.fromMicros) {
-        dropBefore(earliestWanted);
+      TimeWindow beyond = TimeWindow.before(horizon);
+      boolean outgrown = contents.rows.segments().stream().anyMatch(each -> each.overlaps(beyond));
+      long from = outgrown ? Math.max(earliestWanted, horizon) : earliestWanted;
+      if (from > contents.fromMicros) {
+        dropBefore(from);
       }
-      indexes.values().removeIf(Optional::isEmpty);
       trimmedAtNanos = ticker.read();
       earliestWanted = NOTHING;
       tooEarly = Optional.empty();
@@ -245,9 +214,7 @@ public final class TableCopy {
   }
 
   private void dropBefore(long micros) {
-    RecentRows rows = contents.rows.since(micros);
-    indexes.replaceAll((_, index) -> index.flatMap(known -> known.updatedTo(rows)));
-    contents = contents.with(rows, micros);
+    contents = contents.with(contents.rows.since(micros), micros);
     measure();
   }
 
@@ -266,9 +233,7 @@ public final class TableCopy {
     } else {
       rows = Optional.of(held.rows);
     }
-    if (rows.isEmpty()) {
-      indexes.clear();
-    }
+
     contents =
         new Contents(
             rows.orElseGet(() -> RecentRows.none(table)),
@@ -338,8 +303,6 @@ public final class TableCopy {
   }
 
   private void measure(RecentRows rows) {
-    bytes =
-        rows.bytes()
-            + indexes.values().stream().flatMap(Optional::stream).mapToLong(KeyIndex::bytes).sum();
+    bytes = rows.bytes();
   }
 }

@@ -68,8 +68,13 @@ public final class Vector {
       translated[place] = otherDictionary.applyAsInt(dictionary.get(place));
     }
     long[] result = new long[size];
-    for (int row = 0; row < size; row++) {
-      result[row] = isNull(row) ? 0 : translated[(int) values[row]];
+    long[] ours = values;
+    for (int row = 0; row < result.length; row++) {
+      result[row] = translated[(int) ours[row]];
+    }
+    boolean[] marks = nulls;
+    for (int row = 0; marks != null && row < result.length; row++) {
+      result[row] &= marks[row] ? 0 : -1;
     }
     return result;
   }
@@ -221,16 +226,6 @@ public final class Vector {
     carries = anyCarry != 0 ? carries : null;
   }
 
-  /** One for each NULL, and zero for each value. */
-  Vector nullMarks() {
-    Vector marks = new Vector(Field.BOOLEAN);
-    marks.grow(size);
-    for (int row = 0; nulls != null && row < size; row++) {
-      marks.values[row] = nulls[row] ? 1 : 0;
-    }
-    return marks;
-  }
-
   /** Whether all the numbers in {@link #values} are one. The JDK compares arrays very fast. */
   public boolean isConstant() {
     return repeats || size < 2 || Arrays.mismatch(values, 0, size - 1, values, 1, size) < 0;
@@ -280,6 +275,15 @@ public final class Vector {
     }
     if (field == Field.VARCHAR) {
       translateTexts(source.dictionary, offset + from);
+    }
+  }
+
+  /** Appends the first of some small numbers. */
+  public void append(int[] numbers, int count) {
+    int first = grow(count);
+    long[] ours = values;
+    for (int i = 0; i < count; i++) {
+      ours[first + i] = numbers[i];
     }
   }
 

@@ -12,7 +12,6 @@ import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.duckdb.sql.HomeSite;
 import org.muster.engine.duckdb.sql.StoredLogs;
 import org.muster.engine.lanes.Lanes;
-import org.muster.engine.memory.KeyIndex;
 import org.muster.engine.memory.Memory;
 import org.muster.engine.memory.RecentRows;
 import org.muster.engine.memory.TableCopy;
@@ -97,15 +96,6 @@ record AtSite(SiteData site, Workspace workspace) implements Place {
   public Optional<RecentRows> recentRows(Table table, long fromMicros) {
     try {
       return copyOf(table).covering(fromMicros, site.snapshot().head(), readerOf(table));
-    } catch (SQLException e) {
-      throw new UncheckedSqlException(e);
-    }
-  }
-
-  @Override
-  public Optional<KeyIndex> index(Table table, int column, long fromMicros) {
-    try {
-      return copyOf(table).indexed(column, fromMicros, site.snapshot().head(), readerOf(table));
     } catch (SQLException e) {
       throw new UncheckedSqlException(e);
     }

@@ -61,6 +61,16 @@ record SnapshotReader(SiteData site, Table table) implements TableCopy.Reader {
     }
   }
 
+  @Override
+  public boolean reachesBefore(long micros) throws SQLException {
+    boolean[] reaches = {false};
+    site.snapshot()
+        .read(
+            reader ->
+                reaches[0] = reader.oldestMillis(table).orElse(Long.MAX_VALUE) < micros / 1000);
+    return reaches[0];
+  }
+
   private static void copy(HeldBatch batch, int[] picks, int field, Vector target) {
     int next = target.grow(picks.length);
     long[] values = target.values();

@@ -85,8 +85,10 @@ public final class Interpreter {
     Rows result = Rows.empty(Field.of(expression.getType()));
     if (expression.hasLiteral()) {
       return page -> {
-        result.clear();
-        Constants.append(expression.getLiteral(), result.vectors(), page.size());
+        if (result.size() != page.size()) {
+          result.clear();
+          Constants.append(expression.getLiteral(), result.vectors(), page.size());
+        }
         return result.vectors();
       };
     }

@@ -1,5 +1,6 @@
 package org.muster.engine.memory.expressions;
 
+import static java.util.stream.Collectors.toSet;
 import static org.muster.core.plan.Type.Kind.BIGINT;
 import static org.muster.core.plan.Type.Kind.BOOLEAN;
 import static org.muster.core.plan.Type.Kind.CIDR;
@@ -14,6 +15,7 @@ import static org.muster.core.plan.Type.Kind.TIMESTAMP;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -23,7 +25,7 @@ import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Literal;
 import org.muster.core.plan.Type;
-import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.operators.KeyTable;
 import org.muster.engine.rows.ordering.KeyHashes;
 
@@ -35,6 +37,8 @@ final class Kernels {
   private static final Set<Type.Kind> ADDRESSES = EnumSet.of(INET, CIDR);
   private static final Set<Type.Kind> ORDERED =
       EnumSet.of(BOOLEAN, INTEGER, BIGINT, HUGEINT, TIMESTAMP, DATE, INTERVAL, INET, CIDR);
+
+  private static final int MOST_IN_TABLE = 1 << 16;
 
   private final Call call;
   private final Type type;
@@ -131,14 +135,31 @@ final class Kernels {
     boolean needsOrder = less != greater;
     return strict(
         kinds.size() == 2 && areComparable() && !(needsOrder && kinds.getFirst() == TEXT),
-        () -> Logic.comparison(less, equal, greater));
+        () ->
+            kinds.getFirst() == TEXT && call.getArguments(1).getLiteral().hasText()
+                ? Logic.among(Set.of(call.getArguments(1).getLiteral().getText()), !equal)
+                : Logic.comparison(less, equal, greater));
   }
 
   private Kernel among() {
     List<Literal> listed =
         call.getArgumentsList().stream().skip(1).map(Expression::getLiteral).toList();
-    KeyTable candidates = new KeyTable(Field.of(types.getFirst()));
-    candidates.add(Constants.column(listed, types.getFirst()).vectors(), new int[listed.size()]);
+    if (kinds.getFirst() == TEXT) {
+      return Logic.among(listed.stream().map(Literal::getText).collect(toSet()), false);
+    }
+    Rows values = Constants.column(listed, types.getFirst());
+    LongSummaryStatistics range =
+        Arrays.stream(values.vector(0).values(), 0, values.size()).summaryStatistics();
+    if (values.vectors().size() == 1
+        && Long.compareUnsigned(range.getMax() - range.getMin(), MOST_IN_TABLE) < 0) {
+      // The last entry stays zero, for every value outside the range.
+      byte[] table = new byte[(int) (range.getMax() - range.getMin()) + 2];
+      IntStream.range(0, values.size())
+          .forEach(row -> table[(int) (values.vector(0).value(row) - range.getMin())] = 1);
+      return Logic.among(range.getMin(), table);
+    }
+    KeyTable candidates = new KeyTable(values.fields());
+    candidates.add(values.vectors(), new int[listed.size()]);
     return Logic.among(candidates);
   }
 

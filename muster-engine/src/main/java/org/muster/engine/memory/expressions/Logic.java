@@ -2,6 +2,7 @@ package org.muster.engine.memory.expressions;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.KeyTable;
@@ -57,11 +58,44 @@ final class Logic {
     long truths = (less ? 1 : 0) | (equal ? 2 : 0) | (greater ? 4 : 0);
     return (arguments, result, size) -> {
       long[] orders = result.getFirst().values();
-      compare(arguments.getFirst(), arguments.getLast(), orders, size);
-      for (int row = 0; row < size; row++) {
-        orders[row] = truths >>> (orders[row] + 1) & 1;
+      List<Vector> left = arguments.getFirst();
+      List<Vector> right = arguments.getLast();
+      if (left.size() == 1 && right.getFirst().repeats()) {
+        compareWith(
+            right.getFirst().value(0), Kernel.numbers(left), less, equal, greater, orders, size);
+      } else if (left.size() == 1 && left.getFirst().repeats()) {
+        compareWith(
+            left.getFirst().value(0), Kernel.numbers(right), greater, equal, less, orders, size);
+      } else {
+        compare(left, right, orders, size);
+        for (int row = 0; row < size; row++) {
+          orders[row] = truths >>> (orders[row] + 1) & 1;
+        }
       }
     };
+  }
+
+  /** The values that pass are a range that may wrap around, so one unsigned comparison tests it. */
+  private static void compareWith(
+      long constant,
+      long[] values,
+      boolean less,
+      boolean equal,
+      boolean greater,
+      long[] truths,
+      int size) {
+    if (!equal
+        && ((!greater && constant == Long.MIN_VALUE) || (!less && constant == Long.MAX_VALUE))) {
+      Arrays.fill(truths, 0, size, 0);
+      return;
+    }
+    long first = less && !greater ? Long.MIN_VALUE : equal ? constant : constant + 1;
+    long last = greater && !less ? Long.MAX_VALUE : equal ? constant : constant - 1;
+    long offset = Long.MIN_VALUE - first;
+    long bound = last + offset;
+    for (int row = 0; row < size; row++) {
+      truths[row] = values[row] + offset <= bound ? 1 : 0;
+    }
   }
 
   static void isNotDistinct(List<List<Vector>> arguments, List<Vector> result, int size) {
@@ -112,12 +146,36 @@ final class Logic {
     };
   }
 
+  /** IN for whole numbers that lie close together, as ports do. The table starts at the least. */
+  static Kernel among(long least, byte[] listed) {
+    return (arguments, result, size) -> {
+      long[] values = Kernel.numbers(arguments.getFirst());
+      long[] target = result.getFirst().values();
+      long beyond = listed.length - 1 + Long.MIN_VALUE;
+      long offset = Long.MIN_VALUE - least;
+      for (int row = 0; row < size; row++) {
+        long place = values[row] + offset;
+        target[row] = listed[(int) (place < beyond ? place : beyond)];
+      }
+    };
+  }
+
+  /** IN for texts, which are tested once for each entry of the page's dictionary. */
+  static Kernel among(Set<String> listed, boolean negated) {
+    return (arguments, result, size) -> {
+      long[] truths =
+          arguments
+              .getFirst()
+              .getFirst()
+              .placesIn(text -> listed.contains(text) != negated ? 1 : 0);
+      System.arraycopy(truths, 0, result.getFirst().values(), 0, size);
+    };
+  }
+
   /** CASE. Every branch has been computed for every row, and the first that applies is taken. */
   static Kernel firstThatApplies() {
-    long[] taken = new long[Page.MOST_ROWS];
     return (arguments, result, size) -> {
-      Arrays.fill(taken, 0, size, 1);
-      overwrite(result, arguments.getLast(), taken, size);
+      copy(result, arguments.getLast(), size);
       for (int branch = arguments.size() - 3; branch >= 0; branch -= 2) {
         overwrite(result, arguments.get(branch + 1), Kernel.numbers(arguments.get(branch)), size);
       }
@@ -128,9 +186,10 @@ final class Logic {
   static Kernel firstNotNull() {
     long[] taken = new long[Page.MOST_ROWS];
     return (arguments, result, size) -> {
-      for (int position = arguments.size() - 1; position >= 0; position--) {
+      copy(result, arguments.getLast(), size);
+      for (int position = arguments.size() - 2; position >= 0; position--) {
         List<Vector> argument = arguments.get(position);
-        boolean[] nulls = position == arguments.size() - 1 ? null : argument.getFirst().nulls();
+        boolean[] nulls = argument.getFirst().nulls();
         for (int row = 0; row < size; row++) {
           taken[row] = nulls != null && nulls[row] ? 0 : 1;
         }
@@ -138,6 +197,19 @@ final class Logic {
       }
       result.forEach(Vector::dropUnusedMarks);
     };
+  }
+
+  private static void copy(List<Vector> result, List<Vector> source, int size) {
+    for (int field = 0; field < result.size(); field++) {
+      Vector from = source.get(field);
+      Vector to = result.get(field);
+      long[] values =
+          from.field() == Field.VARCHAR ? from.placesIn(to::intern) : from.narrowValues();
+      System.arraycopy(values, 0, to.values(), 0, size);
+      if (from.nulls() instanceof boolean[] nulls) {
+        System.arraycopy(nulls, 0, to.allNulls(), 0, size);
+      }
+    }
   }
 
   /** Copies the rows for which {@code taken} holds 1. */
@@ -152,12 +224,16 @@ final class Logic {
         target[row] ^= (target[row] ^ values[row]) & -taken[row];
       }
       boolean[] nulls = from.nulls();
-      if (nulls != null || to.nulls() != null) {
+      if (nulls != null) {
         boolean[] marks = to.allNulls();
         for (int row = 0; row < size; row++) {
-          boolean differs = marks[row] ^ (nulls != null && nulls[row]);
+          boolean differs = marks[row] ^ nulls[row];
           differs &= taken[row] != 0;
           marks[row] ^= differs;
+        }
+      } else if (to.nulls() instanceof boolean[] marks) {
+        for (int row = 0; row < size; row++) {
+          marks[row] &= taken[row] == 0;
         }
       }
     }

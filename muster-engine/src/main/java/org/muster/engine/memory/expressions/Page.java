@@ -47,6 +47,15 @@ public final class Page {
     return turnTo(block, places, count);
   }
 
+  /** Makes this the page of some rows of another, given their places in that one. */
+  public Page turnToSome(Page other, int[] places, int count) {
+    int[] some = new int[count];
+    for (int i = 0; i < count; i++) {
+      some[i] = other.rows[places[i]];
+    }
+    return turnTo(other.block, some, count);
+  }
+
   public int size() {
     return size;
   }

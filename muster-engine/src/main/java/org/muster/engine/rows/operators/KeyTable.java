@@ -1,25 +1,32 @@
 package org.muster.engine.rows.operators;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Type;
 import org.muster.core.runtime.Interruption;
 import org.muster.core.runtime.SplitMix;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
+import org.muster.engine.rows.operators.KeyLayout.Lane;
 
 /**
  * A hash table that numbers distinct keys from zero, in the order in which it first sees them. Keys
  * are equal if their bits are, and NULL equals NULL. It serves grouping, joins and IN lists.
+ *
+ * <p>Rows are taken some thousands at a time. Loops without branches first try each row's own slot,
+ * so that the processor can wait for many cache misses at once. Only the other rows are then probed
+ * one by one.
  */
 public final class KeyTable {
-  /** A key's NULLs are the bits of one number. */
-  public static final int MOST_FIELDS = Long.SIZE;
+  private static final int MOST_FIELDS = 64;
+  private static final int ROWS_AT_A_TIME = 4096;
 
-  /** Keys are stored in chunks of this many, so that none is copied when the table grows. */
-  private static final int CHUNK = 512;
+  /** Until it has this many slots, a table is kept emptier, since it fits in the cache anyway. */
+  private static final int FEW_SLOTS = 1 << 17;
 
   /** Whoever sends packets chooses the keys, so they must not know which ones collide. */
   private final long seed = ThreadLocalRandom.current().nextLong();
@@ -27,27 +34,28 @@ public final class KeyTable {
   /** An empty vector for each field, which holds the dictionary if the field is text. */
   private final Rows dictionaries;
 
-  private final KeyLayout layout;
+  /** Absent until the first key comes. */
+  private @Nullable KeyLayout layout;
 
-  /** The number of words that a key takes. */
-  private final int width;
+  /** For each word of the layout, that word of every key, by the key's number. */
+  private long[][] keys = {};
 
-  /** Each is zero, or 32 bits of a key's hash above its number plus one. At most half are used. */
-  private long[] slots = new long[256];
+  /**
+   * The number of a key, or zero for an empty slot. Key 0 is not entered: a row that finds an empty
+   * slot is compared with it anyway.
+   */
+  private int[] slots = new int[64];
 
-  private long[][] chunks = new long[1][];
   private int count;
 
-  // The rows at hand: their packed words, their hashes, and what their first slots hold.
-  private long[][] words;
+  // The rows at hand: their packed words, their hashes, and the places of those that need probing.
+  private long[][] words = {};
   private long[] hashes = {};
-  private long[] entries = {};
+  private long[] differences = {};
+  private int[] unresolved = {};
 
   public KeyTable(List<Field> fields) {
     dictionaries = Rows.empty(fields);
-    layout = new KeyLayout(fields);
-    width = layout.words();
-    words = new long[width][0];
   }
 
   /** Whether equal values of these types have equal bits. */
@@ -64,148 +72,271 @@ public final class KeyTable {
 
   /** The number of keys that it has room for until it next grows. */
   public int capacity() {
-    return slots.length / 2;
+    return keys.length == 0 ? 0 : keys[0].length;
   }
 
   public long bytes() {
-    return (long) Long.BYTES
-            * (slots.length + (long) width * capacity() + (2L + width) * hashes.length)
+    return (long) Integer.BYTES * slots.length
+        + Long.BYTES * ((long) keys.length * capacity() + (3L + keys.length) * hashes.length)
         + dictionaries.bytes();
   }
 
   /** Writes the number of each row's key, and gives new keys the next numbers. */
   public void add(List<Vector> fields, int[] numbers) {
-    int size = prepare(fields, true);
-    for (int row = 0; row < size; row++) {
-      int number = (int) entries[row] - 1;
-      if (!matches(entries[row], row)) {
-        int slot = slotOf(row);
-        number = slots[slot] == 0 ? insert(row, slot) : (int) slots[slot] - 1;
+    List<Lane> lanes = lanesOf(fields, true);
+    for (int from = 0, size = fields.getFirst().size(); from < size; from += ROWS_AT_A_TIME) {
+      int to = Math.min(size, from + ROWS_AT_A_TIME);
+      makeRoomAtHand(to - from);
+      if (layout == null || !layout.pack(lanes, from, to, words)) {
+        layOutAnew(lanes, from, to);
       }
-      numbers[row] = number;
+      if (count == 0) {
+        append(0);
+      }
+      int missing = tryOwnSlots(to - from, numbers, from);
+      makeRoom(count + missing);
+      if (keys.length == 1) {
+        addOneWord(missing, numbers, from);
+      } else {
+        addSeveralWords(missing, numbers, from);
+      }
+    }
+  }
+
+  private void addSeveralWords(int missing, int[] numbers, int first) {
+    for (int i = 0; i < missing; i++) {
+      int row = unresolved[i];
+      int slot = slotOf(row);
+      if (slots[slot] == 0 && !matches(0, row)) {
+        slots[slot] = append(row);
+      }
+      numbers[first + row] = slots[slot];
+    }
+  }
+
+  /** The same for the usual keys, without a call for each row. */
+  private void addOneWord(int missing, int[] numbers, int first) {
+    int[] table = slots;
+    long[] known = keys[0];
+    long[] rows = words[0];
+    for (int i = 0; i < missing; i++) {
+      int row = unresolved[i];
+      long key = rows[row];
+      int slot = (int) (hashes[row] >>> Integer.SIZE) & (table.length - 1);
+      int number = table[slot];
+      while (number != 0 && known[number] != key) {
+        slot = (slot + 1) & (table.length - 1);
+        number = table[slot];
+      }
+      if (known[number] != key) {
+        number = count++;
+        known[number] = key;
+        table[slot] = number;
+      }
+      numbers[first + row] = number;
     }
   }
 
   /** Writes the number of each row's key, or -1 if it is not in the table. */
   public void find(List<Vector> fields, int[] numbers) {
-    int size = prepare(fields, false);
-    for (int row = 0; row < size; row++) {
-      long entry = entries[row];
-      numbers[row] = (int) (entry == 0 || matches(entry, row) ? entry : slots[slotOf(row)]) - 1;
+    List<Lane> lanes = lanesOf(fields, false);
+    int size = fields.getFirst().size();
+    if (layout == null) {
+      Arrays.fill(numbers, 0, size, -1);
+      return;
+    }
+    for (int from = 0; from < size; from += ROWS_AT_A_TIME) {
+      int to = Math.min(size, from + ROWS_AT_A_TIME);
+      makeRoomAtHand(to - from);
+      boolean allFit = layout.pack(lanes, from, to, words);
+      int missing = tryOwnSlots(to - from, numbers, from);
+      for (int i = 0; i < missing; i++) {
+        int row = unresolved[i];
+        if (numbers[from + row] == 0) {
+          numbers[from + row] = -1;
+        } else {
+          int number = slots[slotOf(row)];
+          numbers[from + row] = number != 0 || matches(0, row) ? number : -1;
+        }
+      }
+      if (!allFit) {
+        layout.markMisfits(lanes, from, to, numbers);
+      }
     }
   }
 
   /** A copy of the keys with these numbers. */
   public List<Vector> keys(int[] numbers) {
-    long[][] packed = new long[width][numbers.length];
-    for (int word = 0; word < width; word++) {
-      long[] target = packed[word];
-      for (int row = 0; row < numbers.length; row++) {
-        target[row] = chunks[numbers[row] / CHUNK][numbers[row] % CHUNK * width + word];
+    List<Vector> fields = unpack(numbers);
+    for (int field = 0; field < fields.size(); field++) {
+      if (fields.get(field).field() == Field.VARCHAR) {
+        fields.get(field).translateTexts(dictionaries.vector(field).dictionary(), 0);
       }
     }
-    Rows copy = Rows.empty(dictionaries.fields());
-    for (int field = 0; field < copy.vectors().size(); field++) {
-      Vector vector = copy.vector(field);
-      layout.unpack(field, packed, numbers.length, vector);
-      if (vector.field() == Field.VARCHAR) {
-        vector.translateTexts(dictionaries.vector(field).dictionary(), 0);
-      }
-    }
-    return copy.vectors();
+    return fields;
   }
 
-  /** Makes these the rows at hand, and says how many they are. */
-  private int prepare(List<Vector> fields, boolean adding) {
-    Interruption.check();
-    int size = fields.getFirst().size();
-    if (hashes.length < size) {
-      hashes = new long[size];
-      entries = new long[size];
-      words = new long[width][size];
+  /** As {@link #keys}, but a text is still its place in this table's dictionary. */
+  private List<Vector> unpack(int[] numbers) {
+    List<Vector> fields = new ArrayList<>();
+    for (Field field : dictionaries.fields()) {
+      fields.add(
+          layout == null ? new Vector(field) : layout.unpack(fields.size(), field, keys, numbers));
     }
-    for (long[] word : words) {
-      Arrays.fill(word, 0, size, 0);
-    }
-    for (int field = 0; field < fields.size(); field++) {
-      Vector vector = fields.get(field);
-      Vector dictionary = dictionaries.vector(field);
+    return fields;
+  }
+
+  private List<Lane> lanesOf(List<Vector> fields, boolean adding) {
+    List<Lane> lanes = new ArrayList<>();
+    for (Vector vector : fields) {
+      Vector dictionary = dictionaries.vector(lanes.size());
       long[] values =
           vector.field() == Field.VARCHAR
               ? vector.placesIn(adding ? dictionary::intern : dictionary::placeOf)
               : vector.narrowValues();
-      layout.pack(field, values, vector.nulls(), size, words);
+      lanes.add(new Lane(values, vector.nulls()));
     }
-    Arrays.fill(hashes, 0, size, seed);
-    for (long[] word : words) {
-      mixIn(word, hashes, size);
-    }
-    // In a loop without branches, the processor waits for many cache misses at once.
-    for (int row = 0; row < size; row++) {
-      entries[row] = slots[(int) (hashes[row] >>> Integer.SIZE) & (slots.length - 1)];
-    }
-    return size;
+    return lanes;
   }
 
-  private static void mixIn(long[] lane, long[] hashes, int size) {
-    for (int row = 0; row < size; row++) {
-      long hash = hashes[row] ^ lane[row];
-      hashes[row] = (hash ^ (hash >>> 29)) * SplitMix.GOLDEN_RATIO;
+  private void makeRoomAtHand(int rows) {
+    Interruption.check();
+    if (hashes.length < rows) {
+      int room = Math.min(ROWS_AT_A_TIME, 2 * rows);
+      hashes = new long[room];
+      differences = new long[room];
+      unresolved = new int[room];
+      words = new long[words.length][room];
     }
   }
 
-  /** The slot that holds the row's key, or the empty one where it belongs. */
-  private int slotOf(int row) {
+  /** Changes to a layout that these rows fit as well as the known keys do, and packs them in it. */
+  private void layOutAnew(List<Lane> lanes, int from, int to) {
+    List<Lane> known =
+        unpack(Rows.numbers(0, count)).stream()
+            .map(field -> new Lane(field.values(), field.nulls()))
+            .toList();
+    layout = new KeyLayout(known, count, lanes, from, to);
+    keys = new long[layout.words()][Math.max(1, capacity())];
+    layout.pack(known, 0, count, keys);
+    enterAll(slots.length);
+    words = new long[layout.words()][hashes.length];
+    layout.pack(lanes, from, to, words);
+  }
+
+  /**
+   * Writes what the slot of each row at hand holds. Notes the rows for which that is another key,
+   * and counts them.
+   */
+  private int tryOwnSlots(int size, int[] numbers, int first) {
+    hash(words, 0, size, hashes);
+    readSlots(slots, hashes, size, numbers, first);
+    for (int word = 0; word < keys.length; word++) {
+      compare(keys[word], words[word], size, numbers, first, word == 0 ? 0 : -1, differences);
+    }
+    return selectNonZero(differences, size, unresolved);
+  }
+
+  private void hash(long[][] packed, int from, int to, long[] target) {
+    long[] first = packed[0];
+    long start = seed;
+    for (int row = from; row < to; row++) {
+      target[row - from] = mix(start ^ first[row]);
+    }
+    for (int word = 1; word < packed.length; word++) {
+      long[] lane = packed[word];
+      for (int row = from; row < to; row++) {
+        target[row - from] = mix(target[row - from] ^ lane[row]);
+      }
+    }
+  }
+
+  private static long mix(long value) {
+    long product = value * SplitMix.GOLDEN_RATIO;
+    return (product ^ (product >>> 32)) * SplitMix.GOLDEN_RATIO;
+  }
+
+  private static void readSlots(int[] slots, long[] hashes, int size, int[] numbers, int first) {
     int mask = slots.length - 1;
-    int slot = (int) (hashes[row] >>> Integer.SIZE) & mask;
-    while (slots[slot] != 0 && !matches(slots[slot], row)) {
-      slot = (slot + 1) & mask;
+    for (int row = 0; row < size; row++) {
+      numbers[first + row] = slots[(int) (hashes[row] >>> Integer.SIZE) & mask];
+    }
+  }
+
+  private static void compare(
+      long[] known,
+      long[] rows,
+      int size,
+      int[] numbers,
+      int first,
+      long kept,
+      long[] differences) {
+    for (int row = 0; row < size; row++) {
+      differences[row] = (differences[row] & kept) | (known[numbers[first + row]] ^ rows[row]);
+    }
+  }
+
+  private static int selectNonZero(long[] values, int size, int[] places) {
+    int selected = 0;
+    for (int row = 0; row < size; row++) {
+      places[selected] = row;
+      selected += (int) ((values[row] | -values[row]) >>> 63);
+    }
+    return selected;
+  }
+
+  /** The slot that holds the key of a row at hand, or the empty one where it belongs. */
+  private int slotOf(int row) {
+    int[] table = slots;
+    int slot = (int) (hashes[row] >>> Integer.SIZE) & (table.length - 1);
+    while (table[slot] != 0 && !matches(table[slot], row)) {
+      slot = (slot + 1) & (table.length - 1);
     }
     return slot;
   }
 
-  /** Whether what a slot holds is the row's key. */
-  private boolean matches(long entry, int row) {
-    if (entry == 0 || (entry ^ hashes[row]) >>> Integer.SIZE != 0) {
-      return false;
-    }
-    int number = (int) entry - 1;
-    long[] chunk = chunks[number / CHUNK];
-    int start = number % CHUNK * width;
-    long differences = chunk[start] ^ words[0][row];
-    for (int word = 1; word < width; word++) {
-      differences |= chunk[start + word] ^ words[word][row];
-    }
-    return differences == 0;
-  }
-
-  private int insert(int row, int slot) {
-    if (count % CHUNK == 0) {
-      chunks[count / CHUNK] = new long[CHUNK * width];
-    }
-    long[] chunk = chunks[count / CHUNK];
-    for (int word = 0; word < width; word++) {
-      chunk[count % CHUNK * width + word] = words[word][row];
-    }
-    slots[slot] = (hashes[row] & (-1L << Integer.SIZE)) | ++count;
-    if (count == capacity()) {
-      grow();
-    }
-    return count - 1;
-  }
-
-  private void grow() {
-    long[] larger = new long[2 * slots.length];
-    for (long entry : slots) {
-      if (entry != 0) {
-        int slot = (int) (entry >>> Integer.SIZE) & (larger.length - 1);
-        while (larger[slot] != 0) {
-          slot = (slot + 1) & (larger.length - 1);
-        }
-        larger[slot] = entry;
+  private boolean matches(int number, int row) {
+    for (int word = 0; word < keys.length; word++) {
+      if (keys[word][number] != words[word][row]) {
+        return false;
       }
     }
-    slots = larger;
-    chunks = Arrays.copyOf(chunks, Math.ceilDiv(capacity(), CHUNK));
+    return true;
+  }
+
+  /** Gives a row at hand the next number. There must be room for it. */
+  private int append(int row) {
+    for (int word = 0; word < keys.length; word++) {
+      keys[word][count] = words[word][row];
+    }
+    return count++;
+  }
+
+  private void makeRoom(int needed) {
+    if (needed > capacity()) {
+      int room = Math.max(needed, 2 * capacity());
+      Arrays.setAll(keys, word -> Arrays.copyOf(keys[word], room));
+    }
+    if (needed > slots.length / (slots.length < FEW_SLOTS ? 4 : 2)) {
+      enterAll(Integer.highestOneBit(needed) * (8 * needed < FEW_SLOTS ? 8 : 4));
+    }
+  }
+
+  /** Makes the slots anew. */
+  private void enterAll(int slotCount) {
+    int[] table = new int[slotCount];
+    long[] some = new long[Math.min(count, ROWS_AT_A_TIME)];
+    for (int from = 1; from < count; from += some.length) {
+      int to = Math.min(count, from + some.length);
+      hash(keys, from, to, some);
+      for (int number = from; number < to; number++) {
+        int slot = (int) (some[number - from] >>> Integer.SIZE) & (slotCount - 1);
+        while (table[slot] != 0) {
+          slot = (slot + 1) & (slotCount - 1);
+        }
+        table[slot] = number;
+      }
+    }
+    slots = table;
   }
 }

@@ -69,16 +69,16 @@ public final class Totals {
     return new Rows(vectors);
   }
 
-  /** The places in the array of those groups that have any rows. */
-  public int[] placesWithRows(int[] groups) {
+  /** Those of the groups that have any rows, in the same order. */
+  public int[] withRows(int[] groups) {
     int[] counts = rowCounts;
-    int[] places = new int[groups.length];
+    int[] kept = new int[groups.length];
     int count = 0;
-    for (int place = 0; place < groups.length; place++) {
-      places[count] = place;
-      count += -counts[groups[place]] >>> 31;
+    for (int group : groups) {
+      kept[count] = group;
+      count += -counts[group] >>> 31;
     }
-    return count == places.length ? places : Arrays.copyOf(places, count);
+    return count == kept.length ? kept : Arrays.copyOf(kept, count);
   }
 
   /** A row for each of these groups, after its row of the keys. The totals stay as they are. */
@@ -189,12 +189,14 @@ public final class Totals {
     private void compare(int[] groups, int count, Vector input) {
       long[] extremes = results.values();
       long[] values = input.values();
+      boolean[] nulls = input.nulls();
+      // Inverting the bits reverses the order.
+      long inversion = step.kind == Kind.LEAST ? -1 : 0;
       for (int row = 0; row < count; row++) {
-        if (!input.isNull(row)) {
-          long known = extremes[groups[row]];
-          extremes[groups[row]] =
-              step.kind == Kind.LEAST ? Math.min(known, values[row]) : Math.max(known, values[row]);
-        }
+        int group = groups[row];
+        long known = extremes[group] ^ inversion;
+        long value = nulls != null && nulls[row] ? Long.MIN_VALUE : values[row] ^ inversion;
+        extremes[group] = (value > known ? value : known) ^ inversion;
       }
     }
 
