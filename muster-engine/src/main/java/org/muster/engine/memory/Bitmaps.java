@@ -84,7 +84,7 @@ final class Bitmaps {
         continue;
       }
       for (long bits = bitmap[word]; bits != 0; bits &= bits - 1) {
-        rows[count++] = (word << 6) + shifts[(int) ((bits & -bits) * DE_BRUIJN >>> 58)];
+        rows[count++] = (word << 6) + shifts[(int) (((bits & -bits) * DE_BRUIJN) >>> 58)];
       }
     }
     return count;

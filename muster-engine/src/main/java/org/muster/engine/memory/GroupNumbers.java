@@ -65,7 +65,8 @@ sealed interface GroupNumbers {
       field = Field.of(Expressions.typesOf(coded, stored.source().types())).size();
     }
     Scalar fields = stored.interpreter().compile(coded);
-    if (mayUseCodes && field == 1 && dictionaries.get(0) instanceof AddressDictionary only) {
+    AddressDictionary only = field == 1 ? dictionaries.get(0) : null;
+    if (mayUseCodes && only != null) {
       return new ByCode(fields, only);
     }
     Hashed hashed =

@@ -206,7 +206,8 @@ final class Logic {
       long[] values =
           from.field() == Field.VARCHAR ? from.placesIn(to::intern) : from.narrowValues();
       System.arraycopy(values, 0, to.values(), 0, size);
-      if (from.nulls() instanceof boolean[] nulls) {
+      boolean[] nulls = from.nulls();
+      if (nulls != null) {
         System.arraycopy(nulls, 0, to.allNulls(), 0, size);
       }
     }
@@ -231,7 +232,8 @@ final class Logic {
           differs &= taken[row] != 0;
           marks[row] ^= differs;
         }
-      } else if (to.nulls() instanceof boolean[] marks) {
+      } else if (to.nulls() != null) {
+        boolean[] marks = to.allNulls();
         for (int row = 0; row < size; row++) {
           marks[row] &= taken[row] == 0;
         }
