@@ -26,6 +26,7 @@ import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.engine.duckdb.AddedFunctions;
 import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.filter.Withholder;
 import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;
 import org.muster.engine.rows.packing.Batches;
@@ -202,7 +203,7 @@ public final class ExchangeBenchmark {
                   new ScanThreads(1));
           for (SyntheticQuestion question : QUESTIONS) {
             new Computation(plan(question, hour), own, Spools.TEMPORARY)
-                .contribute(site)
+                .contribute(site, Withholder.NONE)
                 .writeDelimitedTo(out);
             own.tidy();
           }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -39,6 +40,8 @@ public final class LocalPact implements AutoCloseable {
   private final List<SiteProfile> profiles;
   private final List<SiteStore> stores = new ArrayList<>();
   private final List<LocalEngine> engines = new ArrayList<>();
+
+  private Set<Integer> lost = Set.of();
 
   public LocalPact(Path directory, int sites) throws IOException {
     this(directory, sites, 256 << 20);
@@ -76,6 +79,11 @@ public final class LocalPact implements AutoCloseable {
       stores.add(SiteStore.open(directory.resolve(site), site));
       engines.add(new LocalEngine(loops.newLoop(), workers, stores.getLast(), profile));
     }
+  }
+
+  /** Leaves these sites out of later queries, and no others. */
+  public void lose(Set<Integer> sites) {
+    lost = sites;
   }
 
   public SiteStore store(int site) {
@@ -127,7 +135,9 @@ public final class LocalPact implements AutoCloseable {
   public List<Bundle> seal(Query query) {
     List<List<Submission>> cells = List.of(new ArrayList<>(), new ArrayList<>());
     for (int site = 0; site < engines.size(); site++) {
-      cells.get(site % 2).add(submission(site, query));
+      if (!lost.contains(site)) {
+        cells.get(site % 2).add(submission(site, query));
+      }
     }
     List<Merged> merges = cells.stream().map(cell -> merge(query, cell)).toList();
     // So every test of the engine or of SQL also shows that no honest contribution is rejected.

@@ -3,8 +3,10 @@ package org.muster.sql;
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.checks.PlanChecker;
 import org.muster.sql.bind.Listings;
@@ -13,6 +15,7 @@ import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.distribute.Distributor;
 import org.muster.sql.explain.EngineChoice;
 import org.muster.sql.explain.Explanation;
+import org.muster.sql.filter.FilterPlanner;
 import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
 import org.muster.sql.rewrite.Optimizer;
@@ -51,6 +54,16 @@ public final class Planner {
    * @throws InvalidQueryException if the statement is wrong or unsupported
    */
   public Pass firstPass(String sql, Instant asOf, CostEstimator estimator, PassPlanner passes) {
+    return firstPass(sql, asOf, estimator, passes, FilterPlanner.NEVER);
+  }
+
+  /** The same, and a statement that gets no scout may use a leased filter. */
+  public Pass firstPass(
+      String sql,
+      Instant asOf,
+      CostEstimator estimator,
+      PassPlanner passes,
+      FilterPlanner filters) {
     try {
       Request request = Request.of(sql);
       QueryTree query = Optimizer.prepare(QueryBinder.bind(Parser.parse(request.query()), asOf));
@@ -58,15 +71,22 @@ public final class Planner {
       var question = new PassPlanner.Question(query, plan, estimator, asOf);
       Function<Plan, List<String>> explain =
           each -> Explanation.of(each, estimator.estimate(each, asOf), engines);
+      Function<UnaryOperator<Plan>, Pass> first =
+          finishing -> {
+            Pass pass = passes.first(question, Planner::checked, finishing);
+            return pass instanceof Pass.Plain ? filters.first(question, finishing) : pass;
+          };
       return switch (request.kind()) {
-        case RUN -> passes.first(question, Planner::checked, each -> each);
-        case EXPLAIN ->
-            new Pass.Plain(listing(passes.explain(question, Planner::checked, explain)));
+        case RUN -> first.apply(each -> each);
+        case EXPLAIN -> {
+          List<String> texts = new ArrayList<>(passes.explain(question, Planner::checked, explain));
+          if (texts.size() == plan.getStagesCount()) {
+            filters.explain(question).ifPresent(texts::addFirst);
+          }
+          yield new Pass.Plain(listing(texts));
+        }
         case EXPLAIN_ANALYZE ->
-            passes.first(
-                question,
-                Planner::checked,
-                each -> Explanation.analyzing(each, explain.apply(each)));
+            first.apply(each -> Explanation.analyzing(each, explain.apply(each)));
       };
     } catch (Rejection rejection) {
       throw invalid(sql, rejection);

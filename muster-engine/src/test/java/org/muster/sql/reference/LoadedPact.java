@@ -26,6 +26,15 @@ public final class LoadedPact implements AutoCloseable {
 
   public LoadedPact(SampleLogs logs) throws IOException {
     pact = new LocalPact(folder, logs.sites().stream().map(SampleLogs.Site::profile).toList());
+    append(logs);
+  }
+
+  public LocalPact engines() {
+    return pact;
+  }
+
+  /** Adds rows at the same sites. */
+  public void append(SampleLogs logs) throws IOException {
     for (int site = 0; site < logs.sites().size(); site++) {
       for (Map.Entry<Table, String> table : logs.sites().get(site).tables().entrySet()) {
         pact.store(site)

@@ -60,6 +60,13 @@ public final class BenchCommand implements Callable<Integer> {
       description = "For the questions alone. The default is --seed.")
   private @Nullable Long questionSeed;
 
+  @Option(
+      names = "--thresholds-for",
+      paramLabel = "SITES",
+      description =
+          "Ask for as many sites in HAVING as a pact of this size would: about 40 for 3000.")
+  private @Nullable Integer thresholdSites;
+
   @Mixin private WorkloadOptions phases;
 
   @Option(
@@ -79,7 +86,7 @@ public final class BenchCommand implements Callable<Integer> {
     Fleet fleet = pact.fleet();
     LogDesign scenario = pact.scenario();
     Workload workload = phases.workload(pact.profile());
-    List<Load> loads = loads(scenario, fleet.founders());
+    List<Load> loads = loads(scenario, thresholdSites == null ? fleet.founders() : thresholdSites);
     PrintWriter progress = spec.commandLine().getErr();
     List<Report> reports;
     try (Machines machines =

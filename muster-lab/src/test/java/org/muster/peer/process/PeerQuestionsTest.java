@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
@@ -57,7 +58,13 @@ class PeerQuestionsTest {
 
       assertThat(
               new PeerQuestions(
-                      loop, frozenStack(), resources, () -> SiteStatistics.NONE, () -> 1, false)
+                      loop,
+                      frozenStack(),
+                      resources,
+                      () -> SiteStatistics.NONE,
+                      Map::of,
+                      () -> 1,
+                      false)
                   .ask(new Question("analyst", SQL, 0, terms)))
           .succeedsWithin(Duration.ofMinutes(1))
           .matches(
@@ -78,6 +85,7 @@ class PeerQuestionsTest {
               frozenStack(),
               resources,
               () -> SiteStatistics.NONE,
+              Map::of,
               () -> 1,
               false);
       Question question =
@@ -123,6 +131,7 @@ class PeerQuestionsTest {
                   frozenStack(),
                   resources,
                   () -> SiteStatistics.NONE,
+                  Map::of,
                   () -> 1,
                   false)
               .ask(question);
@@ -152,6 +161,7 @@ class PeerQuestionsTest {
               frozenStack(),
               resources,
               () -> SiteStatistics.NONE,
+              Map::of,
               () -> 1,
               false);
       Terms patient = Terms.newBuilder().setDeadlineMillis(120_000).build();

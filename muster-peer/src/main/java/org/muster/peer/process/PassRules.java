@@ -51,13 +51,21 @@ final class PassRules {
           Optional.of(outcome.hasAnswer() ? () -> following(scout, outcome) : scout::plain);
       case Pass.Hinted hinted when outcome.getFailure().startsWith(Proofs.FAILED) ->
           Optional.of(hinted.retry());
-      // After any other failure, or if sites declined, ask without the hint. The hint may have
-      // caused the failure, and sites may charge the plain plan to another of their budgets.
-      case Pass.Hinted hinted ->
-          outcome.hasFailure() || wasDeclined(outcome)
-              ? Optional.of(hinted::plain)
-              : Optional.empty();
+      case Pass.Filtered filtered when outcome.getFailure().startsWith(Proofs.FAILED) ->
+          Optional.of(() -> filtered.retry().apply(outcome.getFailure()));
+      case Pass.Hinted hinted -> afterOtherOutcome(outcome, hinted.plain());
+      case Pass.Filtered filtered -> afterOtherOutcome(outcome, filtered.plain());
     };
+  }
+
+  /**
+   * After any other failure, or if sites declined, the question is asked without the hint. The hint
+   * may have caused the failure, and sites may charge the plain plan to another of their budgets.
+   */
+  private static Optional<Supplier<Pass>> afterOtherOutcome(Outcome outcome, Pass.Plain plain) {
+    return outcome.hasFailure() || wasDeclined(outcome)
+        ? Optional.of(() -> plain)
+        : Optional.empty();
   }
 
   /** Whether most of a refusal's missing sites declined the query under their policies. */

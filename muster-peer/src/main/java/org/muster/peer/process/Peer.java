@@ -46,6 +46,7 @@ import org.muster.protocol.answers.AnswerLimits;
 import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.transfer.Limits;
 import org.muster.protocol.dataflow.trust.Appointments;
+import org.muster.protocol.filter.LeasedFilters;
 import org.muster.protocol.membership.Census;
 import org.muster.runtime.files.FannedDisk;
 import org.muster.runtime.files.FileDisk;
@@ -94,7 +95,13 @@ final class Peer implements Closeable {
       logs = closer.register(new PeerLogs(configuration, store, resources));
       WarmUp.run(resources.planner, loop, engine);
       NettyTransport transport = listenToPeers(identity);
-      ProtocolStack stack = protocol(identity, transport, ledger);
+      LeasedFilters filters =
+          new LeasedFilters(
+              loop,
+              guarded(identity, ledger),
+              new PeerFilterWork(resources.planner, engine.leases()));
+      ProtocolStack stack = protocol(identity, transport, filters);
+      filters.attachTo(stack);
       stack.keepReceiptsWith(ledger::sealed);
       StatisticsCache statistics =
           closer.register(new StatisticsCache(store, resources.housekeeping));
@@ -104,6 +111,7 @@ final class Peer implements Closeable {
               stack,
               resources,
               statistics,
+              filters::offers,
               () -> ledger.disclosureLeft(configuration.site()),
               ledger.policy().limits(Resource.DISCLOSED_ROWS));
       List<String> contacts =
@@ -162,18 +170,20 @@ final class Peer implements Closeable {
     }
   }
 
-  private ProtocolStack protocol(
-      SiteIdentity identity, NettyTransport transport, PolicyLedger ledger) throws IOException {
-    Engine guarded =
-        new GuardedEngine(
-            loop,
-            engine,
-            engine::contribute,
-            ledger,
-            asker ->
-                asker.equals(configuration.site())
-                    || identity.directory().get().members().size()
-                        < Appointments.SMALLEST_ENFORCING_PACT);
+  private Engine guarded(SiteIdentity identity, PolicyLedger ledger) {
+    return new GuardedEngine(
+        loop,
+        engine,
+        engine::contribute,
+        ledger,
+        asker ->
+            asker.equals(configuration.site())
+                || identity.directory().get().members().size()
+                    < Appointments.SMALLEST_ENFORCING_PACT);
+  }
+
+  private ProtocolStack protocol(SiteIdentity identity, NettyTransport transport, Engine guarded)
+      throws IOException {
     ProtocolStack.Storage storage =
         new ProtocolStack.Storage(
             disk("roster"),

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
 import org.muster.client.Question;
 import org.muster.client.display.DeclineText;
+import org.muster.core.plan.FilterKind;
+import org.muster.core.plan.FilterRole;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
@@ -42,6 +45,7 @@ import org.muster.sql.InvalidQueryException;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.sql.explain.TooExpensive;
+import org.muster.sql.filter.FilterPlanner;
 import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
 
@@ -69,6 +73,7 @@ final class PeerQuestions implements Questions {
   private final ProtocolStack stack;
   private final SharedResources resources;
   private final Supplier<SiteStatistics> statistics;
+  private final Supplier<? extends Map<FilterKind, FilterRole.Use>> leases;
   private final DoubleSupplier disclosureLeft;
   private final boolean announcesRows;
   private final Set<CompletableFuture<Verdict>> open = ConcurrentHashMap.newKeySet();
@@ -77,6 +82,7 @@ final class PeerQuestions implements Questions {
   /**
    * Takes the questions of one peer.
    *
+   * @param leases the leased filters that a question may use. They are read on the loop
    * @param disclosureLeft the share of its budget for disclosure that this site has left as an
    *     asker, by its own ledger. It is read on the loop
    * @param announcesRows whether to tell the sites how long an answer should be, which is needless
@@ -87,8 +93,10 @@ final class PeerQuestions implements Questions {
       ProtocolStack stack,
       SharedResources resources,
       Supplier<SiteStatistics> statistics,
+      Supplier<? extends Map<FilterKind, FilterRole.Use>> leases,
       DoubleSupplier disclosureLeft,
       boolean announcesRows) {
+    this.leases = leases;
     this.disclosureLeft = disclosureLeft;
     this.statistics = statistics;
     this.announcesRows = announcesRows;
@@ -203,8 +211,13 @@ final class PeerQuestions implements Questions {
 
     private void startPlanning() {
       PassPlanner passes = PassPlanner.suiting(disclosureLeft.getAsDouble());
+      FilterPlanner filters =
+          passes.equals(PassPlanner.NEVER)
+              ? FilterPlanner.NEVER
+              : FilterPlanner.standard(leases.get(), Instant.ofEpochMilli(loop.wallClock()));
       plan(
-          estimator -> resources.planner.firstPass(question.sql(), asOf(), estimator, passes),
+          estimator ->
+              resources.planner.firstPass(question.sql(), asOf(), estimator, passes, filters),
           Outcome.getDefaultInstance());
     }
 

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Aggregate;
 import org.muster.core.plan.Column;
+import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Join;
 import org.muster.core.plan.Plan;
@@ -49,7 +50,22 @@ public final class ContributionBounds {
     plan.getStages(0).getSharedList().forEach(relation -> shared.add(of(relation)));
   }
 
-  /** Bounds a relation of stage 0, such as the source of one of its exchanges. */
+  /** Bounds what a site sends on an exchange of stage 0. */
+  public RelationBounds of(Exchange exchange) {
+    RelationBounds source = of(exchange.getSource());
+    if (!exchange.getWithholding().hasVouch()) {
+      return source;
+    }
+    int vouch = exchange.getWithholding().getVouch();
+    List<ColumnBounds> columns = new ArrayList<>(source.columns());
+    columns.set(vouch, ColumnBounds.between(0, 1));
+    ImmutableSet<Integer> key = source.key();
+    // Rows that differed only in the overwritten column may now be equal.
+    return new RelationBounds(
+        columns, source.mostRows(), key == null || key.contains(vouch) ? null : key);
+  }
+
+  /** Bounds a relation of stage 0. */
   public RelationBounds of(Relation relation) {
     return switch (relation.getKindCase()) {
       case SCAN -> scan(relation.getScan());

@@ -21,6 +21,7 @@ import org.muster.core.plan.Type.Kind;
 import org.muster.core.plan.Union;
 import org.muster.core.plan.Values;
 import org.muster.core.plan.Window;
+import org.muster.core.plan.Withholding;
 import org.muster.core.schema.Schema;
 
 /**
@@ -43,6 +44,9 @@ import org.muster.core.schema.Schema;
 public final class PlanChecker {
   /** Over all relations. Joining a shared relation to itself doubles a plan's width each time. */
   private static final int MOST_COLUMNS = 4_000_000;
+
+  /** Each costs every site some work. */
+  private static final int MOST_LEASES = 2;
 
   private final Plan plan;
   private final List<List<Kind>> exchanges = new ArrayList<>();
@@ -89,6 +93,13 @@ public final class PlanChecker {
           List.of(Kind.BOOLEAN),
           "counterexamples that are not one boolean column");
     }
+    if (plan.getFilter().hasUse()) {
+      unless(plan.getFilter().getUse().getLeasesCount() <= MOST_LEASES, "too many leases");
+      checkAlike(
+          stages.getLast().relation(plan.getFilter().getUse().getSuspects()),
+          List.of(Kind.INTEGER),
+          "suspects that are not one column of buckets");
+    }
   }
 
   private Scope scopeOf(Stage stage, int number) {
@@ -122,6 +133,23 @@ public final class PlanChecker {
         !exchange.hasSpreadAgainst()
             || (exchange.getStage() == 0 && exchange(exchange.getSpreadAgainst()).getStage() == 0),
         "only rows from the sites can be spread");
+    if (exchange.hasWithholding()) {
+      checkWithholding(exchange, new ExpressionChecker(kinds, false));
+    }
+  }
+
+  private void checkWithholding(Exchange exchange, ExpressionChecker rows) {
+    Withholding withholding = exchange.getWithholding();
+    unless(
+        exchange.getStage() == 0 && plan.getFilter().hasUse(),
+        "only a site withholds rows, and only under a leased filter");
+    unless(
+        rows.columns(List.of(withholding.getAddress())).equals(List.of(Kind.INET)),
+        "rows are withheld only by an address");
+    unless(
+        !withholding.hasVouch()
+            || rows.columns(List.of(withholding.getVouch())).equals(List.of(Kind.BIGINT)),
+        "a site vouches only in a BIGINT");
   }
 
   private Exchange exchange(int number) {

@@ -96,7 +96,8 @@ public final class KeyHashes {
     return vector.repeats() && vector.field() != Field.DOUBLE;
   }
 
-  private static long include(long hash, long value) {
+  /** The same for one plain value. */
+  public static long include(long hash, long value) {
     long product = (hash + value) * SplitMix.GOLDEN_RATIO;
     return product ^ (product >>> Integer.SIZE);
   }

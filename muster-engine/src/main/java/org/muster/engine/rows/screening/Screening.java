@@ -42,8 +42,7 @@ public final class Screening implements Batches.Inspector {
       if (exchange.getStage() == 0) {
         rules.put(
             number,
-            new BatchCheck.Rules(
-                exchange, plan.getStages(0).getSharedList(), bounds.of(exchange.getSource())));
+            new BatchCheck.Rules(exchange, plan.getStages(0).getSharedList(), bounds.of(exchange)));
       }
     }
     for (Submission submission : submissions) {
