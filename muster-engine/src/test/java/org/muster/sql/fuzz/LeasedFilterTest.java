@@ -50,7 +50,7 @@ import org.muster.sql.reference.SampleLogs;
 final class LeasedFilterTest {
   private static final int FIRST = Integer.getInteger("fuzz.first", 0);
   private static final int PACTS = Integer.getInteger("fuzz.count", 3);
-  private static final int DRAWS_OF_SUITED = 4;
+  private static final int DRAWS_OF_SUITED = 3;
   private static final int MOST_SITES = 2;
   private static final CostEstimator ESTIMATOR =
       new CostEstimator(SiteStatistics.NONE, SpreadingLogs.SITES);

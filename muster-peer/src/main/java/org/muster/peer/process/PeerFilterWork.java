@@ -5,10 +5,10 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Optional;
-import org.muster.core.plan.Exchange;
 import org.muster.core.plan.FilterBitmap;
 import org.muster.core.plan.FilterKind;
-import org.muster.core.query.Batch;
+import org.muster.core.plan.Plan;
+import org.muster.core.query.Bundle;
 import org.muster.engine.filter.Leases;
 import org.muster.protocol.filter.FilterWork;
 import org.muster.sql.Planner;
@@ -49,8 +49,8 @@ record PeerFilterWork(Planner planner, Leases leases) implements FilterWork {
   }
 
   @Override
-  public void hold(ByteString lease, Exchange exchange, Batch reported, ByteString bitmap) {
-    leases.hold(lease, exchange.getTypesList(), reported, bitmap);
+  public void hold(ByteString lease, Plan build, Bundle reported, ByteString bitmap) {
+    leases.hold(lease, build.getExchanges(0).getTypesList(), reported.getBatches(0), bitmap);
   }
 
   @Override

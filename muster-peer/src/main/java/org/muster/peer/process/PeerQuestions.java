@@ -48,6 +48,8 @@ import org.muster.sql.explain.TooExpensive;
 import org.muster.sql.filter.FilterPlanner;
 import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Answers a client's question: plans it off the loop, runs one query on the loop for each pass, and
@@ -55,6 +57,8 @@ import org.muster.sql.passes.PassPlanner;
  */
 @SuppressWarnings("UndefinedEquals") // A future is equal only to itself, which is what is meant.
 final class PeerQuestions implements Questions {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerQuestions.class);
+
   private static final long PROGRESS_EVERY_MILLIS = 200;
 
   /**
@@ -327,6 +331,9 @@ final class PeerQuestions implements Questions {
     /** Asks again if the answer was longer than announced, goes on to the next pass, or ends. */
     private void afterPass(Pass pass, Outcome outcome) {
       timer.cancel();
+      if (pass instanceof Pass.Filtered && outcome.hasFailure()) {
+        LOG.info("event=filtered_pass_failed {}", outcome.getFailure());
+      }
       OptionalInt rows = AnnouncedRows.correction(outcome.getFailure());
       if (rows.isPresent() && ++corrections <= MOST_CORRECTIONS) {
         put(pass, corrections < MOST_CORRECTIONS ? rows.getAsInt() : 0);

@@ -12,11 +12,10 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.muster.core.plan.Exchange;
 import org.muster.core.plan.FilterBitmap;
 import org.muster.core.plan.FilterRole;
-import org.muster.core.plan.Type;
-import org.muster.core.query.Batch;
+import org.muster.core.plan.Plan;
+import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Loop;
@@ -43,7 +42,7 @@ final class FilterSeries {
   private static final long HELD_MILLIS = OFFERED_MILLIS + 30_000;
 
   /** What this site has sent to a build. */
-  private record Report(long build, long fingerprint, Exchange exchange, Batch rows) {}
+  private record Report(long build, long fingerprint, Plan plan, Bundle rows) {}
 
   private final Loop loop;
   private final FilterWork work;
@@ -71,20 +70,25 @@ final class FilterSeries {
     return true;
   }
 
-  /** Keeps what this site has sent to a build, if that begins with a column of addresses. */
+  /**
+   * Keeps what this site has sent to a build, if the plan is the one that it would have made
+   * itself. What a site withholds later depends on these rows, so with a plan of its own a builder
+   * could learn more from later answers than it is charged for.
+   */
   void reported(Query build, Contribution.Rows rows) {
-    if (rows.getBundle().getBatchesCount() != 1) {
-      return;
-    }
-    Batch batch = rows.getBundle().getBatches(0);
-    Exchange exchange = build.getPlan().getExchanges(batch.getExchange());
-    if (exchange.getTypes(0).getKind() == Type.Kind.INET) {
-      long turn = build.getPlan().getFilter().getBuild().getTurn();
-      long fingerprint = Builds.fingerprintOf(rows.getSnapshot());
-      if (reports.put(turn, new Report(build.getKey(), fingerprint, exchange, batch)) == null) {
-        var _ = loop.schedule(HELD_MILLIS, () -> reports.remove(turn));
-      }
-    }
+    FilterRole role = build.getPlan().getFilter();
+    Plan plan = build.getPlan().toBuilder().clearFilter().build();
+    Report report =
+        new Report(
+            build.getKey(), Builds.fingerprintOf(rows.getSnapshot()), plan, rows.getBundle());
+    long turn = role.getBuild().getTurn();
+    loop.offload(
+        () -> work.build(role.getKind(), build.getAsOfMillis()).plan().equals(plan),
+        isUsual -> {
+          if (isUsual && reports.put(turn, report) == null) {
+            var _ = loop.schedule(HELD_MILLIS, () -> reports.remove(turn));
+          }
+        });
   }
 
   /** Takes a turn's first publication. */
@@ -101,7 +105,7 @@ final class FilterSeries {
     if (report != null
         && report.build == publication.getBuild()
         && publication.getCountedList().contains(report.fingerprint)) {
-      work.hold(id, report.exchange, report.rows, publication.getBitmap());
+      work.hold(id, report.plan, report.rows, publication.getBitmap());
     }
     var _ =
         loop.schedule(
@@ -134,7 +138,7 @@ final class FilterSeries {
             .filter(lease -> loop.now() - lease.arrivedAt >= SETTLING_MILLIS)
             .filter(lease -> loop.now() - lease.arrivedAt <= OFFERED_MILLIS)
             .toList();
-    if (ripe.isEmpty() || ripe.getFirst().hasFailed) {
+    if (ripe.isEmpty() || ripe.getFirst().hasFailed()) {
       return Optional.empty();
     }
     Lease newest = ripe.getFirst();

@@ -2,10 +2,9 @@ package org.muster.protocol.filter;
 
 import com.google.protobuf.ByteString;
 import java.util.Optional;
-import org.muster.core.plan.Exchange;
 import org.muster.core.plan.FilterKind;
 import org.muster.core.plan.Plan;
-import org.muster.core.query.Batch;
+import org.muster.core.query.Bundle;
 
 /** What {@link LeasedFilters} needs of the planner and the engine. */
 public interface FilterWork {
@@ -24,8 +23,8 @@ public interface FilterWork {
   /** A query that costs the sites next to nothing. It is called off the loop. */
   Statement carrier();
 
-  /** Lets the engine withhold some of the rows that this site sent on a build's exchange. */
-  void hold(ByteString lease, Exchange exchange, Batch reported, ByteString bitmap);
+  /** Lets the engine withhold some of the addresses that this site has sent to a build. */
+  void hold(ByteString lease, Plan build, Bundle reported, ByteString bitmap);
 
   void drop(ByteString lease);
 }

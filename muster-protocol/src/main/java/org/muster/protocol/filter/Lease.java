@@ -19,15 +19,24 @@ final class Lease {
   /** Buckets of addresses that have become widespread since the build. */
   final Set<Integer> amendments = new LinkedHashSet<>();
 
-  /** Whether some question could not be proved under it, even with amendments. */
-  boolean hasFailed;
-
   private final Set<String> amenders = new HashSet<>();
+
+  /** The members whose questions could not be proved under it, even with amendments. */
+  private final Set<String> failedFor = new HashSet<>();
 
   Lease(ByteString id, String builder, long arrivedAt) {
     this.id = id;
     this.builder = builder;
     this.arrivedAt = arrivedAt;
+  }
+
+  void noteFailure(String member) {
+    failedFor.add(member);
+  }
+
+  /** It takes two members, so that one cannot make the whole pact send all its rows. */
+  boolean hasFailed() {
+    return failedFor.size() > 1;
   }
 
   /** Each member may amend a lease once, so that none can use up the room for others. */

@@ -55,7 +55,9 @@ public final class LeasedFilters extends ContributionFilter {
     String asker = query.getAskingSite();
     switch (role.getRoleCase()) {
       case REQUEST -> {
-        known.lease(role.getRequest().getFailedLease()).ifPresent(lease -> lease.hasFailed = true);
+        known
+            .lease(role.getRequest().getFailedLease())
+            .ifPresent(lease -> lease.noteFailure(asker));
         countQuestion(role.getKind(), known);
       }
       case USE -> {
@@ -66,7 +68,8 @@ public final class LeasedFilters extends ContributionFilter {
         countQuestion(role.getKind(), known);
       }
       case BUILD -> {
-        if (hasTurn(asker, role.getBuild().getTurn())) {
+        if (hasTurn(asker, role.getBuild().getTurn())
+            && Turns.isRecent(Turns.at(query.getAsOfMillis()), loop.wallClock())) {
           return engine.contribute(query, keeping(known, query).andThen(done));
         }
       }
@@ -81,7 +84,11 @@ public final class LeasedFilters extends ContributionFilter {
   }
 
   private static Consumer<Contribution> keeping(FilterSeries known, Query build) {
-    return contribution -> known.reported(build, contribution.getRows());
+    return contribution -> {
+      if (contribution.hasRows()) {
+        known.reported(build, contribution.getRows());
+      }
+    };
   }
 
   private void countQuestion(FilterKind kind, FilterSeries known) {
