@@ -1,4 +1,7 @@
 package org.muster.cli;
+import org.muster.cli.asking.ExportCommand;
+import org.muster.cli.asking.HistoryCommand;
+import org.muster.cli.asking.SavedCommand;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -62,7 +65,7 @@ public final class Main {
       List.of(
           ShellCommand.class,
           QueryCommand.class,
-          FetchCommand.class,
+          FetchCommand.class, ExportCommand.class, HistoryCommand.class, SavedCommand.class,
           ResolveCommand.class,
           ImportCommand.class,
           VerifyCommand.class,

@@ -1,4 +1,7 @@
 package org.muster.client;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import com.google.common.net.UrlEscapers;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -118,6 +121,28 @@ public final class MusterClient {
         BodyHandlers.fromLineSubscriber(events),
         question.deadline().plus(GRACE));
     return events.answer();
+  }
+
+  /** Saves a question for everyone at the site, or replaces the one that has this name. */
+  public void save(String name, String description, Question question) throws IOException {
+    ObjectNode body = Json.MAPPER.createObjectNode().put("description", description);
+    body.putRawValue("question", new RawValue(question.toJson()));
+    call("PUT", path("/v1/saved-questions", name), BodyPublishers.ofString(body.toString()));
+  }
+
+  /** Asks a saved question, on the terms that were saved with it. */
+  public Answer askSaved(String name) throws IOException {
+    JsonNode question = get(path("/v1/saved-questions", name)).path("question");
+    long deadline = question.path("deadline_ms").asLong(Question.of("").deadline().toMillis());
+    return Answer.parse(
+        send(
+            request("POST", "/v1/queries", BodyPublishers.ofString(question.toString())),
+            GRACE.plusMillis(deadline)));
+  }
+
+  /** The path of one named thing in a collection. */
+  public static String path(String collection, String name) {
+    return collection + "/" + UrlEscapers.urlPathSegmentEscaper().escape(name);
   }
 
   public Answer fetch(String id) throws IOException {

@@ -49,7 +49,18 @@ class CommandsIT {
   }
 
   @Test
-  void theExitCodeSaysWhatWentWrong() throws Exception {
+  void aSavedQuestionLeadsToABlocklist() throws Exception {
+    Map<String, String> peer =
+        Map.of("MUSTER_URL", pact.site(0).url().toString(), "MUSTER_TOKEN", pact.site(0).token());
+    String sql = "SELECT DISTINCT '192.0.2.0/24'::cidr AS net FROM sites";
+    assertThat(muster(peer, "saved", "add", "bad nets", "--min-coverage=1", sql).exit()).isZero();
+    String id = Answer.parse(muster(peer, "saved", "ask", "bad nets", "--format=json").out()).id();
+
+    assertThat(muster(peer, "history", "--limit=1").out()).contains(id, "3/3", sql);
+    assertThat(muster(peer, "export", id).out()).contains(id).endsWith("\n192.0.2.0/24\n");
+  }
+
+  @Test void theExitCodeSaysWhatWentWrong() throws Exception {
     Result invalid = query("SELECT bites FROM flows");
     assertThat(invalid.exit()).isEqualTo(2);
     assertThat(invalid.err()).contains("  SELECT bites FROM flows\n         ^\n");

@@ -49,13 +49,24 @@ public final class QueryCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     CommandLine command = spec.commandLine();
     MusterClient client = peer.client();
-    String sql = text.equals("-") ? new String(System.in.readAllBytes(), UTF_8) : text;
+    String sql = sqlOf(text);
     try {
       Answer answer =
           ProgressLine.ask(client, terms.question(sql), command.getErr(), StatusLine.isTerminal());
       AnswerPrinter.print(command, answer, format, wholeManifest);
       return ExitCode.OK;
     } catch (PeerException error) {
+      return report(command, error, sql, format);
+    }
+  }
+
+  /** The SQL that an argument stands for. A dash stands for standard input. */
+  static String sqlOf(String argument) throws IOException {
+    return argument.equals("-") ? new String(System.in.readAllBytes(), UTF_8) : argument;
+  }
+
+  /** Says why a question has no answer, and returns the exit code for that. */
+  static int report(CommandLine command, PeerException error, String sql, Format format) {
       if (format == Format.JSON) {
         command.getOut().println(error.json());
       }
@@ -63,8 +74,6 @@ public final class QueryCommand implements Callable<Integer> {
       return switch (error.code()) {
         case "refused" -> REFUSED;
         case "invalid_query", "query_failed", "too_expensive" -> ExitCode.USAGE;
-        default -> ExitCode.SOFTWARE;
-      };
-    }
+        default -> ExitCode.SOFTWARE; };
   }
 }

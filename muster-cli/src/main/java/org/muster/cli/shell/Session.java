@@ -1,4 +1,6 @@
 package org.muster.cli.shell;
+import java.io.Writer;
+import org.muster.client.export.Export;
 
 import com.google.common.base.Enums;
 import com.google.common.primitives.Doubles;
@@ -123,8 +125,14 @@ final class Session {
   }
 
   private void save(Path file) throws IOException {
-    Format chosen = file.toString().endsWith(".json") ? Format.JSON : Format.CSV;
-    Files.writeString(file, chosen.render(last()));
+    Answer answer = last();
+    try (Writer writer = Files.newBufferedWriter(file)) {
+      if (file.toString().endsWith(".json")) {
+        writer.write(Format.JSON.render(answer));
+      } else {
+        Export.CSV.write(answer, null, writer);
+      }
+    }
     out.print("Saved " + file + ", which " + CoverageText.summary(last()));
   }
 

@@ -66,6 +66,13 @@ final class DescribedApi {
     return new Reply(response.statusCode(), response.body(), json);
   }
 
+  /** Makes a call whose reply is a file. */
+  String download(String call) throws IOException, InterruptedException {
+    HttpResponse<String> response = HTTP.send(request(call, ""), BodyHandlers.ofString());
+    assertThat(response.headers().firstValue("Content-Disposition")).as(response.body()).isPresent();
+    return response.body();
+  }
+
   /** The data of a query's events, as they come. */
   Stream<JsonNode> stream(String body) throws IOException, InterruptedException {
     String call = "POST /v1/queries";
@@ -91,7 +98,7 @@ final class DescribedApi {
   private void check(String call, int status, String type, JsonNode reply) {
     JsonNode response = description.at("/components/responses/Error");
     for (String described : describedCalls()) {
-      if (call.matches(described.replaceAll("\\{.*}", "[^/]+"))) {
+      if (call.replaceFirst("\\?.*", "").matches(described.replaceAll("\\{.*}", "[^/]+"))) {
         JsonNode responses =
             description
                 .path("paths")

@@ -83,7 +83,36 @@ class HttpApiIT {
   }
 
   @Test
-  void theCookbooksListTakesTenThousandIndicators() throws Exception {
+  void aSavedQuestionIsAskedListedInTheHistoryAndExported() throws Exception {
+    DescribedApi api = api(1);
+    api.call("POST /v1/tables/flows", FLOWS + flow(41, 1));
+    String path = " /v1/saved-questions/Who%20scans+us";
+    ObjectNode question = question("SELECT src_ip, '=1' AS label FROM flows WHERE proto = 41");
+    assertThat(api.call("PUT" + path, "{\"question\": {\"sql\": \"\", \"min\": 1}}").code())
+        .isEqualTo("invalid_query");
+    api.call("PUT" + path, "{\"question\": " + question + "}");
+    assertThat(api.call("GET /v1/saved-questions", "").json().findValuesAsText("name"))
+        .containsExactly("Who scans+us");
+
+    String saved = api.call("GET" + path, "").json().path("question").toString();
+    String id = api.call(ASK, saved).json().path("id").asText();
+    assertThat(api.call("GET /v1/answers?contains=PROTO+%3D+41", "").text())
+        .contains(id, "\"analyst\":\"operator\"", "\"rows\":1,\"covered\":5,\"members\":5");
+    assertThat(api.call("GET /v1/answers?analyst=nobody", "").json().path("answers")).isEmpty();
+
+    String export = "GET /v1/exports/" + id;
+    assertThat(api(3).download(export + "?format=blocklist"))
+        .contains(id, "5 of 5 sites")
+        .endsWith("\n192.0.2.1\n");
+    assertThat(api(3).download(export + "?format=stix")).contains(id, "value = '192.0.2.1'");
+    assertThat(api(3).download(export + "?format=csv")).contains("\"'=1\"");
+    assertThat(api.call(export + "?format=stix&column=label", "").code()).isEqualTo("bad_request");
+
+    api.call("DELETE" + path, "");
+    assertThat(api.call("GET" + path, "").status()).isEqualTo(404);
+  }
+
+  @Test void theCookbooksListTakesTenThousandIndicators() throws Exception {
     String last = "2001:db8:ffff:ffff:abcd:ef01:2345:270f";
     api(2).call("POST /v1/tables/flows", FLOWS + flow(99, 1).replace("192.0.2.1", last));
     String list =

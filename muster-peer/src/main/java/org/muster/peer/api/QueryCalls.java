@@ -25,7 +25,7 @@ public final class QueryCalls {
    * The largest request. Like the parser's limit, it has room for 10,000 IPv6 indicators with a
    * label each.
    */
-  private static final long MAX_QUESTION_BYTES = 1 << 20;
+  public static final long MAX_QUESTION_BYTES = 1 << 20;
 
   private final Questions questions;
 
@@ -119,20 +119,28 @@ public final class QueryCalls {
   }
 
   private void fetch(Call call) throws HttpException {
+    whenDone(call.exchange(), answerNamedBy(call, questions), call.exchange()::replyJson);
+  }
+
+  /** Fetches the answer whose ID ends the call's path. The future fails with the error to reply. */
+  static CompletableFuture<ByteString> answerNamedBy(Call call, Questions questions)
+      throws HttpException {
     if (!questions.isAnswerId(call.parameter())) {
       throw new HttpException(
           404, "not_found", "'" + call.parameter() + "' is not an answer's ID.");
     }
-    Exchange exchange = call.exchange();
     String absent =
         "No copy of this answer can be reached just now. Check the ID, and try again or at another"
             + " peer.";
-    whenDone(
-        exchange,
-        questions.fetch(call.parameter()),
-        answer ->
-            answer.ifPresentOrElse(
-                exchange::replyJson,
-                () -> exchange.reply(new HttpException(503, "unavailable", absent))));
+    return questions
+        .fetch(call.parameter())
+        .thenCompose(
+            answer ->
+                answer
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(
+                        () ->
+                            CompletableFuture.failedFuture(
+                                new HttpException(503, "unavailable", absent))));
   }
 }

@@ -15,7 +15,7 @@ import org.muster.peer.api.Questions.Question;
 import org.muster.peer.http.HttpException;
 
 /** Reads the body of {@code POST /v1/queries}. */
-final class QuestionReader {
+public final class QuestionReader {
 
   private static final List<String> FIELDS =
       List.of("sql", "min_coverage", "deadline_ms", "as_of", "require_sites", "max_lag_ms");
@@ -26,7 +26,7 @@ final class QuestionReader {
     this.body = body;
   }
 
-  static Question read(String analyst, InputStream input) throws HttpException, IOException {
+  public static Question read(String analyst, InputStream input) throws HttpException, IOException {
     try {
       return new QuestionReader(Replies.JSON.readTree(input)).question(analyst);
     } catch (JacksonException malformed) {

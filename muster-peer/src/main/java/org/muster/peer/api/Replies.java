@@ -1,4 +1,6 @@
 package org.muster.peer.api;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.concurrent.Executor;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -35,7 +37,7 @@ public final class Replies {
                 });
   }
 
-  private static void report(Exchange exchange, Throwable trouble) {
+  static void report(Exchange exchange, Throwable trouble) {
     switch (trouble) {
       case CompletionException wrapper when wrapper.getCause() != null ->
           report(exchange, wrapper.getCause());

@@ -27,7 +27,16 @@ public final class Routes implements RequestRouter {
    *
    * @param parameter the path's last part
    */
-  public record Call(Exchange exchange, Caller caller, String parameter) {}
+  public record Call(Exchange exchange, Caller caller, String parameter) {
+    /** The path's last part, with its percent escapes decoded. */
+    public String name() throws HttpException {
+      try {
+        return new QueryStringDecoder(parameter).path();
+      } catch (IllegalArgumentException malformed) {
+        throw HttpException.badRequest("The URL is malformed: " + malformed.getMessage());
+      }
+    }
+  }
 
   /**
    * The handler of one call. It must not block, and replies through the call's exchange, at once or

@@ -1,4 +1,6 @@
 package org.muster.peer.http;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -56,6 +58,16 @@ public final class Exchange {
     return Optional.ofNullable(head.headers().get(name));
   }
 
+  /** The first value of a parameter in the URL's query string. */
+  public Optional<String> parameter(String name) throws HttpException {
+    try {
+      return new QueryStringDecoder(head.uri())
+          .parameters().getOrDefault(name, List.of()).stream().findFirst();
+    } catch (IllegalArgumentException malformed) {
+      throw HttpException.badRequest("The URL is malformed: " + malformed.getMessage());
+    }
+  }
+
   /**
    * Returns the request's body. It can be read until the reply is sent, even if the client has
    * gone.
@@ -82,6 +94,15 @@ public final class Exchange {
     HttpResponse response = response(200, ByteString.copyFromUtf8(json.toString()));
     headers.forEach(response.headers()::set);
     end(withHeaders(response, JSON));
+  }
+
+  /** Replies with a file that a browser saves under this name. */
+  public void replyWithFile(String fileName, String contentType, ByteString content) {
+    HttpResponse response = response(200, content);
+    response
+        .headers()
+        .set(HttpHeaderNames.CONTENT_DISPOSITION, "attachment; filename=\"" + fileName + "\"");
+    end(withHeaders(response, contentType));
   }
 
   public void replyJson(ByteString json) {

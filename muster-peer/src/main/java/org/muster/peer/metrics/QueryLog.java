@@ -1,4 +1,5 @@
 package org.muster.peer.metrics;
+import org.muster.peer.api.AnswerSummary;
 
 import static io.prometheus.metrics.model.snapshots.Unit.nanosToSeconds;
 
@@ -33,7 +34,7 @@ import org.slf4j.LoggerFactory;
  */
 final class QueryLog implements Questions {
   private static final Logger LOG = LoggerFactory.getLogger(QueryLog.class);
-  private static final JsonFactory JSON = new JsonFactory();
+  
   private static final Pattern NEEDS_NO_QUOTES = Pattern.compile("[\\w.@-]+");
 
   /**
@@ -97,7 +98,7 @@ final class QueryLog implements Questions {
   private static Ending ending(@Nullable Verdict verdict, @Nullable Throwable problem) {
     return switch (verdict) {
       case null -> new Ending(problem instanceof CancellationException ? "cancelled" : "error", "");
-      case Verdict.Answered(ByteString json) -> new Ending("answered", describe(json));
+      case Verdict.Answered(ByteString json) -> new Ending("answered", describe(AnswerSummary.of(json)));
       case Verdict.Refused(Outcome.Refusal refusal) ->
           new Ending(
               "refused",
@@ -109,31 +110,8 @@ final class QueryLog implements Questions {
     };
   }
 
-  /** Reads the coverage and the query's key from an answer, without building its rows. */
-  private static String describe(ByteString answer) {
-    String query = "";
-    int members = 0;
-    int covered = 0;
-    try (JsonParser json = JSON.createParser(answer.newInput())) {
-      json.nextToken();
-      for (String field = json.nextFieldName(); field != null; field = json.nextFieldName()) {
-        json.nextToken();
-        switch (field) {
-          case "query" -> query = json.getText();
-          case "manifest" -> {} // The loop goes on with the manifest's own fields.
-          case "members" -> members = json.getIntValue();
-          case "covered" -> {
-            for (; json.nextToken() == JsonToken.START_OBJECT; json.skipChildren()) {
-              covered++;
-            }
-          }
-          default -> json.skipChildren();
-        }
-      }
-    } catch (IOException impossible) {
-      throw new UncheckedIOException(impossible);
-    }
-    return coverage(covered, members) + " query=" + quoted(query);
+  private static String describe(AnswerSummary answer) {
+    return coverage(answer.covered(), answer.members()) + " query=" + quoted(answer.query());
   }
 
   private static String coverage(int covered, int members) {

@@ -1,4 +1,9 @@
 package org.muster.peer.process;
+import org.muster.peer.saved.AnswerHistory;
+import org.muster.peer.saved.RecordedQuestions;
+import org.muster.peer.saved.SavedQuestions;
+import org.muster.peer.saved.SavedQuestionCalls;
+import org.muster.peer.api.ExportCalls;
 
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
@@ -124,8 +129,12 @@ final class Peer implements Closeable {
       Callers callers = new Callers(configuration.api().tokenSha256(), TokenFile.of(configuration));
       Routes routes = new Routes(callers);
       PseudonymCalls.addTo(routes, identity.pseudonyms());
-      Questions logged = metrics.measure(questions, configuration.site());
+      AnswerHistory history = new AnswerHistory(disk("answer-history"), resources.recordsThread);
+      history.addTo(routes);
+      Questions logged = new RecordedQuestions(metrics.measure(questions, configuration.site()), history);
       QueryCalls.addTo(routes, logged);
+      ExportCalls.addTo(routes, logged, resources.exportThreads);
+      SavedQuestionCalls.addTo(routes, new SavedQuestions(disk("saved-questions")), resources.recordsThread);
       serveHttp(routes, stack, transport, monitor);
       serveSql(callers, logged);
     } catch (IOException failure) {

@@ -60,11 +60,17 @@ final class SharedResources implements Closeable {
   /** Plans the questions that are asked at this process. */
   final Lanes planningThreads;
 
-  /** Prepares replays for operators. Throws when too much is waiting, as the next two do. */
+  /** Prepares replays for operators. Throws when too much is waiting, as the next pools do. */
   final Executor replayThreads;
 
   /** Unpacks answers, which must not miss their deadline behind a question that is hard to plan. */
   final Executor answerThreads;
+
+  /** One thread, for the small files that hold saved questions and the history of answers. */
+  final Executor recordsThread;
+
+  /** Writes exports, which may be large. */
+  final Executor exportThreads;
 
   /** Waits for the stores' disks. */
   final Executor ingestThreads;
@@ -95,7 +101,7 @@ final class SharedResources implements Closeable {
     pauseDetector = new PauseDetector(httpThreads);
     planningThreads = new Lanes("planning", 2, MAX_WAITING_TASKS, 0);
     replayThreads = pool("replay", 1);
-    answerThreads = pool("answer", 2);
+    answerThreads = pool("answer", 2); recordsThread = pool("records", 1); exportThreads = pool("export", 1);
     ingestThreads = pool("ingest", Math.min(peers, 8));
     var _ = housekeeping.scheduleWithFixedDelay(new OldGarbage(), 2, 2, TimeUnit.SECONDS);
     var _ = housekeeping.scheduleWithFixedDelay(workers::tidy, 30, 30, TimeUnit.SECONDS);

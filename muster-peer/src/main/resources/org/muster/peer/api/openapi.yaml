@@ -335,6 +335,96 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Answer"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/answers:
+    get:
+      summary: The history of this site's last 1,000 answers, newest first.
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, default: 50}}
+        - {name: analyst, in: query, schema: {type: string}}
+        - {name: contains, in: query, schema: {type: string}, description: "Text in the SQL, in either case."}
+      responses:
+        "200":
+          description: SQL is cut short at 2,000 characters.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [answers]
+                properties:
+                  answers:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, sql, analyst, as_of, answered_at, rows, covered, members]
+                      properties:
+                        id: {type: string}
+                        sql: {type: string}
+                        analyst: {type: string}
+                        as_of: {type: string, format: date-time}
+                        answered_at: {type: string, format: date-time}
+                        rows: {type: integer}
+                        covered: {type: integer}
+                        members: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/exports/{id}:
+    get:
+      summary: An answer as a file for a firewall, a threat intelligence platform or a spreadsheet.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: format, in: query, required: true, schema: {enum: [blocklist, stix, csv]}}
+        - {name: column, in: query, schema: {type: string}, description: Needed if several columns hold addresses or networks.}
+      responses:
+        "200":
+          description: The file, as an attachment. Every peer gives the same bytes.
+          content:
+            text/plain: {schema: {type: string}}
+            application/stix+json;version=2.1: {schema: {type: object}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/saved-questions:
+    get:
+      summary: The questions that are saved at this site.
+      responses:
+        "200":
+          description: Sorted by name, and without their `tables`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [saved_questions]
+                properties:
+                  saved_questions: {type: array, items: {$ref: "#/components/schemas/SavedQuestion"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/saved-questions/{name}:
+    get:
+      summary: One saved question. To ask it, post its `question` to /v1/queries.
+      parameters: [{$ref: "#/components/parameters/Name"}]
+      responses:
+        "200": {$ref: "#/components/responses/SavedQuestion"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Save a question. Only the analyst who saved it, or an administrator, may replace it.
+      parameters: [{$ref: "#/components/parameters/Name"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [question]
+              properties:
+                description: {type: string, maxLength: 2000}
+                question: {$ref: "#/components/schemas/Question"}
+      responses:
+        "200": {$ref: "#/components/responses/SavedQuestion"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Delete a saved question.
+      parameters: [{$ref: "#/components/parameters/Name"}]
+      responses:
+        "200": {$ref: "#/components/responses/Deleted"}
+        default: {$ref: "#/components/responses/Error"}
 
   /v1/pseudonyms/{address}:
     get:
@@ -359,6 +449,12 @@ components:
     token: {type: http, scheme: bearer, description: A token of this peer's site.}
 
   parameters:
+    Name:
+      name: name
+      in: path
+      required: true
+      schema: {type: string, maxLength: 80}
+      description: A saved question's name. It begins with a letter or a digit, and has no slash.
     IdempotencyKey:
       name: Idempotency-Key
       in: header
@@ -379,6 +475,16 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
+    Deleted:
+      description: It is gone.
+      content:
+        application/json:
+          schema: {type: object, required: [deleted], properties: {deleted: {const: true}}}
+    SavedQuestion:
+      description: The question, as it is on disk.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/SavedQuestion"}
     Status:
       description: The peer's state.
       content:
@@ -459,6 +565,15 @@ components:
             seals: {type: array, items: {type: object}, description: Aggregators' signatures.}
             steps: {type: array, items: {type: object}, description: Reducers' signatures on the digests of what they read and wrote.}
             root: {type: object, description: The root's signature. See `muster verify`.}
+    SavedQuestion:
+      type: object
+      required: [name, description, saved_by, saved_at, question]
+      properties:
+        name: {type: string}
+        description: {type: string}
+        saved_by: {type: string}
+        saved_at: {type: string, format: date-time}
+        question: {$ref: "#/components/schemas/Question"}
     Progress:
       title: progress
       type: object

@@ -1,0 +1,49 @@
+package org.muster.peer.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import org.muster.peer.api.Caller.Right;
+import org.muster.peer.api.Routes.Call;
+import org.muster.peer.http.HttpException;
+
+/** Adds analysts' calls that wait for a disk, and so must not run on the server's thread. */
+public final class BlockingCalls {
+  /** The handler of one call. It may block, and returns the reply. */
+  public interface Endpoint {
+    JsonNode serve(Call call) throws HttpException, IOException;
+  }
+
+  private final Routes routes;
+  private final Executor threads;
+
+  public BlockingCalls(Routes routes, Executor threads) {
+    this.routes = routes;
+    this.threads = threads;
+  }
+
+  public void add(String name, Endpoint endpoint) {
+    routes.add(name, Right.ASK, call -> submit(call, endpoint));
+  }
+
+  public void add(String name, long maxBodyBytes, Endpoint endpoint) {
+    routes.add(name, Right.ASK, maxBodyBytes, call -> submit(call, endpoint));
+  }
+
+  private void submit(Call call, Endpoint endpoint) {
+    try {
+      threads.execute(() -> serve(call, endpoint));
+    } catch (RejectedExecutionException full) {
+      Replies.report(call.exchange(), full);
+    }
+  }
+
+  private static void serve(Call call, Endpoint endpoint) {
+    try {
+      call.exchange().reply(endpoint.serve(call));
+    } catch (HttpException | IOException | RuntimeException trouble) {
+      Replies.report(call.exchange(), trouble);
+    }
+  }
+}

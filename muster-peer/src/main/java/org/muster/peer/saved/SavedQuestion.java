@@ -1,0 +1,42 @@
+package org.muster.peer.saved;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import org.muster.peer.api.Caller;
+import org.muster.peer.api.QuestionReader;
+import org.muster.peer.api.Questions.Question;
+import org.muster.peer.http.HttpException;
+
+/**
+ * A question that an analyst has saved for everyone at the site.
+ *
+ * @param savedAt in ISO 8601
+ * @param question the body of {@code POST /v1/queries}
+ */
+public record SavedQuestion(
+    String name, String description, String savedBy, String savedAt, ObjectNode question) {
+
+  /** Reads the question as if this analyst had just sent it. */
+  public Question askedBy(String analyst) throws HttpException, IOException {
+    byte[] body = Records.JSON.writeValueAsBytes(question);
+    return QuestionReader.read(analyst, new ByteArrayInputStream(body));
+  }
+
+  /** Throws unless the caller may replace or delete this question, or have it asked regularly. */
+  public void checkMayChange(Caller caller) throws HttpException {
+    if (!caller.name().equals(savedBy) && !caller.rights().contains(Caller.Right.ADMINISTER)) {
+      throw new HttpException(
+          403,
+          "forbidden",
+          "'%s' belongs to %s. Save a copy under another name, or ask an administrator."
+              .formatted(name, savedBy));
+    }
+  }
+
+  /** Leaves out the attached lists, which may be large. */
+  SavedQuestion withoutTables() {
+    ObjectNode brief = question.objectNode().setAll(question);
+    return new SavedQuestion(name, description, savedBy, savedAt, brief.without("tables"));
+  }
+}

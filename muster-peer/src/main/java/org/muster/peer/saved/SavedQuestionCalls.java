@@ -1,0 +1,67 @@
+package org.muster.peer.saved;
+
+import static org.muster.peer.saved.Records.JSON;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.regex.Pattern;
+import org.muster.core.schema.Timestamps;
+import org.muster.peer.api.BlockingCalls;
+import org.muster.peer.api.QueryCalls;
+import org.muster.peer.api.Routes;
+import org.muster.peer.api.Routes.Call;
+import org.muster.peer.http.HttpException;
+
+/** The HTTP calls that save, list, read and delete the site's saved questions. */
+public final class SavedQuestionCalls {
+  private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}][^/\\p{C}]{0,79}");
+  private static final int MOST_DESCRIPTION_CHARACTERS = 2_000;
+
+  private final SavedQuestions saved;
+
+  private SavedQuestionCalls(SavedQuestions saved) {
+    this.saved = saved;
+  }
+
+  public static void addTo(Routes routes, SavedQuestions saved, Executor threads) {
+    SavedQuestionCalls calls = new SavedQuestionCalls(saved);
+    BlockingCalls table = new BlockingCalls(routes, threads);
+    table.add(
+        "GET /v1/saved-questions", _ -> JSON.valueToTree(Map.of("saved_questions", saved.list())));
+    table.add("GET /v1/saved-questions/{name}", call -> JSON.valueToTree(saved.read(call.name())));
+    table.add("PUT /v1/saved-questions/{name}", QueryCalls.MAX_QUESTION_BYTES, calls::save);
+    table.add("DELETE /v1/saved-questions/{name}", calls::delete);
+  }
+
+  private JsonNode save(Call call) throws HttpException, IOException {
+    if (!NAME.matcher(call.name()).matches()) {
+      throw HttpException.badRequest(
+          "A name begins with a letter or a digit, and has no slash and at most 80 characters.");
+    }
+    JsonNode body = Records.readRequest(call.exchange(), "description", "question");
+    String description = body.path("description").asText("");
+    if (description.length() > MOST_DESCRIPTION_CHARACTERS) {
+      throw HttpException.badRequest(
+          "A description may have %d characters.".formatted(MOST_DESCRIPTION_CHARACTERS));
+    }
+    if (!(body.path("question") instanceof ObjectNode question)) {
+      throw HttpException.badRequest("Put the body of POST /v1/queries in \"question\".");
+    }
+    String analyst = call.caller().name();
+    String now = Timestamps.format(System.currentTimeMillis());
+    SavedQuestion entry = new SavedQuestion(call.name(), description, analyst, now, question);
+    // Reading it checks its terms. Its SQL is not checked, so that a draft can be saved.
+    entry.askedBy(analyst);
+    saved.save(call.caller(), entry);
+    return JSON.valueToTree(entry.withoutTables());
+  }
+
+  private JsonNode delete(Call call) throws HttpException, IOException {
+    saved.brief(call.name()).checkMayChange(call.caller());
+    saved.delete(call.name());
+    return JSON.createObjectNode().put("deleted", true);
+  }
+}

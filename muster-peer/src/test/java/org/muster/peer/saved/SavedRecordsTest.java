@@ -1,0 +1,61 @@
+package org.muster.peer.saved;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.muster.core.query.Terms;
+import org.muster.peer.api.Caller;
+import org.muster.peer.api.Caller.Right;
+import org.muster.peer.api.Questions.Question;
+import org.muster.runtime.files.FileDisk;
+
+class SavedRecordsTest {
+  private static final Caller ALICE = new Caller("alice", Set.of(Right.ASK));
+
+  @TempDir Path folder;
+
+  @Test
+  void onlyItsOwnerOrAnAdministratorReplacesAQuestionEvenAfterARestart() throws Exception {
+    new SavedQuestions(new FileDisk(folder)).save(ALICE, question("alice", "SELECT 1"));
+    Files.writeString(folder.resolve("damaged.json"), "{\"name\": ");
+    SavedQuestions saved = new SavedQuestions(new FileDisk(folder));
+
+    Caller bob = new Caller("bob", Set.of(Right.ASK));
+    assertThatThrownBy(() -> saved.save(bob, question("bob", "SELECT 2")))
+        .hasMessageContaining("belongs to alice");
+    assertThat(saved.read("../scans")).isEqualTo(question("alice", "SELECT 1"));
+    assertThat(saved.list().getFirst().question().has("tables")).isFalse();
+
+    saved.save(new Caller("root", Set.of(Right.ADMINISTER)), question("root", "SELECT 3"));
+    assertThat(saved.list()).map(SavedQuestion::savedBy).containsExactly("root");
+  }
+
+  @Test
+  void theHistoryKeepsTheNewestEntriesInBoundedSpaceAcrossARestart() throws IOException {
+    AnswerHistory history = new AnswerHistory(new FileDisk(folder), Runnable::run);
+    Question question = new Question("alice", "SELECT 1", 0, Terms.getDefaultInstance());
+    for (int number = 1; number <= 1_105; number++) {
+      history.note(question, ByteString.copyFromUtf8("{\"id\": \"" + number + "\"}"));
+    }
+    assertThat(new AnswerHistory(new FileDisk(folder), Runnable::run).entries())
+        .map(AnswerHistory.Entry::id)
+        .hasSize(AnswerHistory.MOST_ENTRIES)
+        .startsWith("1105", "1104")
+        .endsWith("106");
+    assertThat(new FileDisk(folder).names()).hasSize(51);
+  }
+
+  private static SavedQuestion question(String analyst, String sql) {
+    ObjectNode body = Records.JSON.createObjectNode().put("sql", sql);
+    body.putObject("tables");
+    return new SavedQuestion("../scans", "", analyst, "2027-01-04T13:00:00.000Z", body);
+  }
+}
