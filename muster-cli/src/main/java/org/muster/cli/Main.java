@@ -1,7 +1,4 @@
 package org.muster.cli;
-import org.muster.cli.asking.ExportCommand;
-import org.muster.cli.asking.HistoryCommand;
-import org.muster.cli.asking.SavedCommand;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -14,10 +11,13 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.muster.cli.asking.ExportCommand;
 import org.muster.cli.asking.FetchCommand;
+import org.muster.cli.asking.HistoryCommand;
 import org.muster.cli.asking.ProfileCommand;
 import org.muster.cli.asking.QueryCommand;
 import org.muster.cli.asking.ResolveCommand;
+import org.muster.cli.asking.SavedCommand;
 import org.muster.cli.asking.ShellCommand;
 import org.muster.cli.asking.VerifyCommand;
 import org.muster.cli.enrolling.PactCommand;
@@ -65,7 +65,10 @@ public final class Main {
       List.of(
           ShellCommand.class,
           QueryCommand.class,
-          FetchCommand.class, ExportCommand.class, HistoryCommand.class, SavedCommand.class,
+          FetchCommand.class,
+          ExportCommand.class,
+          HistoryCommand.class,
+          SavedCommand.class,
           ResolveCommand.class,
           ImportCommand.class,
           VerifyCommand.class,

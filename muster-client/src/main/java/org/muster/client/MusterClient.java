@@ -1,11 +1,11 @@
 package org.muster.client;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.util.RawValue;
-import com.google.common.net.UrlEscapers;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import com.google.common.net.UrlEscapers;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;

@@ -60,7 +60,8 @@ class CommandsIT {
     assertThat(muster(peer, "export", id).out()).contains(id).endsWith("\n192.0.2.0/24\n");
   }
 
-  @Test void theExitCodeSaysWhatWentWrong() throws Exception {
+  @Test
+  void theExitCodeSaysWhatWentWrong() throws Exception {
     Result invalid = query("SELECT bites FROM flows");
     assertThat(invalid.exit()).isEqualTo(2);
     assertThat(invalid.err()).contains("  SELECT bites FROM flows\n         ^\n");

@@ -1,4 +1,12 @@
 package org.muster.cli.asking;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.muster.cli.options.PeerOptions;
+import org.muster.client.Answer;
+import org.muster.client.display.CoverageText;
+import org.muster.client.export.Export;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -7,17 +15,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
-import java.util.List;
-import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
-import org.muster.cli.options.PeerOptions;
-import org.muster.client.Answer;
-import org.muster.client.MusterClient;
-import org.muster.client.display.CoverageText;
-import org.muster.client.display.TextTable;
-import org.muster.client.export.Export;
 
 @Command(
     name = "export",

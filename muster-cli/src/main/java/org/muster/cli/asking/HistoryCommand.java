@@ -1,24 +1,19 @@
 package org.muster.cli.asking;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.muster.cli.options.PeerOptions;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
-import java.util.List;
-import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
-import org.muster.cli.options.PeerOptions;
-import org.muster.client.Answer;
-import org.muster.client.MusterClient;
-import org.muster.client.display.CoverageText;
-import org.muster.client.display.TextTable;
-import java.net.URLEncoder;
 
 @Command(name = "history", description = "List the latest answers at this site, newest first.")
 public final class HistoryCommand implements Callable<Integer> {

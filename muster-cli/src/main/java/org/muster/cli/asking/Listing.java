@@ -1,24 +1,12 @@
 package org.muster.cli.asking;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Mixin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
+import java.util.List;
+import java.util.function.Function;
+import org.muster.client.display.TextTable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
-import java.util.List;
-import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
-import org.muster.cli.options.PeerOptions;
-import org.muster.client.Answer;
-import org.muster.client.MusterClient;
-import org.muster.client.display.CoverageText;
-import org.muster.client.display.TextTable;
-import com.google.common.base.Ascii;
-import java.util.function.Function;
 
 /** Prints a list that a peer has sent: as a table, or with {@code --json} as it came. */
 final class Listing {

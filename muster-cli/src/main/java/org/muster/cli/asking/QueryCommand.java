@@ -67,13 +67,14 @@ public final class QueryCommand implements Callable<Integer> {
 
   /** Says why a question has no answer, and returns the exit code for that. */
   static int report(CommandLine command, PeerException error, String sql, Format format) {
-      if (format == Format.JSON) {
-        command.getOut().println(error.json());
-      }
-      command.getErr().append(Errors.explain(error, sql)).flush();
-      return switch (error.code()) {
-        case "refused" -> REFUSED;
-        case "invalid_query", "query_failed", "too_expensive" -> ExitCode.USAGE;
-        default -> ExitCode.SOFTWARE; };
+    if (format == Format.JSON) {
+      command.getOut().println(error.json());
+    }
+    command.getErr().append(Errors.explain(error, sql)).flush();
+    return switch (error.code()) {
+      case "refused" -> REFUSED;
+      case "invalid_query", "query_failed", "too_expensive" -> ExitCode.USAGE;
+      default -> ExitCode.SOFTWARE;
+    };
   }
 }

@@ -1,25 +1,20 @@
 package org.muster.cli.asking;
+
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.util.List;
+import org.muster.cli.options.PeerOptions;
+import org.muster.client.MusterClient;
+import org.muster.client.PeerException;
+import org.muster.client.display.Format;
+import org.muster.client.display.TextTable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
-import java.util.List;
-import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
-import org.muster.cli.options.PeerOptions;
-import org.muster.client.Answer;
-import org.muster.client.MusterClient;
-import org.muster.client.display.CoverageText;
-import org.muster.client.display.TextTable;
-import java.net.http.HttpRequest.BodyPublishers;
-import org.muster.client.PeerException;
-import org.muster.client.display.Format;
 
 @Command(name = "saved", description = "Keep questions for everyone at this site.")
 public final class SavedCommand {

@@ -1,11 +1,10 @@
 package org.muster.cli.shell;
-import java.io.Writer;
-import org.muster.client.export.Export;
 
 import com.google.common.base.Enums;
 import com.google.common.primitives.Doubles;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,6 +20,7 @@ import org.muster.client.display.Errors;
 import org.muster.client.display.Format;
 import org.muster.client.display.ProgressLine;
 import org.muster.client.display.TextTable;
+import org.muster.client.export.Export;
 
 /** One analyst's settings and last answer. A user's mistake throws an IllegalArgumentException. */
 final class Session {

@@ -19,7 +19,7 @@ import org.muster.client.Answer;
  */
 final class SpreadsheetCsv {
   private static final Pattern FORMULA =
-      Pattern.compile("(^|[;\\t\\r\\n])(?=[\\h\"]*+[-=+@\\uff0d\\uff1d\\uff0b\\uff20])");
+      Pattern.compile("(?<=^|[;\\t\\r\\n])(?=[\\h\"]*+[-=+@\\uff0d\\uff1d\\uff0b\\uff20])");
 
   private SpreadsheetCsv() {}
 
@@ -44,6 +44,6 @@ final class SpreadsheetCsv {
   }
 
   private static String quoted(String text) {
-    return '"' + FORMULA.matcher(text).replaceAll("$1'").replace("\"", "\"\"") + '"';
+    return '"' + FORMULA.matcher(text).replaceAll("'").replace("\"", "\"\"") + '"';
   }
 }

@@ -18,7 +18,8 @@ import org.muster.core.schema.IpNetwork;
  * or network, and a report that ties them together. It uses only standard properties.
  *
  * <p>Every object refers to the answer and gives its coverage, because platforms take bundles
- * apart. The SQL is left out, since it may list indicators that the analyst has not chosen to share.
+ * apart. The SQL is left out, since it may list indicators that the analyst has not chosen to
+ * share.
  */
 final class StixBundle {
   private static final JsonFactory JSON =

@@ -69,7 +69,9 @@ final class DescribedApi {
   /** Makes a call whose reply is a file. */
   String download(String call) throws IOException, InterruptedException {
     HttpResponse<String> response = HTTP.send(request(call, ""), BodyHandlers.ofString());
-    assertThat(response.headers().firstValue("Content-Disposition")).as(response.body()).isPresent();
+    assertThat(response.headers().firstValue("Content-Disposition"))
+        .as(response.body())
+        .isPresent();
     return response.body();
   }
 

@@ -112,7 +112,8 @@ class HttpApiIT {
     assertThat(api.call("GET" + path, "").status()).isEqualTo(404);
   }
 
-  @Test void theCookbooksListTakesTenThousandIndicators() throws Exception {
+  @Test
+  void theCookbooksListTakesTenThousandIndicators() throws Exception {
     String last = "2001:db8:ffff:ffff:abcd:ef01:2345:270f";
     api(2).call("POST /v1/tables/flows", FLOWS + flow(99, 1).replace("192.0.2.1", last));
     String list =

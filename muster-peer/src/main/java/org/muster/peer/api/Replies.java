@@ -1,6 +1,4 @@
 package org.muster.peer.api;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.concurrent.Executor;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;

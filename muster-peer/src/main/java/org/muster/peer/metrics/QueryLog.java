@@ -1,16 +1,10 @@
 package org.muster.peer.metrics;
-import org.muster.peer.api.AnswerSummary;
 
 import static io.prometheus.metrics.model.snapshots.Unit.nanosToSeconds;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.protobuf.ByteString;
 import io.prometheus.metrics.core.metrics.Histogram;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -20,6 +14,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Progress;
+import org.muster.peer.api.AnswerSummary;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Verdict;
 import org.slf4j.Logger;
@@ -34,7 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 final class QueryLog implements Questions {
   private static final Logger LOG = LoggerFactory.getLogger(QueryLog.class);
-  
+
   private static final Pattern NEEDS_NO_QUOTES = Pattern.compile("[\\w.@-]+");
 
   /**
@@ -98,7 +93,8 @@ final class QueryLog implements Questions {
   private static Ending ending(@Nullable Verdict verdict, @Nullable Throwable problem) {
     return switch (verdict) {
       case null -> new Ending(problem instanceof CancellationException ? "cancelled" : "error", "");
-      case Verdict.Answered(ByteString json) -> new Ending("answered", describe(AnswerSummary.of(json)));
+      case Verdict.Answered(ByteString json) ->
+          new Ending("answered", describe(AnswerSummary.of(json)));
       case Verdict.Refused(Outcome.Refusal refusal) ->
           new Ending(
               "refused",

@@ -1,9 +1,4 @@
 package org.muster.peer.process;
-import org.muster.peer.saved.AnswerHistory;
-import org.muster.peer.saved.RecordedQuestions;
-import org.muster.peer.saved.SavedQuestions;
-import org.muster.peer.saved.SavedQuestionCalls;
-import org.muster.peer.api.ExportCalls;
 
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
@@ -25,6 +20,7 @@ import org.muster.engine.SiteProfile;
 import org.muster.peer.access.Callers;
 import org.muster.peer.access.ClientTls;
 import org.muster.peer.access.TokenFile;
+import org.muster.peer.api.ExportCalls;
 import org.muster.peer.api.Pages;
 import org.muster.peer.api.PseudonymCalls;
 import org.muster.peer.api.QueryCalls;
@@ -45,6 +41,10 @@ import org.muster.peer.policy.GuardedEngine;
 import org.muster.peer.policy.PolicyLedger;
 import org.muster.peer.policy.Resource;
 import org.muster.peer.postgres.PostgresServer;
+import org.muster.peer.saved.AnswerHistory;
+import org.muster.peer.saved.RecordedQuestions;
+import org.muster.peer.saved.SavedQuestionCalls;
+import org.muster.peer.saved.SavedQuestions;
 import org.muster.peer.statistics.StatisticsCache;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.answers.AnswerLimits;
@@ -131,10 +131,12 @@ final class Peer implements Closeable {
       PseudonymCalls.addTo(routes, identity.pseudonyms());
       AnswerHistory history = new AnswerHistory(disk("answer-history"), resources.recordsThread);
       history.addTo(routes);
-      Questions logged = new RecordedQuestions(metrics.measure(questions, configuration.site()), history);
+      Questions logged =
+          new RecordedQuestions(metrics.measure(questions, configuration.site()), history);
       QueryCalls.addTo(routes, logged);
       ExportCalls.addTo(routes, logged, resources.exportThreads);
-      SavedQuestionCalls.addTo(routes, new SavedQuestions(disk("saved-questions")), resources.recordsThread);
+      SavedQuestionCalls.addTo(
+          routes, new SavedQuestions(disk("saved-questions")), resources.recordsThread);
       serveHttp(routes, stack, transport, monitor);
       serveSql(callers, logged);
     } catch (IOException failure) {

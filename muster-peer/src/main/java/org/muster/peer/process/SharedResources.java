@@ -101,7 +101,9 @@ final class SharedResources implements Closeable {
     pauseDetector = new PauseDetector(httpThreads);
     planningThreads = new Lanes("planning", 2, MAX_WAITING_TASKS, 0);
     replayThreads = pool("replay", 1);
-    answerThreads = pool("answer", 2); recordsThread = pool("records", 1); exportThreads = pool("export", 1);
+    answerThreads = pool("answer", 2);
+    recordsThread = pool("records", 1);
+    exportThreads = pool("export", 1);
     ingestThreads = pool("ingest", Math.min(peers, 8));
     var _ = housekeeping.scheduleWithFixedDelay(new OldGarbage(), 2, 2, TimeUnit.SECONDS);
     var _ = housekeeping.scheduleWithFixedDelay(workers::tidy, 30, 30, TimeUnit.SECONDS);
