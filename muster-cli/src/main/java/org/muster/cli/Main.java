@@ -19,6 +19,7 @@ import org.muster.cli.asking.QueryCommand;
 import org.muster.cli.asking.ResolveCommand;
 import org.muster.cli.asking.SavedCommand;
 import org.muster.cli.asking.ShellCommand;
+import org.muster.cli.asking.StandingCommand;
 import org.muster.cli.asking.VerifyCommand;
 import org.muster.cli.enrolling.PactCommand;
 import org.muster.cli.enrolling.SiteCommand;
@@ -69,6 +70,7 @@ public final class Main {
           ExportCommand.class,
           HistoryCommand.class,
           SavedCommand.class,
+          StandingCommand.class,
           ResolveCommand.class,
           ImportCommand.class,
           VerifyCommand.class,

@@ -83,7 +83,7 @@ public final class SavedCommand {
     }
   }
 
-  @Command(description = "Delete a saved question.")
+  @Command(description = "Delete a saved question, and stop it if it is standing.")
   void remove(@Mixin PeerOptions peer, @Parameters(paramLabel = "NAME") String name)
       throws IOException {
     peer.client().call("DELETE", MusterClient.path(PATH, name), BodyPublishers.noBody());

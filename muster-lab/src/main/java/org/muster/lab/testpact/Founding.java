@@ -176,7 +176,7 @@ public final class Founding {
         design.logs() == null ? null : design.logs().site(number).networks(),
         identity,
         new Links(listening(at.peer()), limit == 0 ? null : limit, contactAddresses(number)),
-        new Api(listening(at.api()), Tokens.sha256(token(number)), null, null, true),
+        new Api(listening(at.api()), Tokens.sha256(token(number)), null, null, true, null),
         new Sql(listening(at.sql())),
         design.defaultPolicy() ? null : SiteConfiguration.Rules.UNLIMITED,
         null,

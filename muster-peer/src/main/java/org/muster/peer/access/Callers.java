@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.muster.peer.api.Caller;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +41,20 @@ public final class Callers implements Caller.Directory {
     return hash.equals(operatorSha256) ? Optional.of(OPERATOR) : findInFile(hash);
   }
 
+  /** Returns the holder of a token by name, unless the token has been revoked. */
+  public synchronized Optional<Caller> named(String name) {
+    refresh();
+    return Stream.concat(Stream.of(OPERATOR), byHash.values().stream())
+        .filter(caller -> caller.name().equals(name))
+        .findFirst();
+  }
+
   private synchronized Optional<Caller> findInFile(String hash) {
+    refresh();
+    return Optional.ofNullable(byHash.get(hash));
+  }
+
+  private void refresh() {
     List<?> version = version();
     if (!version.equals(versionRead)) {
       versionRead = version;
@@ -52,7 +66,6 @@ public final class Callers implements Caller.Directory {
             .warn("Only the operator's token works, because of this: {}", e.getMessage());
       }
     }
-    return Optional.ofNullable(byHash.get(hash));
   }
 
   private List<?> version() {

@@ -12,6 +12,11 @@ public record Caller(String name, Set<Right> rights) {
     ADMINISTER
   }
 
+  /** Returns whether this caller may change what belongs to that analyst. */
+  public boolean mayActFor(String analyst) {
+    return name.equals(analyst) || rights.contains(Right.ADMINISTER);
+  }
+
   /** Knows the site's tokens. Thread-safe, and never blocks for long. */
   public interface Directory {
     Optional<Caller> find(String token);

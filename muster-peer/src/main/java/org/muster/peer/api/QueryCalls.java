@@ -75,6 +75,7 @@ public final class QueryCalls {
         ending -> {
           switch (ending) {
             case Verdict.Answered(ByteString json) -> sendAnswer.accept(json);
+            case Verdict.Unstored _ -> throw new IllegalStateException("It was to be stored");
             case Verdict.Refused(Refusal refusal) -> exchange.reply(refused(refusal));
             case Verdict.Invalid(InvalidQueryException problem) -> exchange.reply(invalid(problem));
             case Verdict.Failed(String message) ->

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Terms;
 
@@ -27,6 +28,12 @@ public interface Questions {
 
   /** Asks a question, and reports its progress at intervals. The watcher must not block. */
   CompletableFuture<Verdict> ask(Question question, Consumer<Progress> watcher);
+
+  /**
+   * Asks a question, and stores the answer only if it passes a test, which may block. The test sees
+   * the checked answer, with an ID that will never fetch anything and so must not be given out.
+   */
+  CompletableFuture<Verdict> askAndStoreIf(Question question, Predicate<ByteString> test);
 
   /** Whether the text has the form of an answer's ID. */
   boolean isAnswerId(String text);

@@ -53,7 +53,7 @@ public final class Replies {
     }
   }
 
-  static ArrayNode missing(List<MissingSite> sites) {
+  public static ArrayNode missing(List<MissingSite> sites) {
     return JSON.valueToTree(sites.stream().map(MissingSites::fields).toList());
   }
 }

@@ -10,6 +10,11 @@ public sealed interface Verdict {
   /** Safely stored. */
   record Answered(ByteString json) implements Verdict {}
 
+  /**
+   * Answered but not stored, so that it has no ID. Only {@link Questions#askAndStoreIf} gives this.
+   */
+  record Unstored() implements Verdict {}
+
   /** Too few sites took part, or the answer could not be stored in time. */
   record Refused(Outcome.Refusal refusal) implements Verdict {}
 

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -62,10 +64,15 @@ public record SiteConfiguration(
           @Nullable Path tlsCertificate,
       @Comment("Its private key, as PKCS #8 in PEM.") @Nullable Path tlsKey,
       @Comment("Set to true to let tokens cross a network that you trust without TLS.")
-          @Nullable Boolean allowPlainText) {
+          @Nullable Boolean allowPlainText,
+      @Comment("The URLs at or below which analysts' standing questions may call webhooks.")
+          @Nullable List<String> webhooks) {
     public Api {
       checkArgument(
           (tlsCertificate == null) == (tlsKey == null), "Give both tls_certificate and tls_key");
+      checkArgument(
+          webhooks == null || webhooks.stream().allMatch(SiteConfiguration::isWebUrl),
+          "Each of the webhooks must look like https://hooks.example.org/soc");
     }
   }
 
@@ -99,6 +106,16 @@ public record SiteConfiguration(
           memoryMegabytes == null || memoryMegabytes >= 64, "Allow at least 64 MB of memory");
       checkArgument(scanCores == null || scanCores >= 1, "Allow at least one core for scans");
       checkArgument(auditMegabytes == null || auditMegabytes > 0, "Keep some of the audit log");
+    }
+  }
+
+  /** Returns whether the text is an HTTP or HTTPS URL with a host, and without a user. */
+  public static boolean isWebUrl(String text) {
+    try {
+      URI url = new URI(text);
+      return text.matches("https?://.*") && url.getHost() != null && url.getUserInfo() == null;
+    } catch (URISyntaxException malformed) {
+      return false;
     }
   }
 

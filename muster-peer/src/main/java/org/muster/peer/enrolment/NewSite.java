@@ -70,7 +70,7 @@ public record NewSite(
         networks,
         new Identity(Path.of("site.key"), Path.of("charter"), Path.of("admission")),
         new Links(listen, null, contacts),
-        new Api(api, Tokens.sha256(token), null, null, null),
+        new Api(api, Tokens.sha256(token), null, null, null, null),
         new Sql(sql),
         // These sections are empty rather than absent, so that the file shows what can be set.
         SiteConfiguration.Rules.STANDARD,

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Outcome;
@@ -60,6 +61,11 @@ final class QueryLog implements Questions {
   }
 
   @Override
+  public CompletableFuture<Verdict> askAndStoreIf(Question question, Predicate<ByteString> test) {
+    return observe(question, System.nanoTime(), questions.askAndStoreIf(question, test));
+  }
+
+  @Override
   public boolean isAnswerId(String text) {
     return questions.isAnswerId(text);
   }
@@ -99,6 +105,7 @@ final class QueryLog implements Questions {
           new Ending(
               "refused",
               coverage(refusal.getReached(), refusal.getReached() + refusal.getMissingCount()));
+      case Verdict.Unstored _ -> new Ending("unchanged", "");
       case Verdict.Invalid _ -> new Ending("invalid", "");
       case Verdict.Failed _ -> new Ending("failed", "");
       case Verdict.TurnedAway _ -> new Ending("too_expensive", "");

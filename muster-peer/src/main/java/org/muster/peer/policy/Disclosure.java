@@ -66,6 +66,11 @@ final class Disclosure {
     return charge(outcome, bounds.isStatistics());
   }
 
+  /** The most that the question can cost a site, whatever its logs hold. */
+  Map<Resource, Long> atMost() {
+    return charge(result.plus(outcome), showsNoRecords);
+  }
+
   /** What the question costs beyond that, if this contribution leaves. */
   Map<Resource, Long> ofReleasing(Bundle contribution) throws Declined {
     Size sent = sizeOf(contribution);
@@ -80,7 +85,7 @@ final class Disclosure {
    */
   Map<Resource, Long> ofCopying(Bundle contribution) throws Declined {
     boolean isPaidInFull = sizeOf(contribution).burden() < result.burden();
-    return isPaidInFull ? Map.of() : charge(result.plus(outcome), showsNoRecords);
+    return isPaidInFull ? Map.of() : atMost();
   }
 
   /** What a copy costs that goes to the asker itself, which need not run the rest of the plan. */

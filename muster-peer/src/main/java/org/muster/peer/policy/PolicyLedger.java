@@ -59,6 +59,7 @@ public final class PolicyLedger implements AutoCloseable {
   private final AuditLog log;
   private final RecentQuestions recent;
   private final Budgets budgets;
+  private final Meters meters;
   private final Map<String, Long> lastTurnedAway = new HashMap<>();
 
   /**
@@ -76,6 +77,7 @@ public final class PolicyLedger implements AutoCloseable {
     this.policy = policy;
     this.log = new AuditLog(loop, files, keptBytes);
     this.budgets = new Budgets(loop, policy);
+    this.meters = new Meters(policy);
     Optional<ByteString> saved = disk.read(FLOORS_FILE);
     Floors floors = saved.isPresent() ? Floors.parseFrom(saved.get()) : Floors.getDefaultInstance();
     recent = new RecentQuestions(loop, floors);
@@ -112,6 +114,10 @@ public final class PolicyLedger implements AutoCloseable {
     return policy;
   }
 
+  public Meters meters() {
+    return meters;
+  }
+
   Budgets budgets() {
     return budgets;
   }
@@ -145,12 +151,14 @@ public final class PolicyLedger implements AutoCloseable {
       throw no;
     }
     charge(query, entry);
+    meters.admitted(query);
     return entry;
   }
 
   void charge(Query query, Map<Resource, Long> amounts) {
     amounts.forEach(
         (resource, amount) -> budgets.charge(query.getAskingSite(), resource, amount, 0));
+    meters.charged(query, amounts);
   }
 
   /** Logs how an admitted question ended, and all that it has been charged. */

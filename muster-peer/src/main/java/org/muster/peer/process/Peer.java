@@ -45,6 +45,9 @@ import org.muster.peer.saved.AnswerHistory;
 import org.muster.peer.saved.RecordedQuestions;
 import org.muster.peer.saved.SavedQuestionCalls;
 import org.muster.peer.saved.SavedQuestions;
+import org.muster.peer.standing.Permissions;
+import org.muster.peer.standing.StandingCalls;
+import org.muster.peer.standing.StandingQuestions;
 import org.muster.peer.statistics.StatisticsCache;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.answers.AnswerLimits;
@@ -135,10 +138,14 @@ final class Peer implements Closeable {
           new RecordedQuestions(metrics.measure(questions, configuration.site()), history);
       QueryCalls.addTo(routes, logged);
       ExportCalls.addTo(routes, logged, resources.exportThreads);
-      SavedQuestionCalls.addTo(
-          routes, new SavedQuestions(disk("saved-questions")), resources.recordsThread);
+      StandingQuestions standing =
+          keepQuestions(
+              routes,
+              callers,
+              new StandingPact(configuration.site(), loop, stack, ledger.meters(), logged));
       serveHttp(routes, stack, transport, monitor);
       serveSql(callers, logged);
+      standing.start();
     } catch (IOException failure) {
       closer.close();
       throw failure;
@@ -212,6 +219,21 @@ final class Peer implements Closeable {
 
   private Disk disk(String name) throws IOException {
     return new FileDisk(configuration.stateDir().resolve(name));
+  }
+
+  /** Reads the saved and the standing questions, and adds their calls. */
+  private StandingQuestions keepQuestions(Routes routes, Callers callers, StandingPact pact)
+      throws IOException {
+    SavedQuestions saved = new SavedQuestions(disk("saved-questions"));
+    Permissions permissions =
+        new Permissions(
+            callers::named, Objects.requireNonNullElse(configuration.api().webhooks(), List.of()));
+    StandingQuestions standing =
+        closer.register(
+            new StandingQuestions(disk("standing-questions"), pact, saved, permissions));
+    SavedQuestionCalls.addTo(routes, saved, standing::delete, resources.recordsThread);
+    StandingCalls.addTo(routes, standing, saved, resources.recordsThread);
+    return standing;
   }
 
   private void serveHttp(

@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
@@ -108,6 +109,13 @@ final class PeerQuestions implements Questions {
   }
 
   @Override
+  public CompletableFuture<Verdict> askAndStoreIf(Question question, Predicate<ByteString> test) {
+    Inquiry inquiry = new Inquiry(question, null);
+    inquiry.storageTest = test;
+    return inquiry.start();
+  }
+
+  @Override
   public boolean isAnswerId(String text) {
     return AnswerCodec.isId(text);
   }
@@ -145,6 +153,9 @@ final class PeerQuestions implements Questions {
     private final long deadline;
     private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
     private volatile boolean isPut;
+
+    /** Decides whether the answer is stored. It is set before the start, or never. */
+    private @Nullable Predicate<ByteString> storageTest;
 
     // Touched only on the loop.
     private Cancellable timer = Cancellable.NOTHING;
@@ -292,9 +303,24 @@ final class PeerQuestions implements Questions {
       long millis = PassRules.millisFor(pass, deadline - loop.now());
       Asking asking = stack.ask(planned, millis, outcome -> afterPass(pass, outcome));
       query = asking;
+      if (storageTest instanceof Predicate<ByteString> test) {
+        asking.storeOnlyIf((draft, store) -> decideOnStoring(test, draft, store));
+      }
       if (watcher != null) {
         watch(asking, watcher);
       }
+    }
+
+    private void decideOnStoring(Predicate<ByteString> test, PackedAnswer draft, Runnable store) {
+      offTheLoop(
+          Thread::startVirtualThread,
+          () -> {
+            if (test.test(AnswerCodec.open(draft))) {
+              loop.execute(store);
+            } else {
+              verdict.complete(new Verdict.Unstored());
+            }
+          });
     }
 
     /**

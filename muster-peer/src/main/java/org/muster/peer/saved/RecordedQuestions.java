@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.muster.core.query.Progress;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Verdict;
@@ -26,6 +27,11 @@ public final class RecordedQuestions implements Questions {
   @Override
   public CompletableFuture<Verdict> ask(Question question, Consumer<Progress> watcher) {
     return record(question, questions.ask(question, watcher));
+  }
+
+  @Override
+  public CompletableFuture<Verdict> askAndStoreIf(Question question, Predicate<ByteString> test) {
+    return record(question, questions.askAndStoreIf(question, test));
   }
 
   @Override

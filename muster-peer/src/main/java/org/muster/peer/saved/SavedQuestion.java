@@ -3,6 +3,7 @@ package org.muster.peer.saved;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import org.muster.core.schema.Timestamps;
 import org.muster.peer.api.Caller;
 import org.muster.peer.api.QuestionReader;
 import org.muster.peer.api.Questions.Question;
@@ -17,6 +18,13 @@ import org.muster.peer.http.HttpException;
 public record SavedQuestion(
     String name, String description, String savedBy, String savedAt, ObjectNode question) {
 
+  /** Returns the same question, with {@code now()} meaning this instant. */
+  public SavedQuestion asOf(long millis) {
+    ObjectNode dated = question.objectNode().setAll(question);
+    dated.put("as_of", Timestamps.format(millis));
+    return new SavedQuestion(name, description, savedBy, savedAt, dated);
+  }
+
   /** Reads the question as if this analyst had just sent it. */
   public Question askedBy(String analyst) throws HttpException, IOException {
     byte[] body = Records.JSON.writeValueAsBytes(question);
@@ -25,7 +33,7 @@ public record SavedQuestion(
 
   /** Throws unless the caller may replace or delete this question, or have it asked regularly. */
   public void checkMayChange(Caller caller) throws HttpException {
-    if (!caller.name().equals(savedBy) && !caller.rights().contains(Caller.Right.ADMINISTER)) {
+    if (!caller.mayActFor(savedBy)) {
       throw new HttpException(
           403,
           "forbidden",

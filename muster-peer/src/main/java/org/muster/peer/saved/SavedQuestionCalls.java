@@ -20,14 +20,22 @@ public final class SavedQuestionCalls {
   private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}][^/\\p{C}]{0,79}");
   private static final int MOST_DESCRIPTION_CHARACTERS = 2_000;
 
-  private final SavedQuestions saved;
-
-  private SavedQuestionCalls(SavedQuestions saved) {
-    this.saved = saved;
+  /** What must be deleted together with a saved question. */
+  public interface Dependants {
+    void delete(String name) throws IOException;
   }
 
-  public static void addTo(Routes routes, SavedQuestions saved, Executor threads) {
-    SavedQuestionCalls calls = new SavedQuestionCalls(saved);
+  private final SavedQuestions saved;
+  private final Dependants dependants;
+
+  private SavedQuestionCalls(SavedQuestions saved, Dependants dependants) {
+    this.saved = saved;
+    this.dependants = dependants;
+  }
+
+  public static void addTo(
+      Routes routes, SavedQuestions saved, Dependants dependants, Executor threads) {
+    SavedQuestionCalls calls = new SavedQuestionCalls(saved, dependants);
     BlockingCalls table = new BlockingCalls(routes, threads);
     table.add(
         "GET /v1/saved-questions", _ -> JSON.valueToTree(Map.of("saved_questions", saved.list())));
@@ -61,6 +69,7 @@ public final class SavedQuestionCalls {
 
   private JsonNode delete(Call call) throws HttpException, IOException {
     saved.brief(call.name()).checkMayChange(call.caller());
+    dependants.delete(call.name());
     saved.delete(call.name());
     return JSON.createObjectNode().put("deleted", true);
   }

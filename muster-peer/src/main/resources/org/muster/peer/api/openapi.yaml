@@ -420,7 +420,61 @@ paths:
         "200": {$ref: "#/components/responses/SavedQuestion"}
         default: {$ref: "#/components/responses/Error"}
     delete:
-      summary: Delete a saved question.
+      summary: Delete a saved question, and stop it if it is standing.
+      parameters: [{$ref: "#/components/parameters/Name"}]
+      responses:
+        "200": {$ref: "#/components/responses/Deleted"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/standing-questions:
+    get:
+      summary: The saved questions that this site asks at an interval. See docs/standing.md.
+      responses:
+        "200":
+          description: Sorted by name, and without their `events`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [standing_questions]
+                properties:
+                  standing_questions: {type: array, items: {$ref: "#/components/schemas/StandingQuestion"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/standing-questions/{name}:
+    get:
+      summary: One standing question, with its latest events.
+      parameters: [{$ref: "#/components/parameters/Name"}]
+      responses:
+        "200": {$ref: "#/components/responses/StandingQuestion"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Start asking a saved question at an interval, or change how it is asked.
+      parameters: [{$ref: "#/components/parameters/Name"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [every_ms]
+              properties:
+                every_ms: {type: integer, minimum: 1000, maximum: 2592000000}
+                expires_in_ms: {type: integer, minimum: 1000, maximum: 2592000000, default: 604800000}
+                webhook: {type: string, description: A URL that the operator allows. Each event is posted to it.}
+                webhook_secret: {type: string, description: The key for the header Muster-Signature.}
+                key_columns: {type: array, items: {type: string}, description: What identifies a row.}
+                only_new: {type: boolean, default: false, description: Do not report changed values.}
+      responses:
+        "200": {$ref: "#/components/responses/StandingQuestion"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Renew a standing question for another lifetime, from now.
+      parameters: [{$ref: "#/components/parameters/Name"}]
+      responses:
+        "200": {$ref: "#/components/responses/StandingQuestion"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Stop a standing question. It stays saved.
       parameters: [{$ref: "#/components/parameters/Name"}]
       responses:
         "200": {$ref: "#/components/responses/Deleted"}
@@ -485,6 +539,11 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/SavedQuestion"}
+    StandingQuestion:
+      description: Its settings and its state.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/StandingQuestion"}
     Status:
       description: The peer's state.
       content:
@@ -574,6 +633,59 @@ components:
         saved_by: {type: string}
         saved_at: {type: string, format: date-time}
         question: {$ref: "#/components/schemas/Question"}
+    StandingQuestion:
+      type: object
+      required: [name, analyst, state, problem, every_ms, paced_every_ms, expires_at, webhook, key_columns,
+                 only_new, last_tick, last_answer, undelivered, webhook_problem]
+      properties:
+        name: {type: string}
+        analyst: {type: string}
+        state: {enum: [waiting, answering, unanswered, paused, expired]}
+        problem: {type: [string, "null"], description: Why it is unanswered or paused.}
+        every_ms: {type: integer}
+        paced_every_ms: {type: integer, description: The interval that the site's budgets allow.}
+        expires_at: {type: string, format: date-time}
+        webhook: {type: [string, "null"], description: The URL without its path.}
+        key_columns: {type: array, items: {type: string}}
+        only_new: {type: boolean}
+        last_tick:
+          type: [object, "null"]
+          required: [as_of, outcome, rows, covered, members]
+          properties:
+            as_of: {type: string, format: date-time}
+            outcome: {enum: [reported, unchanged, unanswered]}
+            rows: {type: integer}
+            covered: {type: integer}
+            members: {type: integer}
+        last_answer: {type: [string, "null"], description: The ID that was last reported.}
+        undelivered: {type: integer, description: Events that wait for the webhook.}
+        webhook_problem: {type: [string, "null"]}
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}, description: Newest first.}
+    Event:
+      description: What a standing question posts to its webhook.
+      type: object
+      required: [event, type, site, question, at, text, last_answer]
+      properties:
+        event: {type: string, description: The same each time that this event is posted.}
+        type: {enum: [rows, unanswered, recovered, expired]}
+        site: {type: string}
+        question: {type: string}
+        at: {type: string, format: date-time}
+        text: {type: string}
+        last_answer: {type: [string, "null"], description: The ID that was reported before this event.}
+        answer: {type: string, description: The ID of the stored answer that has these rows.}
+        as_of: {type: string, format: date-time}
+        columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
+        appeared: {type: array, maxItems: 50, items: {type: array}}
+        changed: {type: array, maxItems: 50, items: {type: array}}
+        appeared_count: {type: integer}
+        changed_count: {type: integer}
+        covered: {type: integer}
+        members: {type: integer}
+        code: {type: string, description: The error that a client would have got.}
+        message: {type: string}
+        reached: {type: integer}
+        missing: {$ref: "#/components/schemas/Missing"}
     Progress:
       title: progress
       type: object

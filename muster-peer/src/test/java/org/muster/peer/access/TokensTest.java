@@ -53,7 +53,7 @@ class TokensTest {
   void aServerWithoutTlsStaysOnLoopback() throws IOException {
     HostAndPort local = HostAndPort.fromString("127.0.0.1:8400");
     HostAndPort everywhere = HostAndPort.fromString("0.0.0.0:8400");
-    Api plain = new Api(local, "", null, null, null);
+    Api plain = new Api(local, "", null, null, null, null);
 
     assertThat(ClientTls.forServer(local, plain)).isEmpty();
     assertThatIOException()

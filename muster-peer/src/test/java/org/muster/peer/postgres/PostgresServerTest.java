@@ -289,7 +289,7 @@ class PostgresServerTest {
     server =
         listen(
             ClientTls.forPlainSockets(
-                address, new SiteConfiguration.Api(address, "", certificate, key, null)));
+                address, new SiteConfiguration.Api(address, "", certificate, key, null, null)));
 
     assertThat(psql("sslmode=verify-full&sslrootcert=" + certificate).run("SELECT * FROM flows"))
         .contains("(3 rows)");

@@ -6,6 +6,7 @@ import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.muster.core.query.Progress;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Verdict;
@@ -51,6 +52,13 @@ final class ScriptedPact implements Questions {
   @Override
   public CompletableFuture<Verdict> ask(Question question, Consumer<Progress> watcher) {
     return ask(question);
+  }
+
+  @Override
+  public CompletableFuture<Verdict> askAndStoreIf(Question question, Predicate<ByteString> test) {
+    return test.test(ANSWER)
+        ? ask(question)
+        : CompletableFuture.completedFuture(new Verdict.Unstored());
   }
 
   @Override

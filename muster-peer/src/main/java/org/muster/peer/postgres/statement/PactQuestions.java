@@ -91,6 +91,7 @@ final class PactQuestions {
     Answer answer =
         switch (await(questions.ask(question))) {
           case Verdict.Answered(ByteString json) -> parse(json);
+          case Verdict.Unstored _ -> throw new IllegalStateException("It was to be stored");
           case Verdict.Refused(Refusal refusal) -> throw refused(refusal);
           case Verdict.Invalid(InvalidQueryException problem) -> throw invalid(problem, sql);
           case Verdict.Failed(String message) -> throw new SqlError(State.QUERY_FAILED, message);

@@ -6,18 +6,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
+import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.engine.AnswerCheck;
 import org.muster.protocol.dataflow.engine.Archive;
 import org.muster.protocol.dataflow.role.Context;
@@ -93,7 +96,8 @@ public final class Asking implements Cancellable {
   private @Nullable Outcome ownRefusal;
   private boolean oneHasResigned;
   private Cancellable progressCall = Cancellable.NOTHING;
-  private Cancellable storage = Cancellable.NOTHING;
+  private final Scope storage = new Scope();
+  private BiConsumer<PackedAnswer, Runnable> beforeStoring = (_, store) -> store.run();
 
   public Asking(
       Context context,
@@ -184,6 +188,14 @@ public final class Asking implements Cancellable {
     job.own(() -> progressCall.cancel());
     roots.review();
     job.reviewSoon();
+  }
+
+  /**
+   * Leaves it to the caller whether a checked answer is stored. The caller gets the draft, and then
+   * either runs the task on the loop, or cancels this query, which then has no outcome.
+   */
+  public void storeOnlyIf(BiConsumer<PackedAnswer, Runnable> decider) {
+    beforeStoring = decider;
   }
 
   /**
@@ -332,9 +344,15 @@ public final class Asking implements Cancellable {
   private void finish(Outcome outcome) {
     job.cancel();
     if (outcome.hasAnswer() && !isScout) {
-      storage = new AnswerStorage(outcome, done).start(context, archive, query, giveUpAt);
+      beforeStoring.accept(outcome.getAnswer(), () -> store(outcome));
     } else {
       done.accept(outcome);
+    }
+  }
+
+  private void store(Outcome outcome) {
+    if (!storage.isCancelled()) {
+      storage.add(new AnswerStorage(outcome, done).start(context, archive, query, giveUpAt));
     }
   }
 

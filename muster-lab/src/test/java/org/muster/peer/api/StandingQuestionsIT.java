@@ -1,0 +1,117 @@
+package org.muster.peer.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.muster.lab.testpact.Launcher.muster;
+import static org.muster.peer.saved.Records.JSON;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.muster.lab.testpact.PactDesign;
+import org.muster.lab.testpact.PactSite;
+import org.muster.lab.testpact.RunningPact;
+
+/** A standing question on real processes. checks/standing runs one for longer, under churn. */
+class StandingQuestionsIT {
+  private static final String STANDING = " /v1/standing-questions/scans";
+
+  @RegisterExtension static final RunningPact pact = new RunningPact(PactDesign.of(3));
+
+  private final List<JsonNode> received = new CopyOnWriteArrayList<>();
+  private volatile boolean isWebhookUp = true;
+  private HttpServer webhook;
+
+  @BeforeEach
+  void listen() throws IOException {
+    webhook = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    webhook.createContext(
+        "/",
+        call -> {
+          boolean accepts = isWebhookUp;
+          if (accepts) {
+            received.add(JSON.readTree(call.getRequestBody()));
+          }
+          call.sendResponseHeaders(accepts ? 200 : 503, -1);
+          call.close();
+        });
+    webhook.start();
+  }
+
+  @AfterEach
+  void stopListening() {
+    webhook.stop(0);
+  }
+
+  @Test
+  void itReportsScansThroughTheLossOfASiteAndACrashOfItsPeer() throws Exception {
+    PactSite home = pact.site(0);
+    DescribedApi api = new DescribedApi(home);
+    api.call(
+        "PUT /v1/saved-questions/scans",
+        """
+        {"question": {"sql": "SELECT src_ip, count(*) FROM flows GROUP BY 1",
+                      "min_coverage": 0.6, "deadline_ms": 5000}}""");
+    Map<String, String> peer =
+        Map.of("MUSTER_URL", home.url().toString(), "MUSTER_TOKEN", home.token());
+    String url = "http://127.0.0.1:" + webhook.getAddress().getPort();
+    assertThat(muster(peer, "standing", "start", "scans", "--every=1s", "--webhook", url).exit())
+        .isZero();
+
+    plantScan(2, "192.0.2.1");
+    await().atMost(Duration.ofMinutes(1)).until(() -> !received.isEmpty());
+    long copies = RunningPact.total(List.of(home), "answer_copies");
+    pact.site(2).process().kill();
+    awaitStatus(api, status -> status.at("/last_tick/covered").asInt() == 2);
+    assertThat(RunningPact.total(List.of(home), "answer_copies")).isEqualTo(copies).isOne();
+
+    isWebhookUp = false;
+    plantScan(1, "192.0.2.2");
+    awaitStatus(api, status -> status.path("undelivered").asInt() == 1);
+    home.process().kill();
+    isWebhookUp = true;
+    pact.get().start(List.of(home, pact.site(2)));
+    awaitStatus(
+        api,
+        status ->
+            status.at("/last_tick/covered").asInt() == 3
+                && status.path("undelivered").asInt() == 0);
+
+    assertThat(received)
+        .map(event -> event.path("appeared").toString())
+        .containsExactly("[[\"192.0.2.1\",1]]", "[[\"192.0.2.2\",1]]");
+    for (JsonNode event : received) {
+      String id = event.path("answer").asText();
+      assertThat(JSON.readTree(pact.site(2).client().fetch(id).json()).path("rows"))
+          .contains(event.at("/appeared/0"));
+    }
+    api.call("DELETE /v1/saved-questions/scans", "");
+    assertThat(api.call("GET" + STANDING, "").status()).isEqualTo(404);
+  }
+
+  private static void awaitStatus(DescribedApi api, Predicate<JsonNode> condition) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> api.call("GET" + STANDING, "").json(), condition);
+  }
+
+  private static void plantScan(int site, String source) throws Exception {
+    String batch =
+        "ts,duration_ms,src_ip,dst_ip,src_port,dst_port,proto,packets,bytes,tcp_flags\n"
+            + "%s,,%s,10.0.0.1,,22,6,1,60,2\n".formatted(Instant.now(), source);
+    assertThat(new DescribedApi(pact.site(site)).call("POST /v1/tables/flows", batch).status())
+        .isEqualTo(200);
+  }
+}

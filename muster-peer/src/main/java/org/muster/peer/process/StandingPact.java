@@ -1,0 +1,39 @@
+package org.muster.peer.process;
+
+import com.google.protobuf.ByteString;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
+import org.muster.core.runtime.Loop;
+import org.muster.peer.api.Questions;
+import org.muster.peer.api.Questions.Question;
+import org.muster.peer.api.Verdict;
+import org.muster.peer.policy.Meters;
+import org.muster.peer.standing.Pact;
+import org.muster.protocol.ProtocolStack;
+
+/** Lets standing questions ask through this peer, and tells them what each question cost. */
+record StandingPact(String site, Loop loop, ProtocolStack stack, Meters meters, Questions questions)
+    implements Pact {
+  @Override
+  public boolean isReady() {
+    return CompletableFuture.supplyAsync(stack::isReady, loop::execute).join();
+  }
+
+  @Override
+  public Result ask(Question question, Predicate<ByteString> isWorthStoring)
+      throws InterruptedException, ExecutionException {
+    loop.execute(() -> meters.start(site, question.analyst()));
+    CompletableFuture<Verdict> verdict = questions.askAndStoreIf(question, isWorthStoring);
+    try {
+      return verdict.thenApplyAsync(ending -> result(question, ending), loop::execute).get();
+    } finally {
+      verdict.cancel(false);
+    }
+  }
+
+  private Result result(Question question, Verdict verdict) {
+    return new Result(
+        verdict, meters.stop(site, question.analyst()), stack.overlay().roster().members().size());
+  }
+}

@@ -1,0 +1,57 @@
+package org.muster.peer.standing;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Limits how often a site's standing questions are asked, so that they leave room for its people.
+ *
+ * <p>A tick's <em>cost</em> is a length of time: the shortest interval at which it could be
+ * repeated if it were the site's only standing question. A question's load is its cost divided by
+ * its interval, and the loads may add up to 1. Beyond that they get max-min fair shares, so the
+ * costly questions are slowed and the cheap ones are not.
+ */
+final class Pacing {
+  /** Standing questions may take this share of each of the asking site's hourly budgets. */
+  private static final double SHARE_OF_BUDGETS = 0.5;
+
+  /**
+   * Every tick is work for every member, and a larger pact has more sites that ask. This allows a
+   * site of 3,000 one tick a minute, so 200 such sites ask 3.3 questions a second.
+   */
+  private static final long MILLIS_PER_MEMBER = 20;
+
+  /** What one standing question would like. */
+  record Demand(long everyMillis, long costMillis) {
+    double load() {
+      return (double) costMillis / everyMillis;
+    }
+
+    /** The interval at which it is asked, if no question may have more than this load. */
+    long intervalWithin(double mostLoad) {
+      return Math.max(everyMillis, Math.round(costMillis / mostLoad));
+    }
+  }
+
+  private Pacing() {}
+
+  static long costMillis(Pact.Result tick) {
+    return Math.max(
+        MILLIS_PER_MEMBER * tick.members(),
+        Math.round(Duration.ofHours(1).toMillis() * tick.budgetShare() / SHARE_OF_BUDGETS));
+  }
+
+  /** The most load that any one of these questions may have. */
+  static double mostLoad(List<Demand> demands) {
+    double left = 1;
+    int sharing = demands.size();
+    for (double load : demands.stream().map(Demand::load).sorted().toList()) {
+      if (load > left / sharing) {
+        return left / sharing;
+      }
+      left -= load;
+      sharing--;
+    }
+    return 1;
+  }
+}

@@ -1,0 +1,190 @@
+package org.muster.peer.standing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.Hashing;
+import java.math.MathContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.muster.client.Answer;
+
+/**
+ * The rows that a standing question has reported, against which each new answer is compared.
+ *
+ * <p>A row is identified by its key columns, and its other columns are its values. A new key is
+ * always news. But in a large pact no two answers cover the same sites, so values move and rows
+ * come and go although nothing has happened. Two rules keep that from being reported:
+ *
+ * <ul>
+ *   <li>Changed values are news if the answer covers the same sites as the one that they were last
+ *       seen in. Otherwise they are news only if a number has grown by more than a quarter.
+ *   <li>A row that has gone is remembered while a site that may have held it is missing, so it is
+ *       not news when that site returns.
+ * </ul>
+ *
+ * <p>After an hour, a difference in coverage is taken to be lasting, and explains nothing further.
+ *
+ * @param sql the question that gave these rows. Another question starts afresh, as do other keys
+ */
+record ReportedRows(String sql, List<String> keyColumns, List<Basis> bases) {
+  static final ReportedRows NONE = new ReportedRows("", List.of(), List.of());
+  static final int MOST_ROWS = 5_000;
+
+  private static final long HOLD_MILLIS = Duration.ofHours(1).toMillis();
+  private static final double CLEAR_GROWTH = 0.25;
+
+  /** The types of counts, sums, averages and times. By default, all other columns are keys. */
+  private static final Set<String> VALUE_TYPES =
+      Set.of("bigint", "numeric", "double precision", "timestamp", "interval");
+
+  /** The last digits of a double depend on the order in which the sites' parts were merged. */
+  private static final MathContext RELIABLE_DIGITS = new MathContext(9);
+
+  /**
+   * The rows that were last seen with their reported values in one answer.
+   *
+   * @param missing the sites that this answer lacked
+   * @param rows by the hashes of their keys
+   */
+  record Basis(long atMillis, Set<String> missing, Map<Long, Values> rows) {}
+
+  /**
+   * The reported values of the rows with one key. There is usually one such row.
+   *
+   * @param digest a hash of the rows, whatever their order
+   * @param totals the number of rows, and then the sum of each column's numbers
+   * @param seenAtMillis when an answer last had this key
+   */
+  record Values(long digest, List<Double> totals, long seenAtMillis) {
+    boolean hasClearlyOutgrown(Values earlier) {
+      return IntStream.range(0, totals.size())
+          .anyMatch(
+              at -> {
+                double before = earlier.totals.get(at);
+                return totals.get(at) - before > CLEAR_GROWTH * Math.abs(before);
+              });
+    }
+
+    Values seenAt(long millis) {
+      return new Values(digest, totals, millis);
+    }
+  }
+
+  /**
+   * What is news in an answer.
+   *
+   * @param next what to remember once it has been reported
+   */
+  record News(List<List<JsonNode>> appeared, List<List<JsonNode>> changed, ReportedRows next) {
+    boolean isEmpty() {
+      return appeared.isEmpty() && changed.isEmpty();
+    }
+  }
+
+  /** Throws {@link IllegalArgumentException} if the answer does not suit these settings. */
+  News compare(Answer answer, Settings settings, long now) {
+    if (answer.rows().size() > MOST_ROWS) {
+      throw new IllegalArgumentException(
+          "The answer has %d rows, and a standing question may have %d. Add a LIMIT."
+              .formatted(answer.rows().size(), MOST_ROWS));
+    }
+    List<Integer> keys = keysOf(answer.columns(), settings.keyColumns());
+    Map<Long, List<List<JsonNode>>> unknown =
+        answer.rows().stream()
+            .collect(
+                Collectors.groupingBy(
+                    row -> hash(keys.stream().map(row::get).toList()),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    Set<String> missing =
+        answer.manifest().missing().stream().map(Answer.Missing::site).collect(Collectors.toSet());
+    boolean isSameQuestion = sql.equals(answer.sql()) && keyColumns.equals(settings.keyColumns());
+
+    Basis latest = new Basis(now, missing, new HashMap<>());
+    List<Basis> next = new ArrayList<>(List.of(latest));
+    List<List<JsonNode>> changed = new ArrayList<>();
+    int roomForAbsent = MOST_ROWS;
+    for (Basis basis : isSameQuestion ? bases : List.<Basis>of()) {
+      boolean hasSameSites = missing.equals(basis.missing());
+      boolean hasLostSites = !basis.missing().containsAll(missing);
+      Basis held =
+          now - basis.atMillis() < HOLD_MILLIS
+              ? new Basis(basis.atMillis(), basis.missing(), new HashMap<>())
+              : new Basis(now, missing, new HashMap<>());
+      for (Map.Entry<Long, Values> known : basis.rows().entrySet()) {
+        Values reported = known.getValue();
+        List<List<JsonNode>> rows = unknown.remove(known.getKey());
+        if (rows == null) {
+          if (hasLostSites && now - reported.seenAtMillis() < HOLD_MILLIS && roomForAbsent-- > 0) {
+            held.rows().put(known.getKey(), reported);
+          }
+          continue;
+        }
+        Values values = valuesOf(rows, now);
+        if (values.digest() == reported.digest() || settings.onlyNew()) {
+          latest.rows().put(known.getKey(), values);
+        } else if (hasSameSites || values.hasClearlyOutgrown(reported)) {
+          latest.rows().put(known.getKey(), values);
+          changed.addAll(rows);
+        } else {
+          held.rows().put(known.getKey(), reported.seenAt(now));
+        }
+      }
+      if (!held.rows().isEmpty()) {
+        next.add(held);
+      }
+    }
+    unknown.forEach((key, rows) -> latest.rows().put(key, valuesOf(rows, now)));
+    Set<List<JsonNode>> changedRows = new HashSet<>(changed);
+    return new News(
+        unknown.values().stream().flatMap(List::stream).toList(),
+        answer.rows().stream().filter(changedRows::contains).toList(),
+        new ReportedRows(answer.sql(), settings.keyColumns(), next));
+  }
+
+  private static List<Integer> keysOf(List<Answer.Column> columns, List<String> named) {
+    List<String> names = columns.stream().map(Answer.Column::name).toList();
+    if (!names.containsAll(named)) {
+      throw new IllegalArgumentException(
+          "The key columns must be among the answer's: " + String.join(", ", names) + ".");
+    }
+    Predicate<Answer.Column> isKey =
+        named.isEmpty()
+            ? column -> !VALUE_TYPES.contains(column.type()) && !column.type().endsWith("[]")
+            : column -> named.contains(column.name());
+    return IntStream.range(0, columns.size())
+        .filter(at -> isKey.test(columns.get(at)))
+        .boxed()
+        .toList();
+  }
+
+  private static Values valuesOf(List<List<JsonNode>> rows, long now) {
+    List<Double> totals = new ArrayList<>(List.of((double) rows.size()));
+    for (int column = 0; column < rows.getFirst().size(); column++) {
+      int at = column;
+      totals.add(rows.stream().mapToDouble(row -> row.get(at).doubleValue()).sum());
+    }
+    return new Values(rows.stream().mapToLong(ReportedRows::hash).sum(), totals, now);
+  }
+
+  private static long hash(List<JsonNode> values) {
+    String text = values.stream().map(ReportedRows::canonical).collect(Collectors.joining(","));
+    return Hashing.sha256().hashString(text, UTF_8).asLong();
+  }
+
+  private static String canonical(JsonNode value) {
+    return value.isFloatingPointNumber()
+        ? value.decimalValue().round(RELIABLE_DIGITS).stripTrailingZeros().toPlainString()
+        : value.toString();
+  }
+}

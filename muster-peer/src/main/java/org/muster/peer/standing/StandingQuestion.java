@@ -1,0 +1,378 @@
+package org.muster.peer.standing;
+
+import static org.muster.peer.saved.Records.JSON;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import org.muster.client.Answer;
+import org.muster.core.query.Outcome.Refusal;
+import org.muster.core.schema.Timestamps;
+import org.muster.peer.api.AnswerSummary;
+import org.muster.peer.api.Questions.Question;
+import org.muster.peer.api.Verdict;
+import org.muster.peer.http.HttpException;
+import org.muster.peer.saved.Records;
+import org.muster.peer.saved.SavedQuestions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The state machine of one standing question. Thread-safe, provided that only one thread at a time
+ * calls {@link #tick}, and only one calls {@link #deliver}.
+ *
+ * <p>News is delivered at least once, wherever the peer crashes, because each of these steps is on
+ * disk before the next begins:
+ *
+ * <ol>
+ *   <li>The tick's time is noted as unreported. After a crash, the tick is repeated.
+ *   <li>The pact stores the answer. Only then does its ID exist.
+ *   <li>One write records the rows as reported, and puts the event in the outbox.
+ *   <li>The event leaves the outbox when the webhook has acknowledged it.
+ * </ol>
+ */
+final class StandingQuestion {
+  static final int MOST_UNDELIVERED = 50;
+
+  private static final Logger LOG = LoggerFactory.getLogger(StandingQuestion.class);
+  private static final int DELIVERED_KEPT = 20;
+  private static final int OVERLOADS_BEFORE_REPORT = 3;
+  private static final long OVERLOAD_RETRY_MILLIS = 10_000;
+  private static final long FIRST_RETRY_MILLIS = 1_000;
+  private static final long LONGEST_RETRY_MILLIS = Duration.ofMinutes(5).toMillis();
+  private static final long OLDEST_REPEATED_MILLIS = Duration.ofHours(1).toMillis();
+  private static final long KEPT_AFTER_EXPIRY_MILLIS = Duration.ofDays(7).toMillis();
+
+  /** A standing question's file. */
+  record Stored(Settings settings, State state) {}
+
+  /** What all of a peer's standing questions use. */
+  record Services(
+      Pact pact,
+      SavedQuestions saved,
+      Permissions permissions,
+      Records<Stored> records,
+      InstantSource clock) {}
+
+  private final Services services;
+  private final State state;
+  private Settings settings;
+  private boolean isDeleted;
+  private @Nullable String webhookProblem;
+  private long retryGapMillis;
+  private long lastCallMillis;
+
+  StandingQuestion(Services services, Stored stored) {
+    this.services = services;
+    this.settings = stored.settings();
+    this.state = stored.state();
+  }
+
+  synchronized Settings settings() {
+    return settings;
+  }
+
+  /** Takes these settings, and begins a new lifetime. What was reported is not reported again. */
+  synchronized void renew(Settings chosen) throws IOException {
+    State renewed = JSON.convertValue(JSON.valueToTree(state), State.class);
+    extend(renewed, chosen);
+    // A failed write must change nothing, so a copy is written first.
+    services.records().write(chosen.name(), new Stored(chosen, renewed));
+    extend(state, chosen);
+    settings = chosen;
+    retryGapMillis = 0;
+  }
+
+  private void extend(State extended, Settings chosen) {
+    extended.expiresAtMillis = now() + chosen.lifetimeMillis();
+    extended.hasExpired = false;
+  }
+
+  synchronized void delete() throws IOException {
+    services.records().delete(settings.name());
+    isDeleted = true;
+  }
+
+  /** Ends the question if its lifetime is over. */
+  synchronized void expireIfDue() {
+    if (!state.hasExpired && now() >= state.expiresAtMillis) {
+      state.hasExpired = true;
+      state.outbox.add(events().expired());
+      save();
+    }
+  }
+
+  synchronized boolean isLongExpired() {
+    return state.hasExpired && now() - state.expiresAtMillis > KEPT_AFTER_EXPIRY_MILLIS;
+  }
+
+  /** What it would like to ask. It is empty while the question is not being asked. */
+  synchronized Optional<Pacing.Demand> demand() {
+    return state.hasExpired || isDeleted || whyPaused().isPresent()
+        ? Optional.empty()
+        : Optional.of(new Pacing.Demand(settings.everyMillis(), state.costMillis));
+  }
+
+  synchronized long tickedAtMillis() {
+    return state.tickedAtMillis;
+  }
+
+  synchronized boolean isTickDue(double mostLoad) {
+    long interval = intervalMillis(mostLoad);
+    if (isBrieflyOverloaded()) {
+      interval = Math.min(interval, OVERLOAD_RETRY_MILLIS);
+    }
+    return hasElapsed(interval, state.tickedAtMillis) && demand().isPresent();
+  }
+
+  synchronized boolean isDeliveryDue() {
+    return !state.outbox.isEmpty() && !isDeleted && hasElapsed(retryGapMillis, lastCallMillis);
+  }
+
+  /** If the clock has been set back, any wait counts as over. */
+  private boolean hasElapsed(long millis, long since) {
+    return now() - since >= millis || now() < since;
+  }
+
+  private long intervalMillis(double mostLoad) {
+    return new Pacing.Demand(settings.everyMillis(), state.costMillis).intervalWithin(mostLoad);
+  }
+
+  private Optional<String> whyPaused() {
+    if (!services.permissions().mayAsk(settings.analyst())) {
+      return Optional.of(settings.analyst() + " no longer has a token that may ask.");
+    } else if (state.outbox.size() >= MOST_UNDELIVERED) {
+      // Dropping an event would lose its news for good, while a later tick may still find it.
+      return Optional.of("Too many events are waiting for the webhook.");
+    }
+    return Optional.empty();
+  }
+
+  /** Asks the question once, and records what came of it. */
+  void tick() throws InterruptedException {
+    Tick tick = beginTick();
+    try {
+      String name = tick.terms.name();
+      String asker = "%s (standing: %s)".formatted(tick.terms.analyst(), name);
+      Question question = services.saved().read(name).asOf(tick.asOf).askedBy(asker);
+      endTick(tick, services.pact().ask(question, tick::isWorthStoring));
+    } catch (HttpException | IOException | ExecutionException trouble) {
+      LOG.warn("A standing question could not be asked", trouble);
+      fail(tick, events().unanswered("internal", "The peer failed; its log says why."));
+    }
+  }
+
+  private synchronized Tick beginTick() {
+    state.tickedAtMillis = now();
+    boolean repeats = !hasElapsed(OLDEST_REPEATED_MILLIS, state.unreportedAsOfMillis);
+    return new Tick(
+        settings, state.reported, repeats ? state.unreportedAsOfMillis : now(), repeats);
+  }
+
+  /** One asking. It compares the answer with the reported rows before the answer is stored. */
+  private final class Tick {
+    final Settings terms;
+    final ReportedRows reported;
+    final long asOf;
+    final boolean isRepeat;
+    volatile @Nullable Answer draft;
+    volatile ReportedRows.@Nullable News news;
+    volatile String objection = "";
+
+    Tick(Settings terms, ReportedRows reported, long asOf, boolean isRepeat) {
+      this.terms = terms;
+      this.reported = reported;
+      this.asOf = asOf;
+      this.isRepeat = isRepeat;
+    }
+
+    boolean isWorthStoring(ByteString json) {
+      try {
+        Answer answer = Answer.parse(json.toStringUtf8());
+        ReportedRows.News found = reported.compare(answer, terms, now());
+        draft = answer;
+        news = found;
+        if (!found.isEmpty()) {
+          noteUnreported(asOf);
+        }
+        return !found.isEmpty();
+      } catch (IOException | IllegalArgumentException unsuitable) {
+        objection = String.valueOf(unsuitable.getMessage());
+        return false;
+      }
+    }
+  }
+
+  private synchronized void noteUnreported(long asOf) {
+    state.unreportedAsOfMillis = asOf;
+    save();
+  }
+
+  private synchronized void endTick(Tick tick, Pact.Result result) {
+    // A tick that was turned away cost nothing, which says nothing about the next one.
+    if (result.verdict() instanceof Verdict.Overloaded) {
+      state.overloadsInARow++;
+    } else {
+      state.overloadsInARow = 0;
+      state.costMillis = Pacing.costMillis(result);
+    }
+    switch (result.verdict()) {
+      case Verdict.Answered(ByteString json) -> answered(tick, AnswerSummary.of(json).id());
+      case Verdict.Unstored _ -> answered(tick, null);
+      case Verdict.Refused(Refusal refusal) -> fail(tick, events().refused(refusal));
+      case Verdict.Invalid(var problem) ->
+          fail(tick, events().unanswered("invalid_query", String.valueOf(problem.getMessage())));
+      case Verdict.Failed(String message) ->
+          fail(tick, events().unanswered("query_failed", message));
+      case Verdict.TurnedAway(var why) ->
+          fail(tick, events().unanswered("too_expensive", why.reason() + " " + why.advice()));
+      case Verdict.Overloaded(String message) ->
+          fail(tick, events().unanswered("overloaded", message));
+    }
+  }
+
+  /** The ID is null if the answer was not stored. */
+  private void answered(Tick tick, @Nullable String id) {
+    Answer draft = tick.draft;
+    ReportedRows.News news = tick.news;
+    if (draft == null || news == null) {
+      fail(tick, events().unanswered("invalid_query", tick.objection));
+      return;
+    }
+    if (state.hasReportedOutage) {
+      state.outbox.add(events().recovered());
+    }
+    if (id != null) {
+      state.outbox.add(events().rows(id, draft, news));
+      state.lastAnswer = id;
+    }
+    state.reported = news.next();
+    state.unreportedAsOfMillis = 0;
+    state.hasReportedOutage = false;
+    state.problem = null;
+    state.lastTick =
+        new State.Tick(
+            draft.asOf(),
+            id == null ? "unchanged" : "reported",
+            draft.rows().size(),
+            draft.manifest().covered().size(),
+            draft.manifest().members());
+    if (tick.isRepeat) {
+      state.tickedAtMillis = 0;
+    }
+    save();
+  }
+
+  /** Reports the first failure of an outage. A brief overload is not an outage. */
+  private synchronized void fail(Tick tick, ObjectNode event) {
+    state.problem = event.path("message").asText();
+    state.lastTick =
+        new State.Tick(
+            Timestamps.format(tick.asOf),
+            "unanswered",
+            0,
+            event.path("reached").asInt(),
+            event.path("members").asInt());
+    if (!state.hasReportedOutage && !isBrieflyOverloaded()) {
+      state.hasReportedOutage = true;
+      state.outbox.add(event);
+    }
+    save();
+  }
+
+  private boolean isBrieflyOverloaded() {
+    return state.overloadsInARow > 0 && state.overloadsInARow < OVERLOADS_BEFORE_REPORT;
+  }
+
+  /** Posts the oldest event in the outbox. */
+  void deliver() throws InterruptedException {
+    ObjectNode event;
+    Settings terms;
+    synchronized (this) {
+      event = state.outbox.getFirst();
+      terms = settings;
+    }
+    Optional<String> problem = Optional.empty();
+    if (terms.webhook() instanceof Webhook webhook) {
+      Optional<String> objection = services.permissions().objection(terms.analyst(), webhook);
+      problem = objection.isPresent() ? objection : webhook.post(event);
+    }
+    endDelivery(problem);
+  }
+
+  private synchronized void endDelivery(Optional<String> problem) {
+    lastCallMillis = now();
+    webhookProblem = problem.orElse(null);
+    if (problem.isPresent()) {
+      retryGapMillis = Math.clamp(2 * retryGapMillis, FIRST_RETRY_MILLIS, LONGEST_RETRY_MILLIS);
+      LOG.warn("event=webhook_failed undelivered={} {}", state.outbox.size(), problem.get());
+      return;
+    }
+    retryGapMillis = 0;
+    state.delivered.add(state.outbox.removeFirst());
+    if (state.delivered.size() > DELIVERED_KEPT) {
+      state.delivered.removeFirst();
+    }
+    save();
+  }
+
+  /** The question's settings and state, as the HTTP calls show them. */
+  synchronized ObjectNode describe(double mostLoad, boolean withEvents) {
+    Optional<String> pause = whyPaused();
+    ObjectNode status =
+        JSON.createObjectNode()
+            .put("name", settings.name())
+            .put("analyst", settings.analyst())
+            .put("state", stateName(pause.isPresent()))
+            .put("problem", pause.orElse(state.problem))
+            .put("every_ms", settings.everyMillis())
+            .put("paced_every_ms", intervalMillis(mostLoad))
+            .put("expires_at", Timestamps.format(state.expiresAtMillis))
+            .put("webhook", settings.webhook() instanceof Webhook hook ? hook.origin() : null)
+            .put("only_new", settings.onlyNew())
+            .put("last_answer", state.lastAnswer)
+            .put("undelivered", state.outbox.size())
+            .put("webhook_problem", webhookProblem);
+    settings.keyColumns().forEach(status.putArray("key_columns")::add);
+    status.set("last_tick", JSON.valueToTree(state.lastTick));
+    if (withEvents) {
+      status.putArray("events").addAll(state.outbox.reversed()).addAll(state.delivered.reversed());
+    }
+    return status;
+  }
+
+  private String stateName(boolean isPaused) {
+    if (state.hasExpired) {
+      return "expired";
+    } else if (isPaused) {
+      return "paused";
+    } else if (state.lastTick == null) {
+      return "waiting";
+    }
+    return state.problem == null ? "answering" : "unanswered";
+  }
+
+  private synchronized Events events() {
+    return new Events(services.pact().site(), settings.name(), now(), state.lastAnswer);
+  }
+
+  /** A full disk does not stop the reports. After a restart, some may then be made again. */
+  private synchronized void save() {
+    try {
+      if (!isDeleted) {
+        services.records().write(settings.name(), new Stored(settings, state));
+      }
+    } catch (IOException trouble) {
+      LOG.warn("Cannot save a standing question: {}", trouble.toString());
+    }
+  }
+
+  private long now() {
+    return services.clock().millis();
+  }
+}

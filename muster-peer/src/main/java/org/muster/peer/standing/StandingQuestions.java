@@ -1,0 +1,197 @@
+package org.muster.peer.standing;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import org.muster.core.runtime.Disk;
+import org.muster.peer.http.HttpException;
+import org.muster.peer.saved.Records;
+import org.muster.peer.saved.SavedQuestions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a site's standing questions. One thread looks for work that is due, and gives each tick and
+ * each call of a webhook a virtual thread of its own. Thread-safe.
+ */
+public final class StandingQuestions implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(StandingQuestions.class);
+  private static final int MOST_QUESTIONS = 50;
+  private static final long REVIEW_EVERY_MILLIS = 200;
+
+  /** This keeps a restart, after which all questions are due, from flooding the pact. */
+  private static final int MOST_TICKS_AT_ONCE = 4;
+
+  /**
+   * How long a peer that has just started waits to be ready before it asks anyway. The refusal that
+   * it then gets is worth reporting.
+   */
+  private static final long STARTING_MILLIS = 60_000;
+
+  private interface Task {
+    void run() throws InterruptedException;
+  }
+
+  private final StandingQuestion.Services services;
+  private final SortedMap<String, StandingQuestion> questions = new TreeMap<>();
+  private final Set<StandingQuestion> ticking = ConcurrentHashMap.newKeySet();
+  private final Set<StandingQuestion> delivering = ConcurrentHashMap.newKeySet();
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final long startedAt = System.currentTimeMillis();
+
+  /** Reads the questions from the disk. Nothing is asked until {@link #start}. */
+  public StandingQuestions(Disk disk, Pact pact, SavedQuestions saved, Permissions permissions)
+      throws IOException {
+    Records<StandingQuestion.Stored> records = new Records<>(disk, StandingQuestion.Stored.class);
+    services =
+        new StandingQuestion.Services(pact, saved, permissions, records, InstantSource.system());
+    records.forEach(
+        stored -> questions.put(stored.settings().name(), new StandingQuestion(services, stored)));
+  }
+
+  public void start() {
+    run(this::reviewForEver, () -> {});
+  }
+
+  /** Starts a standing question, or changes the settings of the one with that name. */
+  synchronized void put(Settings settings) throws HttpException, IOException {
+    if (settings.webhook() instanceof Webhook webhook) {
+      Optional<String> objection = services.permissions().objection(settings.analyst(), webhook);
+      if (objection.isPresent()) {
+        throw new HttpException(403, "forbidden", objection.get());
+      }
+    }
+    StandingQuestion question = questions.get(settings.name());
+    if (question == null) {
+      if (questions.size() >= MOST_QUESTIONS) {
+        throw HttpException.badRequest(
+            "A site may have %d standing questions. Stop one first.".formatted(MOST_QUESTIONS));
+      }
+      question = new StandingQuestion(services, new StandingQuestion.Stored(settings, new State()));
+    }
+    question.renew(settings);
+    questions.put(settings.name(), question);
+    notifyAll();
+  }
+
+  synchronized void renew(String name) throws HttpException, IOException {
+    StandingQuestion question = find(name);
+    question.renew(question.settings());
+  }
+
+  /** Stops the standing question with this name, if there is one, and drops its events. */
+  public synchronized void delete(String name) throws IOException {
+    if (questions.get(name) instanceof StandingQuestion question) {
+      question.delete();
+      questions.remove(name);
+    }
+  }
+
+  synchronized ObjectNode describe(String name) throws HttpException {
+    return find(name).describe(mostLoad(), true);
+  }
+
+  synchronized List<ObjectNode> describeAll() {
+    double mostLoad = mostLoad();
+    return questions.values().stream().map(each -> each.describe(mostLoad, false)).toList();
+  }
+
+  synchronized StandingQuestion find(String name) throws HttpException {
+    StandingQuestion question = questions.get(name);
+    if (question == null) {
+      throw new HttpException(404, "not_found", "There is no standing question '" + name + "'.");
+    }
+    return question;
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+  }
+
+  private void reviewForEver() throws InterruptedException {
+    boolean mayAsk = false;
+    while (true) {
+      awaitQuestions();
+      mayAsk =
+          mayAsk
+              || services.pact().isReady()
+              || System.currentTimeMillis() - startedAt > STARTING_MILLIS;
+      review(mayAsk);
+      Thread.sleep(REVIEW_EVERY_MILLIS);
+    }
+  }
+
+  private synchronized void awaitQuestions() throws InterruptedException {
+    while (questions.isEmpty()) {
+      wait();
+    }
+  }
+
+  private synchronized void review(boolean mayAsk) {
+    double mostLoad = mostLoad();
+    // Those that have waited longest go first, so that slow ticks cannot starve the others.
+    List<StandingQuestion> inTurn =
+        questions.values().stream()
+            .map(question -> Map.entry(question.tickedAtMillis(), question))
+            .sorted(Map.Entry.comparingByKey())
+            .map(Map.Entry::getValue)
+            .toList();
+    for (StandingQuestion question : inTurn) {
+      question.expireIfDue();
+      if (mayAsk
+          && ticking.size() < MOST_TICKS_AT_ONCE
+          && !ticking.contains(question)
+          && question.isTickDue(mostLoad)) {
+        ticking.add(question);
+        run(question::tick, () -> ticking.remove(question));
+      }
+      if (!delivering.contains(question) && question.isDeliveryDue()) {
+        delivering.add(question);
+        run(question::deliver, () -> delivering.remove(question));
+      }
+      if (question.isLongExpired()) {
+        forget(question);
+      }
+    }
+  }
+
+  private void forget(StandingQuestion question) {
+    try {
+      delete(question.settings().name());
+    } catch (IOException trouble) {
+      LOG.debug("Cannot delete an expired standing question yet", trouble);
+    }
+  }
+
+  private double mostLoad() {
+    return Pacing.mostLoad(
+        questions.values().stream().flatMap(question -> question.demand().stream()).toList());
+  }
+
+  private void run(Task task, Runnable afterwards) {
+    threads.execute(
+        () -> {
+          try {
+            task.run();
+          } catch (InterruptedException | RejectedExecutionException closing) {
+            LOG.debug("A standing question's work ends with its peer", closing);
+          } catch (RuntimeException bug) {
+            LOG.error("A standing question's work failed", bug);
+          } finally {
+            afterwards.run();
+          }
+        });
+  }
+}

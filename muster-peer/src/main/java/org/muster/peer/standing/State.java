@@ -1,0 +1,53 @@
+package org.muster.peer.standing;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** All that changes in a standing question, and that a restart must not lose. */
+@JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+final class State {
+  /**
+   * How a tick ended.
+   *
+   * @param outcome "reported", "unchanged" or "unanswered"
+   * @param covered for a refusal, the sites that were reached
+   */
+  record Tick(String asOf, String outcome, int rows, int covered, int members) {}
+
+  long expiresAtMillis;
+  boolean hasExpired;
+
+  /** When the latest tick began, or 0 if the next one is due at once. */
+  long tickedAtMillis;
+
+  /** What that tick cost. See {@link Pacing}. */
+  long costMillis;
+
+  @Nullable Tick lastTick;
+
+  /** Why the latest tick had no answer. */
+  @Nullable String problem;
+
+  int overloadsInARow;
+
+  /** Whether the latest word to the webhook was that the question is unanswered. */
+  boolean hasReportedOutage;
+
+  /**
+   * The {@code as_of} of a tick that found news and has not yet recorded its event, or 0. That tick
+   * is repeated, because its rows may have left the question's window by the next one.
+   */
+  long unreportedAsOfMillis;
+
+  ReportedRows reported = ReportedRows.NONE;
+  @Nullable String lastAnswer;
+
+  /** Events that the webhook has not acknowledged, oldest first. */
+  List<ObjectNode> outbox = new ArrayList<>();
+
+  /** The latest of the other events, oldest first. */
+  List<ObjectNode> delivered = new ArrayList<>();
+}

@@ -1,0 +1,110 @@
+package org.muster.peer.standing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.muster.peer.saved.Records.JSON;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.muster.client.Answer;
+
+class ReportedRowsTest {
+  private static final String NOTHING = "[] []";
+
+  private Settings settings = settings(List.of(), false);
+  private ReportedRows reported = ReportedRows.NONE;
+  private long now;
+
+  @Test
+  void overTheSameSitesEveryNewRowAndEveryChangeIsNews() throws IOException {
+    assertThat(news("['a', 10, 1]")).isEqualTo("[a] []");
+    assertThat(news("['b', 5, 1], ['a', 9, 1]")).isEqualTo("[b] [a]");
+    assertThat(news("['a', 9, 1.0000000000000002], ['b', 5, 1]")).isEqualTo(NOTHING);
+    assertThat(news("['b', 5, 1]")).isEqualTo(NOTHING);
+    assertThat(news("['a', 9, 1], ['b', 5, 1]")).isEqualTo("[a] []");
+  }
+
+  @Test
+  void aSiteThatDropsOutAndReturnsMakesNoNews() throws IOException {
+    news("['a', 10, 1], ['b', 1, 1]");
+    assertThat(news("['a', 9, 1.1]", "x")).isEqualTo(NOTHING);
+    assertThat(news("['a', 9, 1]", "y")).isEqualTo(NOTHING);
+    assertThat(news("['a', 10, 1], ['b', 1, 1]")).isEqualTo(NOTHING);
+  }
+
+  @Test
+  void churnHidesNeitherANewRowNorClearGrowthHoweverSlow() throws IOException {
+    news("['a', 100, 1]");
+    assertThat(news("['a', 115, 1], ['b', 1, 1]", "x")).isEqualTo("[b] []");
+    assertThat(news("['a', 130, 1], ['b', 1, 1]", "y")).isEqualTo("[] [a]");
+  }
+
+  @Test
+  void aSiteThatStaysAwayExplainsNothingAfterAnHour() throws IOException {
+    news("['a', 10, 1], ['b', 1, 1]");
+    assertThat(news("['a', 9, 1]", "x")).isEqualTo(NOTHING);
+    now += Duration.ofHours(1).toMillis();
+    news("['a', 9, 1]", "x");
+    assertThat(news("['a', 9, 1], ['b', 1, 1]", "x")).isEqualTo("[b] [a]");
+  }
+
+  @Test
+  void theAnalystMayChooseTheKeysAndIgnoreTheValues() throws IOException {
+    settings = settings(List.of("src_ip", "sites"), true);
+    news("['a', 10, 1]");
+    assertThat(news("['a', 10, 7], ['a', 11, 1]")).isEqualTo("[a] []");
+    settings = settings(List.of("source"), true);
+    assertThatThrownBy(() -> news("")).hasMessageContaining("src_ip, sites, mean");
+  }
+
+  /** Logs that do not change, of 100 sources that from 1 to 1,000 of 3,000 sites have seen. */
+  @Test
+  void aLargePactsChurnMakesLittleNews() throws IOException {
+    Random random = new Random(1);
+    List<int[]> witnesses =
+        IntStream.range(0, 100)
+            .mapToObj(n -> random.ints(0, 3_000).distinct().limit((long) Math.pow(1_000, n / 99.0)))
+            .map(IntStream::toArray)
+            .toList();
+    int ticksWithNews = 0;
+    for (int tick = 0; tick <= 120; tick++, now += 60_000) {
+      Set<Integer> away = random.ints(150, 0, 3_000).boxed().collect(Collectors.toSet());
+      List<String> rows = new ArrayList<>();
+      for (int[] sites : witnesses) {
+        long count = Arrays.stream(sites).filter(site -> !away.contains(site)).count();
+        if (count > 0) {
+          rows.add("['%d', %d, 1]".formatted(witnesses.indexOf(sites), count));
+        }
+      }
+      String[] missing = away.stream().map(String::valueOf).toArray(String[]::new);
+      ticksWithNews += news(String.join(",", rows), missing).equals(NOTHING) ? 0 : 1;
+    }
+    System.out.println("TICKS " + ticksWithNews);
+    assertThat(ticksWithNews).isLessThanOrEqualTo(5);
+  }
+
+  /** The sources that have appeared, and those that have changed. */
+  private String news(String rows, String... missing) throws IOException {
+    Answer answer = Answer.parse(SampleAnswers.json("", rows, missing));
+    ReportedRows.News news = reported.compare(answer, settings, now);
+    reported = JSON.readValue(JSON.writeValueAsBytes(news.next()), ReportedRows.class);
+    return sources(news.appeared()) + " " + sources(news.changed());
+  }
+
+  private static List<String> sources(List<List<JsonNode>> rows) {
+    return rows.stream().map(row -> row.getFirst().asText()).toList();
+  }
+
+  private static Settings settings(List<String> keyColumns, boolean onlyNew) {
+    return new Settings("scans", "alice", 60_000, 60_000, null, keyColumns, onlyNew);
+  }
+}

@@ -1,0 +1,272 @@
+package org.muster.peer.standing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.muster.peer.saved.Records.JSON;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.muster.core.query.MissingSite;
+import org.muster.core.query.Outcome.Refusal;
+import org.muster.peer.api.Caller;
+import org.muster.peer.api.Caller.Right;
+import org.muster.peer.api.Questions.Question;
+import org.muster.peer.api.Verdict;
+import org.muster.peer.saved.Records;
+import org.muster.peer.saved.SavedQuestion;
+import org.muster.peer.saved.SavedQuestions;
+import org.muster.runtime.files.FileDisk;
+
+/** One standing question, with a scripted pact and clock, and a real disk and webhook. */
+class StandingQuestionTest {
+  private static final long MINUTE = 60_000;
+  private static final String SCAN = "['192.0.2.1', 5, 1]";
+
+  @TempDir Path folder;
+  private final Map<String, Caller> analysts =
+      new HashMap<>(Map.of("alice", new Caller("alice", Set.of(Right.ASK))));
+  private final List<JsonNode> posted = new CopyOnWriteArrayList<>();
+  private final ScriptedPact pact = new ScriptedPact();
+  private volatile int webhookStatus = 204;
+  private long now = Instant.parse("2027-01-04T13:00:00Z").toEpochMilli();
+  private HttpServer webhook;
+  private StandingQuestion.Services services;
+  private StandingQuestion question;
+
+  private static final class ScriptedPact implements Pact {
+    final List<Long> asOfs = new ArrayList<>();
+    String rows = "";
+    @Nullable Verdict failure;
+    boolean crashesWhileStoring;
+    double budgetShare;
+    int stored;
+
+    @Override
+    public String site() {
+      return "here";
+    }
+
+    @Override
+    public boolean isReady() {
+      return true;
+    }
+
+    @Override
+    public Result ask(Question asked, Predicate<ByteString> test) throws InterruptedException {
+      asOfs.add(asked.asOfMillis());
+      if (failure != null) {
+        return new Result(failure, 0, 9);
+      } else if (!test.test(answer("draft"))) {
+        return new Result(new Verdict.Unstored(), budgetShare, 9);
+      } else if (crashesWhileStoring) {
+        crashesWhileStoring = false;
+        throw new InterruptedException();
+      }
+      stored++;
+      return new Result(new Verdict.Answered(answer("answer-" + stored)), budgetShare, 9);
+    }
+
+    private ByteString answer(String id) {
+      return ByteString.copyFromUtf8(SampleAnswers.json(id, rows));
+    }
+  }
+
+  @BeforeEach
+  void start() throws IOException {
+    webhook = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    webhook.createContext(
+        "/",
+        call -> {
+          byte[] body = call.getRequestBody().readAllBytes();
+          String signature = "sha256=" + Hashing.hmacSha256("key".getBytes(UTF_8)).hashBytes(body);
+          if (signature.equals(call.getRequestHeaders().getFirst("Muster-Signature"))) {
+            posted.add(JSON.readTree(body));
+          }
+          call.getResponseHeaders().add("Location", "/elsewhere");
+          call.sendResponseHeaders(webhookStatus, -1);
+          call.close();
+        });
+    webhook.start();
+    String url = "http://127.0.0.1:" + webhook.getAddress().getPort() + "/hook";
+
+    FileDisk savedDisk = new FileDisk(folder.resolve("saved"));
+    ObjectNode body = JSON.createObjectNode().put("sql", "SELECT");
+    new Records<>(savedDisk, SavedQuestion.class)
+        .write("scans", new SavedQuestion("scans", "", "alice", "", body));
+    services =
+        new StandingQuestion.Services(
+            pact,
+            new SavedQuestions(savedDisk),
+            new Permissions(name -> Optional.ofNullable(analysts.get(name)), List.of(url)),
+            new Records<>(new FileDisk(folder.resolve("standing")), StandingQuestion.Stored.class),
+            () -> Instant.ofEpochMilli(now));
+    Webhook hook = new Webhook(URI.create(url), "key");
+    Settings settings =
+        new Settings("scans", "alice", MINUTE, 100 * MINUTE, hook, List.of(), false);
+    question = new StandingQuestion(services, new StandingQuestion.Stored(settings, new State()));
+    question.renew(settings);
+  }
+
+  @AfterEach
+  void stop() {
+    webhook.stop(0);
+  }
+
+  @Test
+  void onlyATickWithNewsStoresAnAnswerEvenAcrossARestart() throws Exception {
+    pass(2);
+    pact.rows = SCAN;
+    pass(2);
+    restart();
+    pass(2);
+
+    assertThat(pact.asOfs).hasSize(6);
+    assertThat(pact.stored).isOne();
+    assertThat(values("answer")).containsExactly("answer-1");
+    assertThat(status().toString()).contains("192.0.2.1").doesNotContain("draft", "/hook\"");
+  }
+
+  @Test
+  void anEventOutlastsACrashAndAFailingWebhookAndKeepsItsIdentity() throws Exception {
+    pact.rows = SCAN;
+    question.tick();
+    restart();
+    webhookStatus = 307;
+    pass(2);
+    assertThat(status().path("webhook_problem").asText()).contains("307");
+    restart();
+    webhookStatus = 200;
+    pass(3);
+
+    assertThat(posted).hasSize(3).containsOnly(posted.getFirst());
+    assertThat(pact.stored).isOne();
+  }
+
+  @Test
+  void aTickThatCrashedWhileStoringIsRepeatedForItsOwnTime() throws Exception {
+    pact.rows = SCAN;
+    pact.crashesWhileStoring = true;
+    assertThatThrownBy(question::tick).isInstanceOf(InterruptedException.class);
+    long crashedAt = now;
+    now += 30 * MINUTE;
+    restart();
+    pass(2);
+
+    assertThat(pact.asOfs).containsExactly(crashedAt, crashedAt, now);
+    assertThat(values("answer")).containsExactly("answer-1");
+  }
+
+  @Test
+  void anOutageIsReportedOnceWithTheLastAnswerAndSoIsItsEnd() throws Exception {
+    pact.rows = SCAN;
+    pass(1);
+    MissingSite.Builder away =
+        MissingSite.newBuilder().setSite("x").setReason(MissingSite.Reason.UNREACHABLE);
+    pact.failure = new Verdict.Refused(Refusal.newBuilder().setReached(8).addMissing(away).build());
+    pass(3);
+    pact.failure = null;
+    pass(1);
+
+    assertThat(values("type")).containsExactly("rows", "unanswered", "recovered");
+    assertThat(posted.get(1).toString()).contains("answer-1", "8 of 9 sites", "unreachable");
+  }
+
+  @Test
+  void onlyALastingOverloadIsReported() throws Exception {
+    pact.failure = new Verdict.Overloaded("Busy.");
+    pass(2);
+    assertThat(posted).isEmpty();
+    pass(2);
+    assertThat(values("code")).containsExactly("overloaded");
+  }
+
+  @Test
+  void itExpiresUnlessRenewedAndPausesWithoutAToken() throws Exception {
+    now += 100 * MINUTE;
+    pass(2);
+    assertThat(values("type")).containsExactly("expired");
+    assertThat(pact.asOfs).isEmpty();
+
+    question.renew(question.settings());
+    pass(1);
+    analysts.clear();
+    pass(2);
+    assertThat(pact.asOfs).hasSize(1);
+    assertThat(status().path("state").asText()).isEqualTo("paused");
+  }
+
+  @Test
+  void aFullOutboxPausesTheTicksAndLosesNoEvent() throws Exception {
+    for (int tick = 0; tick < 60; tick++, now += MINUTE) {
+      pact.rows = "['192.0.2.%d', 1, 1]".formatted(tick);
+      if (question.isTickDue(1)) {
+        question.tick();
+      }
+    }
+    assertThat(status().path("undelivered").asInt())
+        .isEqualTo(pact.stored)
+        .isEqualTo(StandingQuestion.MOST_UNDELIVERED);
+  }
+
+  @Test
+  void aCostlyQuestionIsSlowedToHalfOfTheBudgetAndACheapOneIsNot() throws Exception {
+    pact.budgetShare = 0.1;
+    pass(60);
+    assertThat(pact.asOfs).hasSize(5);
+
+    Pacing.Demand cheap = new Pacing.Demand(MINUTE, MINUTE / 4);
+    Pacing.Demand costly = question.demand().orElseThrow();
+    double mostLoad = Pacing.mostLoad(List.of(costly, cheap));
+    assertThat(cheap.intervalWithin(mostLoad)).isEqualTo(MINUTE);
+    assertThat(costly.intervalWithin(mostLoad)).isEqualTo(16 * MINUTE);
+  }
+
+  /** Lets minutes pass, and after each does whatever is due. */
+  private void pass(int minutes) throws InterruptedException {
+    for (int minute = 0; minute < minutes; minute++) {
+      now += MINUTE;
+      question.expireIfDue();
+      if (question.isTickDue(1)) {
+        question.tick();
+      }
+      while (question.isDeliveryDue()) {
+        question.deliver();
+      }
+    }
+  }
+
+  private void restart() throws IOException {
+    services.records().forEach(stored -> question = new StandingQuestion(services, stored));
+  }
+
+  private JsonNode status() {
+    return question.describe(1, true);
+  }
+
+  private List<String> values(String field) {
+    return posted.stream().map(event -> event.path(field).asText()).toList();
+  }
+}
