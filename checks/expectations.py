@@ -1,4 +1,4 @@
-"""What `contract`, `limits` and `policy` share: a pact, calls to it, and a tally of what was expected of them."""
+"""What `contract`, `limits`, `policy` and `standing` share: a pact, calls to it, and a tally of what was expected of them."""
 
 import http.client
 import json

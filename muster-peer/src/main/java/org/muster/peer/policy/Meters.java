@@ -38,7 +38,7 @@ public final class Meters {
   }
 
   void admitted(Query query) {
-    if (meterFor(query) instanceof Meter meter) {
+    Meter meter = meterFor(query); if (meter != null) {
       try {
         new Disclosure(query)
             .atMost()
@@ -57,7 +57,7 @@ public final class Meters {
   }
 
   void charged(Query query, Map<Resource, Long> amounts) {
-    if (meterFor(query) instanceof Meter meter) {
+    Meter meter = meterFor(query); if (meter != null) {
       amounts.forEach((resource, amount) -> meter.charged().merge(resource, amount, Long::sum));
     }
   }

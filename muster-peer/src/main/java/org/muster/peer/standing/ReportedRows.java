@@ -34,10 +34,10 @@ import org.muster.client.Answer;
  *
  * <p>After an hour, a difference in coverage is taken to be lasting, and explains nothing further.
  *
- * @param sql the question that gave these rows. Another question starts afresh, as do other keys
+ * @param sql the question that gave these rows. Another question starts afresh, as do other columns or keys
  */
-record ReportedRows(String sql, List<String> keyColumns, List<Basis> bases) {
-  static final ReportedRows NONE = new ReportedRows("", List.of(), List.of());
+record ReportedRows(String sql, List<Answer.Column> columns, List<String> keyColumns, List<Basis> bases) {
+  static final ReportedRows NONE = new ReportedRows("", List.of(), List.of(), List.of());
   static final int MOST_ROWS = 5_000;
 
   private static final long HOLD_MILLIS = Duration.ofHours(1).toMillis();
@@ -108,7 +108,7 @@ record ReportedRows(String sql, List<String> keyColumns, List<Basis> bases) {
                     Collectors.toList()));
     Set<String> missing =
         answer.manifest().missing().stream().map(Answer.Missing::site).collect(Collectors.toSet());
-    boolean isSameQuestion = sql.equals(answer.sql()) && keyColumns.equals(settings.keyColumns());
+    boolean isSameQuestion = sql.equals(answer.sql()) && columns.equals(answer.columns()) && keyColumns.equals(settings.keyColumns());
 
     Basis latest = new Basis(now, missing, new HashMap<>());
     List<Basis> next = new ArrayList<>(List.of(latest));
@@ -149,7 +149,7 @@ record ReportedRows(String sql, List<String> keyColumns, List<Basis> bases) {
     return new News(
         unknown.values().stream().flatMap(List::stream).toList(),
         answer.rows().stream().filter(changedRows::contains).toList(),
-        new ReportedRows(answer.sql(), settings.keyColumns(), next));
+        new ReportedRows(answer.sql(), answer.columns(), settings.keyColumns(), next));
   }
 
   private static List<Integer> keysOf(List<Answer.Column> columns, List<String> named) {

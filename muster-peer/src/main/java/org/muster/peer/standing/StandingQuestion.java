@@ -70,7 +70,7 @@ final class StandingQuestion {
   StandingQuestion(Services services, Stored stored) {
     this.services = services;
     this.settings = stored.settings();
-    this.state = stored.state();
+    this.state = stored.state(); if (state.unreportedAsOfMillis != 0) { state.tickedAtMillis = 0; }
   }
 
   synchronized Settings settings() {
@@ -118,7 +118,9 @@ final class StandingQuestion {
         : Optional.of(new Pacing.Demand(settings.everyMillis(), state.costMillis));
   }
 
-  synchronized long tickedAtMillis() {
+  synchronized void tickSoon() { state.tickedAtMillis = 0; }
+
+ synchronized long tickedAtMillis() {
     return state.tickedAtMillis;
   }
 
@@ -161,7 +163,7 @@ final class StandingQuestion {
       String asker = "%s (standing: %s)".formatted(tick.terms.analyst(), name);
       Question question = services.saved().read(name).asOf(tick.asOf).askedBy(asker);
       endTick(tick, services.pact().ask(question, tick::isWorthStoring));
-    } catch (HttpException | IOException | ExecutionException trouble) {
+    } catch (HttpException | IOException | ExecutionException | RuntimeException trouble) {
       LOG.warn("A standing question could not be asked", trouble);
       fail(tick, events().unanswered("internal", "The peer failed; its log says why."));
     }
@@ -221,6 +223,10 @@ final class StandingQuestion {
       state.overloadsInARow = 0;
       state.costMillis = Pacing.costMillis(result);
     }
+    // A repeat that can never succeed must not hold up the present ticks.
+    if (result.verdict() instanceof Verdict.Failed || result.verdict() instanceof Verdict.TurnedAway) {
+      state.unreportedAsOfMillis = 0;
+    }
     switch (result.verdict()) {
       case Verdict.Answered(ByteString json) -> answered(tick, AnswerSummary.of(json).id());
       case Verdict.Unstored _ -> answered(tick, null);
@@ -262,9 +268,7 @@ final class StandingQuestion {
             draft.rows().size(),
             draft.manifest().covered().size(),
             draft.manifest().members());
-    if (tick.isRepeat) {
-      state.tickedAtMillis = 0;
-    }
+    if (tick.isRepeat) { tickSoon(); }
     save();
   }
 
@@ -298,7 +302,7 @@ final class StandingQuestion {
       terms = settings;
     }
     Optional<String> problem = Optional.empty();
-    if (terms.webhook() instanceof Webhook webhook) {
+    Webhook webhook = terms.webhook(); if (webhook != null) {
       Optional<String> objection = services.permissions().objection(terms.analyst(), webhook);
       problem = objection.isPresent() ? objection : webhook.post(event);
     }
@@ -333,7 +337,7 @@ final class StandingQuestion {
             .put("every_ms", settings.everyMillis())
             .put("paced_every_ms", intervalMillis(mostLoad))
             .put("expires_at", Timestamps.format(state.expiresAtMillis))
-            .put("webhook", settings.webhook() instanceof Webhook hook ? hook.origin() : null)
+            .put("webhook", settings.webhook() == null ? null : settings.webhook().origin())
             .put("only_new", settings.onlyNew())
             .put("last_answer", state.lastAnswer)
             .put("undelivered", state.outbox.size())
