@@ -38,7 +38,8 @@ public final class Meters {
   }
 
   void admitted(Query query) {
-    Meter meter = meterFor(query); if (meter != null) {
+    Meter meter = meterFor(query);
+    if (meter != null) {
       try {
         new Disclosure(query)
             .atMost()
@@ -57,7 +58,8 @@ public final class Meters {
   }
 
   void charged(Query query, Map<Resource, Long> amounts) {
-    Meter meter = meterFor(query); if (meter != null) {
+    Meter meter = meterFor(query);
+    if (meter != null) {
       amounts.forEach((resource, amount) -> meter.charged().merge(resource, amount, Long::sum));
     }
   }

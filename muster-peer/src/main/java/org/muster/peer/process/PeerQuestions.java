@@ -303,7 +303,8 @@ final class PeerQuestions implements Questions {
       long millis = PassRules.millisFor(pass, deadline - loop.now());
       Asking asking = stack.ask(planned, millis, outcome -> afterPass(pass, outcome));
       query = asking;
-      Predicate<ByteString> test = storageTest; if (test != null) {
+      Predicate<ByteString> test = storageTest;
+      if (test != null) {
         asking.storeOnlyIf((draft, store) -> decideOnStoring(test, draft, store));
       }
       if (watcher != null) {

@@ -34,9 +34,11 @@ import org.muster.client.Answer;
  *
  * <p>After an hour, a difference in coverage is taken to be lasting, and explains nothing further.
  *
- * @param sql the question that gave these rows. Another question starts afresh, as do other columns or keys
+ * @param sql the question that gave these rows. Another question starts afresh, as do other columns
+ *     or keys
  */
-record ReportedRows(String sql, List<Answer.Column> columns, List<String> keyColumns, List<Basis> bases) {
+record ReportedRows(
+    String sql, List<Answer.Column> columns, List<String> keyColumns, List<Basis> bases) {
   static final ReportedRows NONE = new ReportedRows("", List.of(), List.of(), List.of());
   static final int MOST_ROWS = 5_000;
 
@@ -108,7 +110,10 @@ record ReportedRows(String sql, List<Answer.Column> columns, List<String> keyCol
                     Collectors.toList()));
     Set<String> missing =
         answer.manifest().missing().stream().map(Answer.Missing::site).collect(Collectors.toSet());
-    boolean isSameQuestion = sql.equals(answer.sql()) && columns.equals(answer.columns()) && keyColumns.equals(settings.keyColumns());
+    boolean isSameQuestion =
+        sql.equals(answer.sql())
+            && columns.equals(answer.columns())
+            && keyColumns.equals(settings.keyColumns());
 
     Basis latest = new Basis(now, missing, new HashMap<>());
     List<Basis> next = new ArrayList<>(List.of(latest));

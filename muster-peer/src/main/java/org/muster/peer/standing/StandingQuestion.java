@@ -70,7 +70,10 @@ final class StandingQuestion {
   StandingQuestion(Services services, Stored stored) {
     this.services = services;
     this.settings = stored.settings();
-    this.state = stored.state(); if (state.unreportedAsOfMillis != 0) { state.tickedAtMillis = 0; }
+    this.state = stored.state();
+    if (state.unreportedAsOfMillis != 0) {
+      state.tickedAtMillis = 0;
+    }
   }
 
   synchronized Settings settings() {
@@ -118,9 +121,11 @@ final class StandingQuestion {
         : Optional.of(new Pacing.Demand(settings.everyMillis(), state.costMillis));
   }
 
-  synchronized void tickSoon() { state.tickedAtMillis = 0; }
+  synchronized void tickSoon() {
+    state.tickedAtMillis = 0;
+  }
 
- synchronized long tickedAtMillis() {
+  synchronized long tickedAtMillis() {
     return state.tickedAtMillis;
   }
 
@@ -224,7 +229,8 @@ final class StandingQuestion {
       state.costMillis = Pacing.costMillis(result);
     }
     // A repeat that can never succeed must not hold up the present ticks.
-    if (result.verdict() instanceof Verdict.Failed || result.verdict() instanceof Verdict.TurnedAway) {
+    if (result.verdict() instanceof Verdict.Failed
+        || result.verdict() instanceof Verdict.TurnedAway) {
       state.unreportedAsOfMillis = 0;
     }
     switch (result.verdict()) {
@@ -268,7 +274,9 @@ final class StandingQuestion {
             draft.rows().size(),
             draft.manifest().covered().size(),
             draft.manifest().members());
-    if (tick.isRepeat) { tickSoon(); }
+    if (tick.isRepeat) {
+      tickSoon();
+    }
     save();
   }
 
@@ -302,7 +310,8 @@ final class StandingQuestion {
       terms = settings;
     }
     Optional<String> problem = Optional.empty();
-    Webhook webhook = terms.webhook(); if (webhook != null) {
+    Webhook webhook = terms.webhook();
+    if (webhook != null) {
       Optional<String> objection = services.permissions().objection(terms.analyst(), webhook);
       problem = objection.isPresent() ? objection : webhook.post(event);
     }

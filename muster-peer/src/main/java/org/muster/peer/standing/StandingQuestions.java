@@ -64,9 +64,13 @@ public final class StandingQuestions implements Closeable {
     run(this::reviewForEver, () -> {});
   }
 
-  /** Starts a standing question, or changes the settings of the one with that name. It is asked at once. */
+  /**
+   * Starts a standing question, or changes the settings of the one with that name. It is asked at
+   * once.
+   */
   synchronized void put(Settings settings) throws HttpException, IOException {
-    Webhook webhook = settings.webhook(); if (webhook != null) {
+    Webhook webhook = settings.webhook();
+    if (webhook != null) {
       Optional<String> objection = services.permissions().objection(settings.analyst(), webhook);
       if (objection.isPresent()) {
         throw new HttpException(403, "forbidden", objection.get());
@@ -80,7 +84,9 @@ public final class StandingQuestions implements Closeable {
       }
       question = new StandingQuestion(services, new StandingQuestion.Stored(settings, new State()));
     }
-    question.renew(settings); question.tickSoon(); questions.put(settings.name(), question);
+    question.renew(settings);
+    question.tickSoon();
+    questions.put(settings.name(), question);
     notifyAll();
   }
 
@@ -91,7 +97,8 @@ public final class StandingQuestions implements Closeable {
 
   /** Stops the standing question with this name, if there is one, and drops its events. */
   public synchronized void delete(String name) throws IOException {
-    StandingQuestion question = questions.get(name); if (question != null) {
+    StandingQuestion question = questions.get(name);
+    if (question != null) {
       question.delete();
       questions.remove(name);
     }

@@ -88,7 +88,7 @@ class ReportedRowsTest {
       String[] missing = away.stream().map(String::valueOf).toArray(String[]::new);
       ticksWithNews += news(String.join(",", rows), missing).equals(NOTHING) ? 0 : 1;
     }
-    
+
     assertThat(ticksWithNews).isLessThanOrEqualTo(5);
   }
 
