@@ -11,11 +11,15 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.muster.cli.asking.ExportCommand;
 import org.muster.cli.asking.FetchCommand;
+import org.muster.cli.asking.HistoryCommand;
 import org.muster.cli.asking.ProfileCommand;
 import org.muster.cli.asking.QueryCommand;
 import org.muster.cli.asking.ResolveCommand;
+import org.muster.cli.asking.SavedCommand;
 import org.muster.cli.asking.ShellCommand;
+import org.muster.cli.asking.StandingCommand;
 import org.muster.cli.asking.VerifyCommand;
 import org.muster.cli.enrolling.PactCommand;
 import org.muster.cli.enrolling.SiteCommand;
@@ -63,6 +67,10 @@ public final class Main {
           ShellCommand.class,
           QueryCommand.class,
           FetchCommand.class,
+          ExportCommand.class,
+          HistoryCommand.class,
+          SavedCommand.class,
+          StandingCommand.class,
           ResolveCommand.class,
           ImportCommand.class,
           VerifyCommand.class,

@@ -335,6 +335,150 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Answer"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/answers:
+    get:
+      summary: The history of this site's last 1,000 answers, newest first.
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, default: 50}}
+        - {name: analyst, in: query, schema: {type: string}}
+        - {name: contains, in: query, schema: {type: string}, description: "Text in the SQL, in either case."}
+      responses:
+        "200":
+          description: SQL is cut short at 2,000 characters.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [answers]
+                properties:
+                  answers:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, sql, analyst, as_of, answered_at, rows, covered, members]
+                      properties:
+                        id: {type: string}
+                        sql: {type: string}
+                        analyst: {type: string}
+                        as_of: {type: string, format: date-time}
+                        answered_at: {type: string, format: date-time}
+                        rows: {type: integer}
+                        covered: {type: integer}
+                        members: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/exports/{id}:
+    get:
+      summary: An answer as a file for a firewall, a threat intelligence platform or a spreadsheet.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: format, in: query, required: true, schema: {enum: [blocklist, stix, csv]}}
+        - {name: column, in: query, schema: {type: string}, description: Needed if several columns hold addresses or networks.}
+      responses:
+        "200":
+          description: The file, as an attachment. Every peer gives the same bytes.
+          content:
+            text/plain: {schema: {type: string}}
+            application/stix+json;version=2.1: {schema: {type: object}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/saved-questions:
+    get:
+      summary: The questions that are saved at this site.
+      responses:
+        "200":
+          description: Sorted by name, and without their `tables`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [saved_questions]
+                properties:
+                  saved_questions: {type: array, items: {$ref: "#/components/schemas/SavedQuestion"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/saved-questions/{name}:
+    get:
+      summary: One saved question. To ask it, post its `question` to /v1/queries.
+      parameters: [{$ref: "#/components/parameters/Name"}]
+      responses:
+        "200": {$ref: "#/components/responses/SavedQuestion"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Save a question. Only the analyst who saved it, or an administrator, may replace it.
+      parameters: [{$ref: "#/components/parameters/Name"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [question]
+              properties:
+                description: {type: string, maxLength: 2000}
+                question: {$ref: "#/components/schemas/Question"}
+      responses:
+        "200": {$ref: "#/components/responses/SavedQuestion"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Delete a saved question, and stop it if it is standing.
+      parameters: [{$ref: "#/components/parameters/Name"}]
+      responses:
+        "200": {$ref: "#/components/responses/Deleted"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/standing-questions:
+    get:
+      summary: The saved questions that this site asks at an interval. See docs/standing.md.
+      responses:
+        "200":
+          description: Sorted by name, and without their `events`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [standing_questions]
+                properties:
+                  standing_questions: {type: array, items: {$ref: "#/components/schemas/StandingQuestion"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/standing-questions/{name}:
+    get:
+      summary: One standing question, with its latest events.
+      parameters: [{$ref: "#/components/parameters/Name"}]
+      responses:
+        "200": {$ref: "#/components/responses/StandingQuestion"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Start asking a saved question at an interval, or change how it is asked.
+      parameters: [{$ref: "#/components/parameters/Name"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [every_ms]
+              properties:
+                every_ms: {type: integer, minimum: 1000, maximum: 2592000000}
+                expires_in_ms: {type: integer, minimum: 1000, maximum: 2592000000, default: 604800000}
+                webhook: {type: string, description: A URL that the operator allows. Each event is posted to it.}
+                webhook_secret: {type: string, description: The key for the header Muster-Signature.}
+                key_columns: {type: array, items: {type: string}, description: What identifies a row.}
+                only_new: {type: boolean, default: false, description: Do not report changed values.}
+      responses:
+        "200": {$ref: "#/components/responses/StandingQuestion"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Renew a standing question for another lifetime, from now.
+      parameters: [{$ref: "#/components/parameters/Name"}]
+      responses:
+        "200": {$ref: "#/components/responses/StandingQuestion"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Stop a standing question. It stays saved.
+      parameters: [{$ref: "#/components/parameters/Name"}]
+      responses:
+        "200": {$ref: "#/components/responses/Deleted"}
+        default: {$ref: "#/components/responses/Error"}
 
   /v1/pseudonyms/{address}:
     get:
@@ -359,6 +503,12 @@ components:
     token: {type: http, scheme: bearer, description: A token of this peer's site.}
 
   parameters:
+    Name:
+      name: name
+      in: path
+      required: true
+      schema: {type: string, maxLength: 80}
+      description: A saved question's name. It begins with a letter or a digit, and has no slash.
     IdempotencyKey:
       name: Idempotency-Key
       in: header
@@ -379,6 +529,21 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
+    Deleted:
+      description: It is gone.
+      content:
+        application/json:
+          schema: {type: object, required: [deleted], properties: {deleted: {const: true}}}
+    SavedQuestion:
+      description: The question, as it is on disk.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/SavedQuestion"}
+    StandingQuestion:
+      description: Its settings and its state.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/StandingQuestion"}
     Status:
       description: The peer's state.
       content:
@@ -459,6 +624,68 @@ components:
             seals: {type: array, items: {type: object}, description: Aggregators' signatures.}
             steps: {type: array, items: {type: object}, description: Reducers' signatures on the digests of what they read and wrote.}
             root: {type: object, description: The root's signature. See `muster verify`.}
+    SavedQuestion:
+      type: object
+      required: [name, description, saved_by, saved_at, question]
+      properties:
+        name: {type: string}
+        description: {type: string}
+        saved_by: {type: string}
+        saved_at: {type: string, format: date-time}
+        question: {$ref: "#/components/schemas/Question"}
+    StandingQuestion:
+      type: object
+      required: [name, analyst, state, problem, every_ms, paced_every_ms, expires_at, webhook, key_columns,
+                 only_new, last_tick, last_answer, undelivered, webhook_problem]
+      properties:
+        name: {type: string}
+        analyst: {type: string}
+        state: {enum: [waiting, answering, unanswered, paused, expired]}
+        problem: {type: [string, "null"], description: Why it is unanswered or paused.}
+        every_ms: {type: integer}
+        paced_every_ms: {type: integer, description: The interval that the site's budgets allow.}
+        expires_at: {type: string, format: date-time}
+        webhook: {type: [string, "null"], description: The URL without its path.}
+        key_columns: {type: array, items: {type: string}}
+        only_new: {type: boolean}
+        last_tick:
+          type: [object, "null"]
+          required: [as_of, outcome, rows, covered, members]
+          properties:
+            as_of: {type: string, format: date-time}
+            outcome: {enum: [reported, unchanged, unanswered]}
+            rows: {type: integer}
+            covered: {type: integer}
+            members: {type: integer}
+        last_answer: {type: [string, "null"], description: The ID that was last reported.}
+        undelivered: {type: integer, description: Events that wait for the webhook.}
+        webhook_problem: {type: [string, "null"]}
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}, description: Newest first.}
+    Event:
+      description: What a standing question posts to its webhook.
+      type: object
+      required: [event, type, site, question, at, text, last_answer]
+      properties:
+        event: {type: string, description: The same each time that this event is posted.}
+        type: {enum: [rows, unanswered, recovered, expired]}
+        site: {type: string}
+        question: {type: string}
+        at: {type: string, format: date-time}
+        text: {type: string}
+        last_answer: {type: [string, "null"], description: The ID that was reported before this event.}
+        answer: {type: string, description: The ID of the stored answer that has these rows.}
+        as_of: {type: string, format: date-time}
+        columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
+        appeared: {type: array, maxItems: 50, items: {type: array}}
+        changed: {type: array, maxItems: 50, items: {type: array}}
+        appeared_count: {type: integer}
+        changed_count: {type: integer}
+        covered: {type: integer}
+        members: {type: integer}
+        code: {type: string, description: The error that a client would have got.}
+        message: {type: string}
+        reached: {type: integer}
+        missing: {$ref: "#/components/schemas/Missing"}
     Progress:
       title: progress
       type: object
