@@ -116,16 +116,6 @@ final class FloodRule {
     return queue.measuredMillis() > SATURATED_SHARE * queue.deadlineMillis();
   }
 
-  /**
-   * Whether the queue grows too slowly for a flood, but grows on though it holds more than can be
-   * done in time.
-   */
-  private static boolean isOverflowing(Queue queue) {
-    return isSaturated(queue)
-        && queue.isCreeping()
-        && queue.expectedMillis() > OVERFLOW_SHARE * queue.deadlineMillis();
-  }
-
   /** Whether the queue is long, and would be too long after one more window of such growth. */
   private boolean isSwelling(Queue queue) {
     double share = believedMillis(queue) / queue.deadlineMillis();
