@@ -107,6 +107,33 @@ public final class Bucket {
     return membersWithRecords.get();
   }
 
+  /**
+   * Returns the members that another roster's bucket of this index may lack. While news of a join
+   * travels, the two differ by that one member, whom the difference of their sums then identifies.
+   *
+   * @param otherSum the other bucket's {@link #namesDigest}
+   * @param newcomers the IDs of some of the other roster's members
+   */
+  List<Member> membersBeyond(int index, long otherSum, List<Long> newcomers) {
+    long unknownHere =
+        newcomers.stream()
+            .mapToLong(Long::longValue)
+            .filter(
+                id ->
+                    indexOf(id) == index
+                        && Arrays.stream(entries).noneMatch(entry -> entry.id == id))
+            .sum();
+    long difference = namesDigest + unknownHere - otherSum;
+    if (difference == 0) {
+      return List.of();
+    }
+    return membersWithRecords().stream()
+        .filter(member -> member.id() == difference)
+        .findFirst()
+        .map(List::of)
+        .orElseGet(this::membersWithRecords);
+  }
+
   @Nullable RosterEntry find(long id, String site) {
     int position = search(id, site);
     return position < 0 ? null : entries[position];

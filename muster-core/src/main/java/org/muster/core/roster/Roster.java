@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MapMaker;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Ordering;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Who is a member, as far as one peer knows. Immutable: a change gives a new roster.
@@ -25,6 +27,11 @@ import java.util.stream.IntStream;
  * hold the same records are one object, so a thousand peers in a process cost little more than one.
  */
 public final class Roster {
+  /** A summary lists one newcomer for this many members, since a larger pact has more joins. */
+  private static final int MEMBERS_PER_NEWCOMER = 500;
+
+  private static final int MOST_NEWCOMERS = 32;
+
   /** What all the rosters of one founding share. */
   private record Lineage(
       Charter charter,
@@ -136,8 +143,9 @@ public final class Roster {
   }
 
   /**
-   * Returns a summary of the members' names in a few hundred bytes, for {@link #namesBeyond}. It is
-   * computed only once.
+   * Returns a summary of the members' names in a few hundred bytes, for {@link #namesBeyond}. It
+   * holds each bucket's sum of IDs, and then the IDs of the newest members, of whom others may not
+   * have heard yet. It is computed only once.
    */
   public List<Long> summary() {
     return summary.get();
@@ -150,10 +158,16 @@ public final class Roster {
    */
   public List<String> namesBeyond(List<Long> summary) {
     ImmutableList.Builder<Member> beyond = ImmutableList.builder();
+    List<Long> newcomers =
+        summary.subList(
+            Math.min(Bucket.COUNT, summary.size()),
+            Math.min(Bucket.COUNT + MOST_NEWCOMERS, summary.size()));
     for (int index = 0; index < Bucket.COUNT; index++) {
       Bucket bucket = buckets.get(index);
-      if (index >= summary.size() || summary.get(index) != bucket.namesDigest()) {
+      if (index >= summary.size()) {
         beyond.addAll(bucket.membersWithRecords());
+      } else if (summary.get(index) != bucket.namesDigest()) {
+        beyond.addAll(bucket.membersBeyond(index, summary.get(index), newcomers));
       }
     }
     return beyond.build().stream().map(Member::site).toList();
@@ -243,6 +257,13 @@ public final class Roster {
   }
 
   private List<Long> summarize() {
-    return buckets.stream().map(Bucket::namesDigest).collect(toImmutableList());
+    int count = Math.min(MOST_NEWCOMERS, members().size() / MEMBERS_PER_NEWCOMER);
+    List<Member> newcomers =
+        Ordering.natural()
+            .onResultOf((Member member) -> generationOf(member.site()))
+            .greatestOf(members(), count);
+    return Stream.concat(
+            buckets.stream().map(Bucket::namesDigest), newcomers.stream().map(Member::id))
+        .collect(toImmutableList());
   }
 }

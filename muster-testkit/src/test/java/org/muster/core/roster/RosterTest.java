@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.muster.core.identity.SigningKey;
 import org.muster.testkit.SeededPact;
@@ -75,6 +76,21 @@ class RosterTest {
     assertRejected(move(1, 0, 1, "thief:1", pact.key(siteName(2))), "the site's key");
     assertRejected(records.resignation(siteName(1), 0, newKey), "the site's key");
     assertRejected(SeededPact.of(2).expel(siteName(1)).getRecords(0), "another pact");
+  }
+
+  @Test
+  void whileNewsOfAJoinTravelsOnlyTheNewcomerIsNamed() {
+    Roster large =
+        pact.roster()
+            .with(
+                IntStream.range(300, 900)
+                    .mapToObj(site -> pact.admit(plainDetails(site)))
+                    .toList());
+    Roster ahead = large.with(List.of(pact.admit(plainDetails(900), 2)));
+
+    assertThat(ahead.namesBeyond(large.summary())).containsExactly(siteName(900));
+    assertThat(large.namesBeyond(ahead.summary())).isEmpty();
+    assertThat(large.namesBeyond(pact.roster().summary())).hasSize(600);
   }
 
   @Test
