@@ -83,12 +83,16 @@ final class FloodRule {
    */
   void review(List<Queue> views, boolean othersSeeAFlood) {
     if (views.stream().allMatch(FloodRule::isSaturated) && views.getFirst().isStanding()) {
-      capacity.note(views.stream().mapToDouble(Queue::rate).max().orElseThrow());
+      capacity.note(views.stream().mapToDouble(Queue::rate).min().orElseThrow());
     }
     boolean areLate = views.stream().allMatch(queue -> queue.lateShare() > MOST_LATE_SHARE);
-    // Even the queries that were admitted under the higher limit are running out of time.
+    // Most queries run out of time, though they were admitted under the higher limit.
     boolean staysLate =
-        areLate && views.stream().allMatch(queue -> full.ageMillis() > queue.deadlineMillis());
+        views.stream()
+            .allMatch(
+                queue ->
+                    queue.lateShare() > 2 * MOST_LATE_SHARE
+                        && full.ageMillis() > queue.deadlineMillis());
     if (areLate || (full.isInForce() && full.isReachedBy(views))) {
       full.impose();
     }

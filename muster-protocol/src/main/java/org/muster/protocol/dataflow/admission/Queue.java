@@ -37,15 +37,16 @@ final class Queue {
   Queue add(LoadReport report, long ageMillis, double weight) {
     double itsEnds = 0;
     for (int step = 0; step < Math.min(STEPS, report.getEndsCount()); step++) {
-      ends[step] += weight * report.getEnds(step);
-      itsEnds += report.getEnds(step);
+      int count = Math.max(0, report.getEnds(step));
+      ends[step] += weight * count;
+      itsEnds += count;
     }
     // A peer that is given no new query sends nothing, so its queue is taken to drain meanwhile.
     double drained = itsEnds * ageMillis / WINDOW_MILLIS;
     open += weight * Math.max(0, report.getOpen() - drained);
     counted += weight * (report.getOpen() + itsEnds);
     ended += weight * itsEnds;
-    late += weight * report.getLate();
+    late += weight * Math.clamp(report.getLate(), 0, itsEnds);
     waitMillis += weight * Math.clamp(report.getWaitMillis(), 0, LARGEST_SUM);
     deadlineMillis += weight * Math.clamp(report.getDeadlineMillis(), 0, LARGEST_SUM);
     for (int step = 0; step < Math.min(STEPS, report.getGrowthCount()); step++) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +37,11 @@ class FloodRuleTest {
   private boolean asksAgainWhenTurnedAway;
 
   private int turnedAway;
+
+  /** The peers of the cell that take turns at counting the queries. This one is the first. */
+  private final List<OwnLoad> aggregators = new ArrayList<>(List.of(own));
+
+  private int admitted;
 
   @ParameterizedTest
   @CsvSource({"15, 1, 0", "25, 1, 0", "15, 30, 0", "25, 50, 2000", "15, 1, 2500", "15, 45, 1000"})
@@ -150,6 +157,13 @@ class FloodRuleTest {
   }
 
   @Test
+  void aFloodIsSeenInACellOfThreeThoughEachViewLacksAThirdOfTheQueue() {
+    aggregators.add(new OwnLoad(loop, () -> 0, () -> false));
+    aggregators.add(new OwnLoad(loop, () -> 0, () -> false));
+    aFloodAfterHeavyUseIsKeptFarFromItsDeadlineAndThePactStaysBusy(15, 1);
+  }
+
+  @Test
   void oneMembersWordMakesNoFloodOfASurge() {
     LoadReport lie =
         LoadReport.newBuilder()
@@ -219,6 +233,9 @@ class FloodRuleTest {
   }
 
   private void review() {
+    for (int mate = 1; mate < aggregators.size(); mate++) {
+      pact.heard("mate " + mate, aggregators.get(mate).report(), 1);
+    }
     rule.review(pact.views(), pact.doOthersSeeAFlood());
   }
 
@@ -239,7 +256,9 @@ class FloodRuleTest {
       return;
     }
     long since = world.now();
-    world.schedule(LAG_MILLIS, () -> queue.add(new Waiting(since, own.begin(DEADLINE_MILLIS, 0))));
+    OwnLoad aggregator = aggregators.get(admitted++ % aggregators.size());
+    world.schedule(
+        LAG_MILLIS, () -> queue.add(new Waiting(since, aggregator.begin(DEADLINE_MILLIS, 0))));
   }
 
   private void serve(int perSecond, int atATime, Runnable afterEach) {
