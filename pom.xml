@@ -36,6 +36,8 @@
     <prometheus.version>1.10.0</prometheus.version>
     <!-- From 4.34 on, a ByteString cannot be a view of a mapped file, which Spool needs. SpoolTest checks it. -->
     <protobuf.version>4.33.6</protobuf.version>
+    <!-- Test classes run side by side, in one JVM for every eight cores. -Dtest.jvms=1 runs one at a time. -->
+    <test.jvms>0.125C</test.jvms>
     <!-- The heap that a machine of 8 GB gives by default. On a larger one it would grow for nothing. -->
     <test.jvm.options>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.nio=ALL-UNNAMED</test.jvm.options>
   </properties>
@@ -246,8 +248,7 @@
         <version>3.5.4</version>
         <configuration>
           <workingDirectory>${checkout}</workingDirectory>
-          <!-- One JVM for every eight cores. Tests that start real peers still run one at a time. -->
-          <forkCount>0.125C</forkCount>
+          <forkCount>${test.jvms}</forkCount>
           <!-- Simulated peers would warn of thousands of faults. -->
           <argLine>${test.jvm.options} -Dorg.slf4j.simpleLogger.log.org.muster.protocol=error</argLine>
         </configuration>

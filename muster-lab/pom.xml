@@ -128,6 +128,8 @@
         <version>3.5.4</version>
         <configuration>
           <workingDirectory>${checkout}</workingDirectory>
+          <!-- Each pact has ports or loopback addresses of its own, so several can run at once. -->
+          <forkCount>${test.jvms}</forkCount>
           <argLine>${test.jvm.options}</argLine>
           <environmentVariables>
             <MUSTER_BUILD>${program.folder}</MUSTER_BUILD>
