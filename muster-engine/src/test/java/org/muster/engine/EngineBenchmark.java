@@ -30,6 +30,7 @@ import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.engine.duckdb.AddedFunctions;
 import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.filter.Withholder;
 import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;
 import org.muster.engine.rows.QueryException;
@@ -145,9 +146,12 @@ public final class EngineBenchmark {
             ? new QuestionMix(scenario, 3000, QuestionKind.ofAttack(), 1)
             : new ShapeMix(new HuntQuestions(scenario, 3000).shapes(), Long.getLong("seed", 1));
     Planner planner = new Planner();
+    long started = processMillis();
+    long warm = started;
     for (int number = 0; number < questions; number++) {
       if (number == questions / 3) {
         totals.clear();
+        warm = processMillis();
       }
       long now = ORIGIN_MILLIS + number * 1000L / 7;
       IntStream.range(0, stores.size()).forEach(site -> ingest(site, now));
@@ -181,6 +185,9 @@ public final class EngineBenchmark {
     totals.forEach(EngineBenchmark::print);
     classes.forEach(EngineBenchmark::print);
     System.out.printf("%nMB of rows in memory: %d%n", memory.copiedBytes() >> 20);
+    System.out.printf(
+        "ms of the whole process: %d in the warm-up, %d after%n",
+        warm - started, processMillis() - warm);
     ManagementFactory.getGarbageCollectorMXBeans()
         .forEach(
             collector ->
@@ -260,7 +267,8 @@ public final class EngineBenchmark {
                     stores.get(site),
                     snapshot,
                     memory,
-                    new ScanThreads(1)));
+                    new ScanThreads(1)),
+                Withholder.NONE);
       }
       double millis = (cpuNanos() - start) / 1e6;
       add(Figure.SITE_MS, millis / stores.size());
@@ -297,6 +305,11 @@ public final class EngineBenchmark {
 
   private void add(Figure figure, double amount) {
     figures[figure.ordinal()] += amount;
+  }
+
+  /** Includes the compilers, the collector, planning and ingest. */
+  private static long processMillis() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis();
   }
 
   private static long cpuNanos() {

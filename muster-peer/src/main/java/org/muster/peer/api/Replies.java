@@ -35,7 +35,7 @@ public final class Replies {
                 });
   }
 
-  private static void report(Exchange exchange, Throwable trouble) {
+  static void report(Exchange exchange, Throwable trouble) {
     switch (trouble) {
       case CompletionException wrapper when wrapper.getCause() != null ->
           report(exchange, wrapper.getCause());
@@ -53,7 +53,7 @@ public final class Replies {
     }
   }
 
-  static ArrayNode missing(List<MissingSite> sites) {
+  public static ArrayNode missing(List<MissingSite> sites) {
     return JSON.valueToTree(sites.stream().map(MissingSites::fields).toList());
   }
 }

@@ -2,23 +2,20 @@ package org.muster.peer.metrics;
 
 import static io.prometheus.metrics.model.snapshots.Unit.nanosToSeconds;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.protobuf.ByteString;
 import io.prometheus.metrics.core.metrics.Histogram;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Progress;
+import org.muster.peer.api.AnswerSummary;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Verdict;
 import org.slf4j.Logger;
@@ -33,7 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 final class QueryLog implements Questions {
   private static final Logger LOG = LoggerFactory.getLogger(QueryLog.class);
-  private static final JsonFactory JSON = new JsonFactory();
+
   private static final Pattern NEEDS_NO_QUOTES = Pattern.compile("[\\w.@-]+");
 
   /**
@@ -61,6 +58,11 @@ final class QueryLog implements Questions {
   @Override
   public CompletableFuture<Verdict> ask(Question question, Consumer<Progress> watcher) {
     return observe(question, System.nanoTime(), questions.ask(question, watcher));
+  }
+
+  @Override
+  public CompletableFuture<Verdict> askAndStoreIf(Question question, Predicate<ByteString> test) {
+    return observe(question, System.nanoTime(), questions.askAndStoreIf(question, test));
   }
 
   @Override
@@ -97,11 +99,13 @@ final class QueryLog implements Questions {
   private static Ending ending(@Nullable Verdict verdict, @Nullable Throwable problem) {
     return switch (verdict) {
       case null -> new Ending(problem instanceof CancellationException ? "cancelled" : "error", "");
-      case Verdict.Answered(ByteString json) -> new Ending("answered", describe(json));
+      case Verdict.Answered(ByteString json) ->
+          new Ending("answered", describe(AnswerSummary.of(json)));
       case Verdict.Refused(Outcome.Refusal refusal) ->
           new Ending(
               "refused",
               coverage(refusal.getReached(), refusal.getReached() + refusal.getMissingCount()));
+      case Verdict.Unstored _ -> new Ending("unchanged", "");
       case Verdict.Invalid _ -> new Ending("invalid", "");
       case Verdict.Failed _ -> new Ending("failed", "");
       case Verdict.TurnedAway _ -> new Ending("too_expensive", "");
@@ -109,31 +113,8 @@ final class QueryLog implements Questions {
     };
   }
 
-  /** Reads the coverage and the query's key from an answer, without building its rows. */
-  private static String describe(ByteString answer) {
-    String query = "";
-    int members = 0;
-    int covered = 0;
-    try (JsonParser json = JSON.createParser(answer.newInput())) {
-      json.nextToken();
-      for (String field = json.nextFieldName(); field != null; field = json.nextFieldName()) {
-        json.nextToken();
-        switch (field) {
-          case "query" -> query = json.getText();
-          case "manifest" -> {} // The loop goes on with the manifest's own fields.
-          case "members" -> members = json.getIntValue();
-          case "covered" -> {
-            for (; json.nextToken() == JsonToken.START_OBJECT; json.skipChildren()) {
-              covered++;
-            }
-          }
-          default -> json.skipChildren();
-        }
-      }
-    } catch (IOException impossible) {
-      throw new UncheckedIOException(impossible);
-    }
-    return coverage(covered, members) + " query=" + quoted(query);
+  private static String describe(AnswerSummary answer) {
+    return coverage(answer.covered(), answer.members()) + " query=" + quoted(answer.query());
   }
 
   private static String coverage(int covered, int members) {

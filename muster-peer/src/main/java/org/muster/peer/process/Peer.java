@@ -20,6 +20,7 @@ import org.muster.engine.SiteProfile;
 import org.muster.peer.access.Callers;
 import org.muster.peer.access.ClientTls;
 import org.muster.peer.access.TokenFile;
+import org.muster.peer.api.ExportCalls;
 import org.muster.peer.api.Pages;
 import org.muster.peer.api.PseudonymCalls;
 import org.muster.peer.api.QueryCalls;
@@ -40,12 +41,20 @@ import org.muster.peer.policy.GuardedEngine;
 import org.muster.peer.policy.PolicyLedger;
 import org.muster.peer.policy.Resource;
 import org.muster.peer.postgres.PostgresServer;
+import org.muster.peer.saved.AnswerHistory;
+import org.muster.peer.saved.RecordedQuestions;
+import org.muster.peer.saved.SavedQuestionCalls;
+import org.muster.peer.saved.SavedQuestions;
+import org.muster.peer.standing.Permissions;
+import org.muster.peer.standing.StandingCalls;
+import org.muster.peer.standing.StandingQuestions;
 import org.muster.peer.statistics.StatisticsCache;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.answers.AnswerLimits;
 import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.transfer.Limits;
 import org.muster.protocol.dataflow.trust.Appointments;
+import org.muster.protocol.filter.LeasedFilters;
 import org.muster.protocol.membership.Census;
 import org.muster.runtime.files.FannedDisk;
 import org.muster.runtime.files.FileDisk;
@@ -94,7 +103,13 @@ final class Peer implements Closeable {
       logs = closer.register(new PeerLogs(configuration, store, resources));
       WarmUp.run(resources.planner, loop, engine);
       NettyTransport transport = listenToPeers(identity);
-      ProtocolStack stack = protocol(identity, transport, ledger);
+      LeasedFilters filters =
+          new LeasedFilters(
+              loop,
+              guarded(identity, ledger),
+              new PeerFilterWork(resources.planner, engine.leases()));
+      ProtocolStack stack = protocol(identity, transport, filters);
+      filters.attachTo(stack);
       stack.keepReceiptsWith(ledger::sealed);
       StatisticsCache statistics =
           closer.register(new StatisticsCache(store, resources.housekeeping));
@@ -104,6 +119,7 @@ final class Peer implements Closeable {
               stack,
               resources,
               statistics,
+              filters::offers,
               () -> ledger.disclosureLeft(configuration.site()),
               ledger.policy().limits(Resource.DISCLOSED_ROWS));
       List<String> contacts =
@@ -124,10 +140,20 @@ final class Peer implements Closeable {
       Callers callers = new Callers(configuration.api().tokenSha256(), TokenFile.of(configuration));
       Routes routes = new Routes(callers);
       PseudonymCalls.addTo(routes, identity.pseudonyms());
-      Questions logged = metrics.measure(questions, configuration.site());
+      AnswerHistory history = new AnswerHistory(disk("answer-history"), resources.recordsThread);
+      history.addTo(routes);
+      Questions logged =
+          new RecordedQuestions(metrics.measure(questions, configuration.site()), history);
       QueryCalls.addTo(routes, logged);
+      ExportCalls.addTo(routes, logged, resources.exportThreads);
+      StandingQuestions standing =
+          keepQuestions(
+              routes,
+              callers,
+              new StandingPact(configuration.site(), loop, stack, ledger.meters(), logged));
       serveHttp(routes, stack, transport, monitor);
       serveSql(callers, logged);
+      standing.start();
     } catch (IOException failure) {
       closer.close();
       throw failure;
@@ -162,18 +188,20 @@ final class Peer implements Closeable {
     }
   }
 
-  private ProtocolStack protocol(
-      SiteIdentity identity, NettyTransport transport, PolicyLedger ledger) throws IOException {
-    Engine guarded =
-        new GuardedEngine(
-            loop,
-            engine,
-            engine::contribute,
-            ledger,
-            asker ->
-                asker.equals(configuration.site())
-                    || identity.directory().get().members().size()
-                        < Appointments.SMALLEST_ENFORCING_PACT);
+  private Engine guarded(SiteIdentity identity, PolicyLedger ledger) {
+    return new GuardedEngine(
+        loop,
+        engine,
+        engine::contribute,
+        ledger,
+        asker ->
+            asker.equals(configuration.site())
+                || identity.directory().get().members().size()
+                    < Appointments.SMALLEST_ENFORCING_PACT);
+  }
+
+  private ProtocolStack protocol(SiteIdentity identity, NettyTransport transport, Engine guarded)
+      throws IOException {
     ProtocolStack.Storage storage =
         new ProtocolStack.Storage(
             disk("roster"),
@@ -201,6 +229,21 @@ final class Peer implements Closeable {
 
   private Disk disk(String name) throws IOException {
     return new FileDisk(configuration.stateDir().resolve(name));
+  }
+
+  /** Reads the saved and the standing questions, and adds their calls. */
+  private StandingQuestions keepQuestions(Routes routes, Callers callers, StandingPact pact)
+      throws IOException {
+    SavedQuestions saved = new SavedQuestions(disk("saved-questions"));
+    Permissions permissions =
+        new Permissions(
+            callers::named, Objects.requireNonNullElse(configuration.api().webhooks(), List.of()));
+    StandingQuestions standing =
+        closer.register(
+            new StandingQuestions(disk("standing-questions"), pact, saved, permissions));
+    SavedQuestionCalls.addTo(routes, saved, standing::delete, resources.recordsThread);
+    StandingCalls.addTo(routes, standing, saved, resources.recordsThread);
+    return standing;
   }
 
   private void serveHttp(
