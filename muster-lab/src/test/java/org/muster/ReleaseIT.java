@@ -95,7 +95,7 @@ class ReleaseIT {
     assertThat(run(given, "peer", "--help")).isZero();
     assertThat(folder.resolve("output"))
         .content()
-        .contains("muster.jar.aot", "-XX:MaxHeapSize=335544320", "TieredStopAtLevel=1");
+        .contains("muster.jar.aot", "-XX:MaxHeapSize=268435456", "TieredStopAtLevel=1");
     assertThat(run(Map.of("MUSTER_MEMORY", "lots"), "peer", "--help")).isEqualTo(2);
   }
 
