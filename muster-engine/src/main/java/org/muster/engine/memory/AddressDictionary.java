@@ -88,16 +88,6 @@ final class AddressDictionary {
     return order != 0 ? order : Long.compare(lows[rank - ipv4.length], low);
   }
 
-  /** The addresses that have these codes. */
-  List<Vector> decode(Vector codes) {
-    Rows addresses = Rows.empty(FIELDS);
-    for (int field = 0; field < FIELDS.size(); field++) {
-      addresses.vector(field).append(codes, 0, codes.size());
-      decode(field, addresses.vector(field), 0);
-    }
-    return addresses.vectors();
-  }
-
   /** Replaces the codes in a vector, from a row on, with one of their addresses' fields. */
   void decode(int field, Vector vector, int firstRow) {
     long[] values = vector.values();

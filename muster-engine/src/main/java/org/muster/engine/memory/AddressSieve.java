@@ -24,26 +24,23 @@ interface AddressSieve {
   long[] candidates(Segment segment);
 
   /** For an address that equals a constant, or is in a list or a network, and for AND and OR. */
-  static Optional<AddressSieve> of(
-      Expression condition, Pipeline.Stored source, RecentRows recent) {
+  static Optional<AddressSieve> of(Expression condition, CodedRows rows) {
     List<Expression> operands = condition.getCall().getArgumentsList();
-    Stream<Optional<AddressSieve>> parts =
-        operands.stream().map(operand -> of(operand, source, recent));
+    Stream<Optional<AddressSieve>> parts = operands.stream().map(operand -> of(operand, rows));
     return switch (condition.getCall().getOperator()) {
       case AND -> parts.flatMap(Optional::stream).findFirst();
       case OR ->
           parts
               .reduce((one, other) -> one.flatMap(first -> other.map(first::or)))
               .flatMap(either -> either);
-      case EQUAL -> of(operands, source, recent).or(() -> of(operands.reversed(), source, recent));
-      case IN, IP_IN -> of(operands, source, recent);
+      case EQUAL -> of(operands, rows).or(() -> of(operands.reversed(), rows));
+      case IN, IP_IN -> of(operands, rows);
       default -> Optional.empty();
     };
   }
 
   /** The first operand is the subject, and the others must be constants. */
-  private static Optional<AddressSieve> of(
-      List<Expression> operands, Pipeline.Stored source, RecentRows recent) {
+  private static Optional<AddressSieve> of(List<Expression> operands, CodedRows rows) {
     Expression subject = operands.getFirst();
     List<Expression> constants = operands.subList(1, operands.size());
     // An address whose subnet is a given network is in that network.
@@ -53,7 +50,7 @@ interface AddressSieve {
             ? subject.getCall().getArguments(0)
             : subject;
     if (!address.hasColumn()
-        || source.onlyAddressOf(List.of(address)).isEmpty()
+        || !rows.source().isAddress(address.getColumn())
         || !constants.stream().allMatch(constant -> constant.getLiteral().hasNetwork())) {
       return Optional.empty();
     }
@@ -61,10 +58,10 @@ interface AddressSieve {
         Constants.column(
             constants.stream().map(Expression::getLiteral).toList(),
             constants.getFirst().getType());
-    AddressDictionary dictionary = recent.dictionaryOf(address.getColumn());
+    AddressDictionary dictionary = rows.dictionaryOf(address.getColumn());
     return Optional.of(
         among(
-            recent.vectorOf(address.getColumn()),
+            rows.source().vectorOf(address.getColumn()),
             codesIn(networks, dictionary),
             dictionary.size()));
   }

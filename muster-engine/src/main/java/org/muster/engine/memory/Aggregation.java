@@ -1,17 +1,23 @@
 package org.muster.engine.memory;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.muster.core.plan.Expression;
+import org.muster.core.plan.Type;
+import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.memory.expressions.Interpreter;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
 import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Field;
+import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.Combiner;
@@ -39,7 +45,7 @@ final class Aggregation {
       List<Expression> columns,
       int keyCount,
       List<? extends Record> measures,
-      List<Pipeline.Stored.Search> searches) {}
+      List<CodedSource.Search> searches) {}
 
   private record Kept(Totals totals, Optional<KeyTable> table, Position end, TimeWindow window) {}
 
@@ -59,6 +65,7 @@ final class Aggregation {
   }
 
   private final Pipeline input;
+  private final List<Type> resultTypes;
   private final Combiner combiner;
   private final Resources resources;
 
@@ -72,22 +79,51 @@ final class Aggregation {
 
   Aggregation(Pipeline pipeline, Grouping grouping, Resources resources) {
     input = pipeline.project(grouping.columns());
-    combiner = grouping.combiner();
+    resultTypes = grouping.resultTypes();
     this.resources = resources;
     List<Expression> columns = input.outputs();
     keys = new Pipeline(input.source(), List.of(), columns.subList(0, grouping.keyCount()));
     Interpreter interpreter = new Interpreter(input.source().types(), resources);
-    arguments = interpreter.compile(columns.subList(grouping.keyCount(), columns.size()));
+    // The only measures of addresses here are counts, for which their codes will do.
+    List<Expression> read =
+        columns.subList(grouping.keyCount(), columns.size()).stream()
+            .map(each -> input.source() instanceof CodedSource coded ? coded.coded(each) : each)
+            .toList();
+    arguments = interpreter.compile(read);
+    List<Type> types = new ArrayList<>(keys.types());
+    types.addAll(Expressions.typesOf(read, input.source().types()));
+    combiner = Combiner.forTotals(grouping.aggregate(), types).orElseThrow();
     unreadKeys = Rows.empty(Field.of(keys.types())).vectors();
-    numbers = GroupNumbers.of(keys, interpreter);
+    numbers = GroupNumbers.of(keys, interpreter, Optional.empty());
     totals = combiner.totals(1);
   }
 
-  Rows run() {
+  Pipeline.Source run() {
     Pages pages = Pages.of(input, resources);
-    if (pages instanceof StoredPages stored) {
-      return runOverLogs(stored, resources.memory().orElseThrow());
+    Rows groups =
+        pages instanceof StoredPages stored
+            ? runOverLogs(stored, resources.memory().orElseThrow())
+            : runOver(pages);
+    Map<Integer, AddressDictionary> dictionaries = new HashMap<>();
+    for (int key = 0; key < keys.outputs().size(); key++) {
+      if (readsCodes(pages) && resultTypes.get(key).getKind() == Type.Kind.INET) {
+        dictionaries.put(
+            key, pages.coded().orElseThrow().dictionaryOf(keys.outputs().get(key).getColumn()));
+      }
     }
+    return dictionaries.isEmpty()
+        ? new Pipeline.Held(resultTypes, HeldRows.of(groups))
+        : new Pipeline.Encoded(resultTypes, groups, dictionaries, List.of());
+  }
+
+  private Rows runOver(Pages pages) {
+    long rows =
+        switch (input.source()) {
+          case Pipeline.Encoded encoded -> encoded.rows().size();
+          case Pipeline.Held held -> held.rows().count();
+          default -> 0;
+        };
+    begin(pages, rows);
     pages
         .read()
         .forEachRemaining(
@@ -98,7 +134,36 @@ final class Aggregation {
     return numbers.result(totals);
   }
 
+  /** Chooses how to number the groups of about so many rows. */
+  private void begin(Pages pages, long rows) {
+    if (readsCodes(pages)) {
+      CodedRows coded = pages.coded().orElseThrow();
+      long codes =
+          coded
+              .source()
+              .onlyAddressOf(keys.outputs())
+              .map(column -> coded.dictionaryOf(column).size())
+              .orElse(0);
+      numbers = GroupNumbers.of(keys, coded, Optional.empty(), rows * MOST_CODES_PER_ROW >= codes);
+    }
+    numbers.table().ifPresent(table -> table.expect(rows));
+    totals.expect(rows);
+  }
+
+  /**
+   * Whether the addresses among the keys can all be read as codes, as one that is computed cannot.
+   */
+  private boolean readsCodes(Pages pages) {
+    return pages.coded().isPresent()
+        && IntStream.range(0, keys.outputs().size())
+            .allMatch(
+                key ->
+                    resultTypes.get(key).getKind() != Type.Kind.INET
+                        || keys.outputs().get(key).hasColumn());
+  }
+
   private Rows runOverLogs(StoredPages pages, Memory memory) {
+    CodedRows coded = pages.coded().orElseThrow();
     Name name =
         new Name(
             pages.recent().lineage(),
@@ -106,7 +171,7 @@ final class Aggregation {
             input.outputs(),
             keys.outputs().size(),
             combiner.measures(),
-            pages.stored().source().searches());
+            coded.source().searches());
     Position end = Position.endOf(pages.recent().segments());
     Optional<Kept> kept =
         memory.takeTotals(name, Kept.class).filter(earlier -> helps(earlier, pages, end));
@@ -114,7 +179,10 @@ final class Aggregation {
     if (worthKeeping) {
       Kept earlier = kept.get();
       totals = earlier.totals;
-      numbers = GroupNumbers.of(keys, pages.stored(), earlier.table, earlier.table.isEmpty());
+      numbers =
+          readsCodes(pages)
+              ? GroupNumbers.of(keys, coded, earlier.table, earlier.table.isEmpty())
+              : GroupNumbers.of(keys, coded.interpreter(), earlier.table);
       for (TimeWindow lost : earlier.window.without(pages.window())) {
         change(pages, Position.START, earlier.end, lost, true);
       }
@@ -125,16 +193,7 @@ final class Aggregation {
     } else {
       long rows = pages.count();
       worthKeeping = rows >= LEAST_ROWS_TO_KEEP;
-      long codes =
-          pages
-              .stored()
-              .source()
-              .onlyAddressOf(keys.outputs())
-              .map(column -> pages.recent().dictionaryOf(column).size())
-              .orElse(0);
-      numbers =
-          GroupNumbers.of(
-              keys, pages.stored(), Optional.empty(), rows * MOST_CODES_PER_ROW >= codes);
+      begin(pages, rows);
       change(pages, Position.START, end, pages.window(), false);
     }
     makeRoom();
@@ -182,7 +241,9 @@ final class Aggregation {
       if (count == 0) {
         continue;
       }
-      numbers.number(page.turnTo(pages.stored().blockOf(segments.get(place)), rows, count), groups);
+      numbers.number(
+          page.turnTo(pages.coded().orElseThrow().blockOf(segments.get(place)), rows, count),
+          groups);
       change(page, subtracting);
     }
   }

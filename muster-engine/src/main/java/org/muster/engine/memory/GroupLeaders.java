@@ -83,13 +83,13 @@ public record GroupLeaders(List<Integer> partition, SortKey key, int count) {
     Best best = new Best(new KeyTable(Field.of(keys.types())), resources);
     List<int[]> groupsOfPages = new ArrayList<>();
     pages
-        .read()
+        .read(key.getDescending())
         .forEachRemaining(
             page -> groupsOfPages.add(best.offer(groupOf.evaluate(page), valueOf.evaluate(page))));
     Iterator<int[]> groups = groupsOfPages.iterator();
     Iterator<Rows> leaders =
         Iterators.transform(
-            pages.read(),
+            pages.read(key.getDescending()),
             page -> {
               int[] picks = groups.next();
               int kept = best.select(picks, valueOf.evaluate(page).getFirst());

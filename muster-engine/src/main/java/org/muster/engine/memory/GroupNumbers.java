@@ -1,9 +1,6 @@
 package org.muster.engine.memory;
 
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.muster.core.plan.Expression;
 import org.muster.engine.memory.expressions.Expressions;
@@ -24,7 +21,7 @@ sealed interface GroupNumbers {
   /** More than the greatest number so far. */
   int count();
 
-  /** A row for each group that has any. */
+  /** A row for each group that has any. A key that was read as a code is still one. */
   Rows result(Totals totals);
 
   /** The table that gave the numbers, which a later query needs if it is to go on with them. */
@@ -32,54 +29,41 @@ sealed interface GroupNumbers {
     return Optional.empty();
   }
 
-  /** For rows from anywhere but a site's logs. */
-  static GroupNumbers of(Pipeline keys, Interpreter interpreter) {
+  /** For rows whose addresses are not codes. */
+  static GroupNumbers of(Pipeline keys, Interpreter interpreter, Optional<KeyTable> earlier) {
     return keys.outputs().isEmpty()
         ? new OneGroup()
         : new Hashed(
-            interpreter.compile(keys.outputs()), new KeyTable(Field.of(keys.types())), Map.of());
+            interpreter.compile(keys.outputs()),
+            earlier.orElseGet(() -> new KeyTable(Field.of(keys.types()))));
   }
 
   /**
-   * For a site's logs, where an address's code stands for it.
+   * For rows whose addresses are codes, which stand for them.
    *
    * @param earlier the table of an earlier query with the same keys, to go on with
    * @param mayUseCodes whether a code may be the group's number, which costs time for every code
    */
   static GroupNumbers of(
-      Pipeline keys, StoredRows stored, Optional<KeyTable> earlier, boolean mayUseCodes) {
+      Pipeline keys, CodedRows rows, Optional<KeyTable> earlier, boolean mayUseCodes) {
     List<Expression> outputs = keys.outputs();
     if (outputs.isEmpty()) {
       return new OneGroup();
     }
-    List<Expression> coded = new ArrayList<>();
-    Map<Integer, AddressDictionary> dictionaries = new HashMap<>();
-    int field = 0;
-    for (Expression key : outputs) {
-      boolean isAddress =
-          key.hasColumn() && stored.source().onlyAddressOf(List.of(key)).isPresent();
-      coded.add(isAddress ? stored.source().codesOf(key.getColumn()) : key);
-      if (isAddress) {
-        dictionaries.put(field, stored.recent().dictionaryOf(key.getColumn()));
-      }
-      field = Field.of(Expressions.typesOf(coded, stored.source().types())).size();
-    }
-    Scalar fields = stored.interpreter().compile(coded);
-    AddressDictionary only = field == 1 ? dictionaries.get(0) : null;
-    if (mayUseCodes && only != null) {
-      return new ByCode(fields, only);
+    CodedSource source = rows.source();
+    List<Expression> coded = outputs.stream().map(source::coded).toList();
+    Scalar fields = rows.interpreter().compile(coded);
+    if (mayUseCodes && outputs.size() == 1 && !coded.equals(outputs)) {
+      return new ByCode(fields, rows.dictionaryOf(outputs.getFirst().getColumn()));
     }
     Hashed hashed =
         new Hashed(
             fields,
             earlier.orElseGet(
-                () -> new KeyTable(Field.of(Expressions.typesOf(coded, stored.source().types())))),
-            dictionaries);
-    return stored
-        .source()
+                () -> new KeyTable(Field.of(Expressions.typesOf(coded, source.types())))));
+    return source
         .onlyAddressOf(coded)
-        .<GroupNumbers>map(
-            column -> new OncePerAddress(stored.memo(column, hashed::number), hashed))
+        .<GroupNumbers>map(column -> new OncePerAddress(rows.memo(column, hashed::number), hashed))
         .orElse(hashed);
   }
 
@@ -99,7 +83,7 @@ sealed interface GroupNumbers {
     }
   }
 
-  /** The only key is a stored address, and its code is the group's number. The result is sorted. */
+  /** The only key is an address, and its code is the group's number. The result is sorted. */
   record ByCode(Scalar codes, AddressDictionary dictionary) implements GroupNumbers {
     @Override
     public void number(Page page, int[] groups) {
@@ -119,13 +103,12 @@ sealed interface GroupNumbers {
       int[] present = totals.withRows(dictionary.codesInOrder());
       Vector keys = new Vector(Field.INTEGER);
       keys.append(present, present.length);
-      return totals.result(dictionary.decode(keys), present);
+      return totals.result(List.of(keys), present);
     }
   }
 
-  /** The keys are looked up in a hash table. The fields that are codes have dictionaries. */
-  record Hashed(Scalar keys, KeyTable numbers, Map<Integer, AddressDictionary> dictionaries)
-      implements GroupNumbers {
+  /** The keys are looked up in a hash table. */
+  record Hashed(Scalar keys, KeyTable numbers) implements GroupNumbers {
     @Override
     public void number(Page page, int[] groups) {
       numbers.add(keys.evaluate(page), groups);
@@ -139,14 +122,7 @@ sealed interface GroupNumbers {
     @Override
     public Rows result(Totals totals) {
       int[] present = totals.withRows(Rows.numbers(0, numbers.count()));
-      List<Vector> stored = numbers.keys(present);
-      List<Vector> fields = new ArrayList<>();
-      for (int field = 0; field < stored.size(); field++) {
-        AddressDictionary dictionary = dictionaries.get(field);
-        fields.addAll(
-            dictionary == null ? List.of(stored.get(field)) : dictionary.decode(stored.get(field)));
-      }
-      return totals.result(fields, present);
+      return totals.result(numbers.keys(present), present);
     }
 
     @Override
@@ -155,7 +131,7 @@ sealed interface GroupNumbers {
     }
   }
 
-  /** The keys are functions of one stored address, such as its subnet. */
+  /** The keys are functions of one address, such as its subnet. */
   record OncePerAddress(AddressMemo memo, Hashed hashed) implements GroupNumbers {
     @Override
     public void number(Page page, int[] groups) {

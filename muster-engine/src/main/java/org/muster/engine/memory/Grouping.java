@@ -19,9 +19,10 @@ import org.muster.engine.rows.operators.KeyTable;
  * for each measure that has an argument. A FILTER has become a CASE that makes the argument NULL.
  *
  * @param columns expressions over the input of the original aggregate
- * @param combiner the same aggregate, over those columns
+ * @param aggregate the same aggregate, over those columns
+ * @param resultTypes those of the keys and then those of the measures
  */
-public record Grouping(List<Expression> columns, int keyCount, Combiner combiner) {
+public record Grouping(List<Expression> columns, Aggregate aggregate, List<Type> resultTypes) {
   /** Empty unless the measures are counts, whole sums and extremes, and the keys can be hashed. */
   public static Optional<Grouping> of(Aggregate aggregate, List<Type> types) {
     List<Expression> columns = new ArrayList<>();
@@ -44,7 +45,11 @@ public record Grouping(List<Expression> columns, int keyCount, Combiner combiner
     List<Type> columnTypes = Expressions.typesOf(columns, types);
     return Combiner.forTotals(simple.build(), columnTypes)
         .filter(_ -> KeyTable.suits(columnTypes.subList(0, aggregate.getKeysCount())))
-        .map(combiner -> new Grouping(columns, aggregate.getKeysCount(), combiner));
+        .map(combiner -> new Grouping(columns, simple.build(), combiner.resultTypes()));
+  }
+
+  int keyCount() {
+    return aggregate.getKeysCount();
   }
 
   private static Expression argumentOf(Measure measure, List<Type> types) {

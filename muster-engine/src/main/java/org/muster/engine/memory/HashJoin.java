@@ -158,6 +158,7 @@ public record HashJoin(
       List<Vector> values = subject.map(List::of).map(fieldsOf).orElse(List.of());
       table = new KeyTable(key.stream().map(Vector::field).toList());
       int[] numbers = new int[rows.size()];
+      table.expect(numbers.length);
       table.add(key, numbers);
       // A row with a NULL matches nothing, so it is numbered after every key and then left out.
       int none = table.count();

@@ -104,6 +104,8 @@ public final class InMemoryEngine {
         switch (pipeline.source()) {
           case Pipeline.Streamed streamed when pipeline.conditions().isEmpty() ->
               streamed.rows().count();
+          case Pipeline.Encoded encoded when pipeline.conditions().isEmpty() ->
+              encoded.rows().size();
           case Pairs pairs when pipeline.conditions().isEmpty() -> pairs.count();
           default -> source instanceof StoredPages stored ? stored.count() : 0;
         };
@@ -114,8 +116,7 @@ public final class InMemoryEngine {
   }
 
   public Pipeline aggregate(Pipeline input, Grouping grouping) {
-    Rows groups = new Aggregation(input, grouping, resources).run();
-    return Pipeline.of(new Pipeline.Held(grouping.combiner().resultTypes(), HeldRows.of(groups)));
+    return Pipeline.of(new Aggregation(input, grouping, resources).run());
   }
 
   public Pipeline join(Pipeline left, Pipeline right, HashJoin join) {
@@ -124,18 +125,49 @@ public final class InMemoryEngine {
         : join.probe(left, hold(right), this, resources);
   }
 
+  /**
+   * An inner, semi or anti join with exactly one row, as a filter and a projection of the left
+   * side. So a threshold or a total that is joined to the logs does not make them leave their
+   * compact form.
+   */
+  public Pipeline joinOneRow(Pipeline left, Pipeline.Held right, Join join) {
+    List<Expression> constants = Constants.literals(right.rows().read().next(), right.types());
+    Fallback.unless(left.supports(constants));
+    Pipeline pairs =
+        left.project(
+            Stream.concat(Expressions.columns(left.outputs().size()).stream(), constants.stream())
+                .toList());
+    List<Expression> conditions = join.getConditionsList();
+    Fallback.unless(conditions.stream().allMatch(pairs::supportsCondition));
+    if (join.getKind() == Join.Kind.ANTI) {
+      Expression all =
+          Expressions.condition(
+              Call.Operator.AND, plus(conditions, Expressions.truth()).toArray(Expression[]::new));
+      conditions =
+          List.of(
+              Expressions.condition(
+                  Call.Operator.NOT,
+                  Expressions.condition(
+                      Call.Operator.IS_NOT_DISTINCT_FROM, all, Expressions.truth())));
+      Fallback.unless(pairs.supports(conditions));
+    }
+    Pipeline matched = pairs.filter(conditions);
+    return join.getKind() == Join.Kind.INNER
+        ? matched
+        : matched.project(Expressions.columns(left.outputs().size()));
+  }
+
   /** A semi, anti or mark join that asks whether one of the networks holds a column's address. */
   public Pipeline search(Pipeline left, int column, NetworkSet networks, Join.Kind kind) {
     Expression address = left.outputs().get(column);
-    if (!(left.source() instanceof Pipeline.Stored stored) || !address.hasColumn()) {
+    if (!(left.source() instanceof CodedSource coded) || !address.hasColumn()) {
       return marked(left, kind, List.of(Expressions.column(column)), networks::holds);
     }
-    // Over the logs the search is one more column, so that no row has to be copied.
-    Expression found = Expressions.column(stored.types().size());
-    Pipeline.Stored searched =
-        new Pipeline.Stored(
-            stored.table(),
-            plus(stored.searches(), new Pipeline.Stored.Search(address.getColumn(), networks)));
+    // Over codes the search is one more column, so that no row has to be copied.
+    Expression found = Expressions.column(coded.types().size());
+    CodedSource searched =
+        coded.withSearches(
+            plus(coded.searches(), new CodedSource.Search(address.getColumn(), networks)));
     if (kind == Join.Kind.MARK) {
       return new Pipeline(searched, left.conditions(), plus(left.outputs(), found));
     }
@@ -209,7 +241,8 @@ public final class InMemoryEngine {
     // Inverting the bits reverses the order. The queue holds the greatest, with their least first.
     long inversion = key.getDescending() ? 0 : -1;
     LongPriorityQueue best = new LongHeapPriorityQueue();
-    (pages instanceof StoredPages stored ? stored.read(key.getDescending()) : pages.read())
+    pages
+        .read(key.getDescending())
         .forEachRemaining(page -> offer(values.evaluate(page).getFirst(), inversion, best, count));
     if (best.size() < count) {
       return input;

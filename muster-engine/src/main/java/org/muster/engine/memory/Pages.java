@@ -1,6 +1,7 @@
 package org.muster.engine.memory;
 
 import java.util.Iterator;
+import java.util.Optional;
 import org.muster.engine.memory.expressions.Page;
 
 /** The rows of a pipeline's source that meet its conditions. They can be read more than once. */
@@ -12,12 +13,24 @@ sealed interface Pages permits RunPages, StoredPages {
           new RunPages(held.types(), held.rows(), pipeline.conditions(), resources);
       case Pipeline.Streamed streamed ->
           new RunPages(streamed.types(), streamed.rows(), pipeline.conditions(), resources);
+      case Pipeline.Encoded encoded -> new RunPages(encoded, pipeline.conditions(), resources);
       case Pairs pairs ->
           new RunPages(pairs.types(), pairs::read, pipeline.conditions(), resources);
       case Pipeline.Stored stored -> new StoredPages(stored, pipeline.conditions(), resources);
     };
   }
 
+  /** Present if the source is a {@link CodedSource}. */
+  Optional<CodedRows> coded();
+
   /** No page is empty, and each is overwritten by the next. */
   Iterator<Page> read();
+
+  /**
+   * The same, from the newest if so asked and if the rows have an age. Leaders by time then come
+   * early.
+   */
+  default Iterator<Page> read(boolean newestFirst) {
+    return read();
+  }
 }

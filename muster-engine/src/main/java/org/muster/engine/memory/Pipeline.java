@@ -1,11 +1,8 @@
 package org.muster.engine.memory;
 
-import com.google.common.collect.Lists;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.muster.core.plan.Column;
@@ -21,7 +18,6 @@ import org.muster.engine.rows.Field;
 import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.RowSource;
 import org.muster.engine.rows.Rows;
-import org.muster.engine.rows.operators.NetworkSet;
 
 /**
  * Filters and projections over some rows, not yet run. However many of them are stacked, they come
@@ -32,61 +28,34 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
   private static final int MOST_EXPRESSION_BYTES = 512 << 10;
 
   /** Where the rows come from. */
-  public sealed interface Source permits Stored, Streamed, Held, Pairs {
+  public sealed interface Source permits CodedSource, Streamed, Held, Pairs {
     List<Type> types();
   }
 
-  /**
-   * A table of the site's, with every column but {@code site}. After those come columns that no
-   * plan can name: the code of each address in its {@link AddressDictionary}, and the result of
-   * each search.
-   */
-  record Stored(Table table, List<Search> searches) implements Source {
-    /** Whether one of the networks holds the address in a column. */
-    record Search(int column, NetworkSet networks) {}
-
-    private static final Type CODE = Type.newBuilder().setKind(Type.Kind.INTEGER).build();
+  /** A table of the site's, with every column but {@code site}. */
+  record Stored(Table table, List<Type> columns, List<Search> searches) implements CodedSource {
+    Stored(Table table) {
+      this(table, Schema.ingestedColumns(table).stream().map(Column::getType).toList(), List.of());
+    }
 
     @Override
-    public List<Type> types() {
-      List<Type> types =
-          new ArrayList<>(Lists.transform(Schema.ingestedColumns(table), Column::getType));
-      types.addAll(Collections.nCopies(countAddresses(types.size()), CODE));
-      types.addAll(Collections.nCopies(searches.size(), Expressions.truth().getType()));
-      return types;
+    public Stored withSearches(List<Search> others) {
+      return new Stored(table, columns, others);
     }
+  }
 
-    /** The stored column of addresses that these expressions read, if they read nothing else. */
-    Optional<Integer> onlyAddressOf(List<Expression> expressions) {
-      List<Integer> read =
-          expressions.stream()
-              .flatMap(each -> Expressions.columnsOf(each).stream())
-              .distinct()
-              .toList();
-      return read.size() == 1 && types().get(read.getFirst()).getKind() == Type.Kind.INET
-          ? Optional.of(read.getFirst())
-          : Optional.empty();
-    }
-
-    /** The column that has the codes of a column of addresses. */
-    Expression codesOf(int column) {
-      return Expressions.column(Schema.ingestedColumns(table).size() + countAddresses(column));
-    }
-
-    /** The searches that must be the same for these expressions to mean the same. */
-    List<Search> searchesOf(List<Expression> expressions) {
-      int firstSearch = types().size() - searches.size();
-      return expressions.stream().allMatch(each -> Expressions.readsOnly(each, firstSearch))
-          ? List.of()
-          : searches;
-    }
-
-    private int countAddresses(int columns) {
-      return (int)
-          Schema.ingestedColumns(table).stream()
-              .limit(columns)
-              .filter(column -> column.getType().getKind() == Type.Kind.INET)
-              .count();
+  /**
+   * The groups of an aggregate, whose addresses are still codes. The dictionaries are by column.
+   */
+  record Encoded(
+      List<Type> columns,
+      Rows rows,
+      Map<Integer, AddressDictionary> dictionaries,
+      List<Search> searches)
+      implements CodedSource {
+    @Override
+    public Encoded withSearches(List<Search> others) {
+      return new Encoded(columns, rows, dictionaries, others);
     }
   }
 
@@ -107,12 +76,13 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
   }
 
   public static Pipeline of(Source source) {
-    return new Pipeline(source, List.of(), Expressions.columns(source.types().size()));
+    List<Type> columns = source instanceof CodedSource coded ? coded.columns() : source.types();
+    return new Pipeline(source, List.of(), Expressions.columns(columns.size()));
   }
 
   public static Pipeline of(Scan scan, String site) {
     return new Pipeline(
-        new Stored(scan.getTable(), List.of()),
+        new Stored(scan.getTable()),
         List.of(),
         scan.getColumnsList().stream()
             .map(column -> column == 0 ? Expressions.text(site) : Expressions.column(column - 1))

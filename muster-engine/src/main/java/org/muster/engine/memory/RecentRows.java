@@ -4,12 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
-import org.muster.core.schema.Schema;
-import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
@@ -19,53 +15,17 @@ import org.muster.engine.rows.Vector;
  * agree on the codes of addresses.
  */
 public final class RecentRows {
-  /**
-   * Which of a segment's vectors a field is read from. For an address, the part says which field.
-   */
-  private record Origin(int vector, int part) {
-    static final int AS_STORED = -1;
-  }
-
-  /** How a table's columns are stored. The fields are those of {@link Pipeline.Stored#types}. */
-  private record Layout(
-      List<Type> columns, List<Field> vectors, List<Origin> fields, List<Integer> vectorOfColumn) {
-    static Layout of(Table table) {
-      List<Type> columns = Schema.ingestedColumns(table).stream().map(Column::getType).toList();
-      List<Field> vectors = new ArrayList<>();
-      List<Origin> fields = new ArrayList<>();
-      List<Origin> codes = new ArrayList<>();
-      List<Integer> vectorOfColumn = new ArrayList<>();
-      for (Type column : columns) {
-        vectorOfColumn.add(vectors.size());
-        if (column.getKind() == Type.Kind.INET) {
-          for (int part = 0; part < AddressDictionary.FIELDS.size(); part++) {
-            fields.add(new Origin(vectors.size(), part));
-          }
-          codes.add(new Origin(vectors.size(), Origin.AS_STORED));
-          vectors.add(Field.INTEGER);
-        } else {
-          for (Field field : Field.of(column)) {
-            fields.add(new Origin(vectors.size(), Origin.AS_STORED));
-            vectors.add(field);
-          }
-        }
-      }
-      fields.addAll(codes);
-      return new Layout(columns, vectors, fields, vectorOfColumn);
-    }
-  }
-
-  private final Layout layout;
+  private final Pipeline.Stored layout;
   private final List<Segment> segments;
 
-  /** By the place of the vector that holds the codes. */
+  /** By the column. */
   private final Map<Integer, AddressDictionary> dictionaries;
 
   private final long bytes;
   private final Object lineage;
 
   private RecentRows(
-      Layout layout,
+      Pipeline.Stored layout,
       List<Segment> segments,
       Map<Integer, AddressDictionary> dictionaries,
       Object lineage) {
@@ -79,7 +39,7 @@ public final class RecentRows {
   }
 
   static RecentRows none(Table table) {
-    return new RecentRows(Layout.of(table), List.of(), Map.of(), new Object());
+    return new RecentRows(new Pipeline.Stored(table), List.of(), Map.of(), new Object());
   }
 
   /** The same for copies of which one is the other with more rows at its end. */
@@ -97,28 +57,7 @@ public final class RecentRows {
 
   /** The dictionary of a column of addresses. */
   AddressDictionary dictionaryOf(int column) {
-    return dictionaries.getOrDefault(vectorOf(column), AddressDictionary.EMPTY);
-  }
-
-  /** The place of a column's first vector in each segment. */
-  int vectorOf(int column) {
-    return layout.vectorOfColumn.get(column);
-  }
-
-  /** The number of fields that a block has: those of the columns, and then the addresses' codes. */
-  int fieldCount() {
-    return layout.fields.size();
-  }
-
-  Page.Block blockOf(Segment segment) {
-    return (field, target, rows, count) -> {
-      Origin origin = layout.fields.get(field);
-      int first = target.size();
-      segment.vector(origin.vector).appendTo(target, rows, count);
-      if (origin.part != Origin.AS_STORED) {
-        Objects.requireNonNull(dictionaries.get(origin.vector)).decode(origin.part, target, first);
-      }
-    };
+    return dictionaries.getOrDefault(column, AddressDictionary.EMPTY);
   }
 
   /** Fills up the last segment first, so that many small batches do not make many segments. */
@@ -126,10 +65,10 @@ public final class RecentRows {
     Map<Integer, AddressDictionary> larger = new HashMap<>(dictionaries);
     Rows more = encode(run, larger);
     List<Segment> longer = new ArrayList<>(segments);
-    Rows open = Rows.empty(layout.vectors);
+    Rows open = Rows.empty(more.fields());
     if (!longer.isEmpty() && longer.getLast().size() < Segment.MOST_ROWS) {
       Segment last = longer.removeLast();
-      open = rowsOf(last, Segment.EVERY_ROW, last.size());
+      open = last.pick(Segment.EVERY_ROW, last.size());
     }
     for (int next = 0; next < more.size(); open.clear()) {
       int taken = Math.min(Segment.MOST_ROWS - open.size(), more.size() - next);
@@ -143,13 +82,13 @@ public final class RecentRows {
   /** The rows with codes in the place of addresses. The map is given the dictionaries of those. */
   private Rows encode(Rows run, Map<Integer, AddressDictionary> larger) {
     List<Vector> vectors = new ArrayList<>();
-    for (int column = 0, field = 0; column < layout.columns.size(); column++) {
-      Type type = layout.columns.get(column);
+    for (int column = 0, field = 0; column < layout.columns().size(); column++) {
+      Type type = layout.columns().get(column);
       List<Vector> parts = run.vectors().subList(field, field + Field.of(type).size());
       field += parts.size();
-      if (type.getKind() == Type.Kind.INET) {
+      if (layout.isAddress(column)) {
         AddressDictionary.Encoded encoded = dictionaryOf(column).encode(new Rows(parts));
-        larger.put(vectors.size(), encoded.dictionary());
+        larger.put(column, encoded.dictionary());
         vectors.add(encoded.codes());
       } else {
         vectors.addAll(parts);
@@ -167,12 +106,13 @@ public final class RecentRows {
         kept.add(segment);
       } else if (segment.overlaps(later)) {
         int[] rows = Rows.numbers(0, segment.size());
-        kept.add(new Segment(rowsOf(segment, rows, segment.keepWithin(later, rows, rows.length))));
+        kept.add(new Segment(segment.pick(rows, segment.keepWithin(later, rows, rows.length))));
       }
     }
     Map<Integer, AddressDictionary> smaller = new HashMap<>();
     dictionaries.forEach(
-        (vector, dictionary) -> smaller.put(vector, recode(kept, vector, dictionary)));
+        (column, dictionary) ->
+            smaller.put(column, recode(kept, layout.vectorOf(column), dictionary)));
     return new RecentRows(layout, kept, smaller, new Object());
   }
 
@@ -198,13 +138,5 @@ public final class RecentRows {
           return segment.with(vector, codes);
         });
     return smaller.dictionary();
-  }
-
-  private Rows rowsOf(Segment segment, int[] picks, int count) {
-    Rows rows = Rows.empty(layout.vectors);
-    for (int place = 0; place < rows.vectors().size(); place++) {
-      segment.vector(place).appendTo(rows.vector(place), picks, count);
-    }
-    return rows;
   }
 }

@@ -4,6 +4,8 @@ import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
@@ -33,6 +35,7 @@ final class RunPages implements Pages {
   private final List<Type> types;
   private final Iterable<Run> runs;
   private final List<Scalar> conditions;
+  private final Optional<CodedRows> coded;
 
   RunPages(List<Type> types, RowSource source, List<Expression> conditions, Resources resources) {
     this(types, () -> Iterators.transform(source.read(), Run::of), conditions, resources);
@@ -43,6 +46,22 @@ final class RunPages implements Pages {
     this.runs = runs;
     Interpreter interpreter = new Interpreter(types, resources);
     this.conditions = conditions.stream().map(interpreter::compile).toList();
+    coded = Optional.empty();
+  }
+
+  RunPages(Pipeline.Encoded source, List<Expression> conditions, Resources resources) {
+    CodedRows rows =
+        new CodedRows(
+            source, column -> Objects.requireNonNull(source.dictionaries().get(column)), resources);
+    types = source.types();
+    runs = List.of(new Run(rows.blockOf(Run.of(source.rows()).block), source.rows().size()));
+    this.conditions = conditions.stream().map(rows::compileCondition).toList();
+    coded = Optional.of(rows);
+  }
+
+  @Override
+  public Optional<CodedRows> coded() {
+    return coded;
   }
 
   @Override

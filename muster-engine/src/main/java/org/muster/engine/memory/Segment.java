@@ -12,7 +12,7 @@ import org.muster.engine.rows.Vector;
  * Some thousands of rows that arrived together, and never change. A column of addresses is one
  * vector here, which holds their codes in an {@link AddressDictionary}.
  */
-final class Segment {
+final class Segment implements Page.Block {
   static final int MOST_ROWS = Page.MOST_ROWS;
   static final int[] EVERY_ROW = Rows.numbers(0, MOST_ROWS);
 
@@ -43,6 +43,20 @@ final class Segment {
 
   NarrowVector vector(int place) {
     return vectors.get(place);
+  }
+
+  @Override
+  public void appendTo(int place, Vector target, int[] rows, int count) {
+    vectors.get(place).appendTo(target, rows, count);
+  }
+
+  /** A copy of the first {@code count} rows named. */
+  Rows pick(int[] rows, int count) {
+    Rows picked = Rows.empty(vectors.stream().map(NarrowVector::field).toList());
+    for (int place = 0; place < vectors.size(); place++) {
+      appendTo(place, picked.vector(place), rows, count);
+    }
+    return picked;
   }
 
   /** The same rows, with other values in one vector. */

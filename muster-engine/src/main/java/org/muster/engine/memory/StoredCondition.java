@@ -20,8 +20,7 @@ final class StoredCondition {
   /** If other conjuncts have left fewer rows of a segment, only those rows are tested. */
   private static final int FEW_ROWS = Segment.MOST_ROWS / 16;
 
-  private record Name(
-      Object lineage, Expression condition, List<Pipeline.Stored.Search> searches) {}
+  private record Name(Object lineage, Expression condition, List<CodedSource.Search> searches) {}
 
   /** The rows that pass, among the first so many of a segment. The last segment grows. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -31,7 +30,7 @@ final class StoredCondition {
   private record Cache(AtomicReferenceArray<@Nullable Known> bitmaps) {}
 
   private final List<Segment> segments;
-  private final StoredRows stored;
+  private final CodedRows stored;
   private final Scalar test;
   private final Optional<AddressSieve> sieve;
   private final Page page;
@@ -39,19 +38,16 @@ final class StoredCondition {
   private final int[] rows = new int[Segment.MOST_ROWS];
 
   /** The conditions of one scan may share the page. */
-  StoredCondition(Expression condition, StoredRows stored, Page page, Memory memory) {
+  StoredCondition(
+      Expression condition, RecentRows recent, CodedRows stored, Page page, Memory memory) {
     this.stored = stored;
     this.page = page;
-    segments = stored.recent().segments();
-    sieve = AddressSieve.of(condition, stored.source(), stored.recent());
+    segments = recent.segments();
+    sieve = AddressSieve.of(condition, stored);
     test = stored.compileCondition(condition);
     cache =
         cacheOf(
-            new Name(
-                stored.recent().lineage(),
-                condition,
-                stored.source().searchesOf(List.of(condition))),
-            memory);
+            new Name(recent.lineage(), condition, stored.source().searchesOf(condition)), memory);
   }
 
   /** Whether it asks for particular addresses, and so is likely to leave the fewest rows. */

@@ -19,7 +19,7 @@ import org.muster.engine.rows.Fallback;
  * window, which passes over most segments whole. The others give each segment a bitmap.
  */
 final class StoredPages implements Pages {
-  private final StoredRows stored;
+  private final CodedRows stored;
   private final TimeWindow window;
   private final Set<Expression> timeless = new LinkedHashSet<>();
   private final RecentRows recent;
@@ -39,19 +39,20 @@ final class StoredPages implements Pages {
     }
     window = asked;
     recent = resources.recentRows(source.table(), window.from()).orElseThrow(Fallback::new);
-    stored = new StoredRows(source, recent, resources);
+    stored = new CodedRows(source, recent::dictionaryOf, resources);
     Page page = new Page(source.types());
     Memory memory = resources.memory().orElseThrow();
     conditions =
         timeless.stream()
-            .map(each -> new StoredCondition(each, stored, page, memory))
+            .map(each -> new StoredCondition(each, recent, stored, page, memory))
             .sorted(Comparator.comparing(condition -> !condition.isLookUp()))
             .toList();
     bitmaps = new long[recent.segments().size()][];
   }
 
-  StoredRows stored() {
-    return stored;
+  @Override
+  public Optional<CodedRows> coded() {
+    return Optional.of(stored);
   }
 
   RecentRows recent() {
@@ -85,7 +86,8 @@ final class StoredPages implements Pages {
     return read(false);
   }
 
-  Iterator<Page> read(boolean newestFirst) {
+  @Override
+  public Iterator<Page> read(boolean newestFirst) {
     Page page = new Page(stored.source().types());
     int[] rows = new int[Page.MOST_ROWS];
     Iterator<Page> all =

@@ -87,6 +87,10 @@ public final class NarrowVector {
     };
   }
 
+  public Field field() {
+    return field;
+  }
+
   /** The least value that is not NULL. */
   public long least() {
     return least;

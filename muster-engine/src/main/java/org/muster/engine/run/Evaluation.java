@@ -30,6 +30,8 @@ import org.muster.engine.memory.InMemoryEngine;
 import org.muster.engine.memory.Pipeline;
 import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.rows.Fallback;
+import org.muster.engine.rows.HeldRows;
+import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.operators.NetworkSet;
 
 /**
@@ -41,6 +43,11 @@ final class Evaluation {
   private static final List<Type> NETWORKS =
       List.of(Type.newBuilder().setKind(Type.Kind.CIDR).setNullable(true).build());
   private static final Set<Join.Kind> NEEDS_MATCH = EnumSet.of(Join.Kind.INNER, Join.Kind.SEMI);
+
+  private static final Set<Join.Kind> MAY_BE_FILTER =
+      EnumSet.of(Join.Kind.INNER, Join.Kind.SEMI, Join.Kind.ANTI);
+
+  private static final int FEW_ROWS = 2_000;
 
   /** Stands in the statement for a shared relation that DuckDB does not need. */
   private static final Relation UNUSED =
@@ -247,12 +254,12 @@ final class Evaluation {
       Node right = unrun.held().isPresent() ? ofInput(unrun.forDuckDb()) : unrun;
       Optional<DynamicFilter> own =
           right.held().flatMap(rows -> DynamicFilter.of(join, widthOf(join.getLeft()), rows));
-      return apply(relation, List.of(evaluate(join.getLeft(), own.or(() -> keys)), right));
+      return join(relation, evaluate(join.getLeft(), own.or(() -> keys)), right);
     }
     Node left = evaluate(join.getLeft(), keys);
     Optional<NetworkSet> networks = mayBeSearch ? networksToSearch(join, left) : Optional.empty();
     if (networks.isEmpty()) {
-      return apply(relation, List.of(left, evaluate(join.getRight())));
+      return join(relation, left, evaluate(join.getRight()));
     }
     int address = join.getConditions(0).getCall().getArguments(0).getColumn();
     return new Node(
@@ -261,6 +268,52 @@ final class Evaluation {
         () ->
             RelationTrees.withInputs(
                 relation, List.of(left.forDuckDb(), inputs.add(networks.get()))));
+  }
+
+  private Node join(Relation relation, Node left, Node unrun) {
+    Join join = relation.getJoin();
+    if (left.pipeline.filter(Pipeline::readsLogs).isEmpty()
+        || !MAY_BE_FILTER.contains(join.getKind())) {
+      return apply(relation, List.of(left, unrun));
+    }
+    Node right = unrun.pipeline.isPresent() ? unrun : runIfSmall(unrun);
+    Optional<Pipeline> filtered =
+        right
+            .held()
+            .filter(held -> held.rows().count() == 1)
+            .flatMap(
+                row -> attempt(() -> engine.joinOneRow(left.pipeline.orElseThrow(), row, join)));
+    return filtered.isEmpty()
+        ? apply(
+            relation, List.of(left, right.held().isPresent() ? ofInput(right.forDuckDb()) : right))
+        : new Node(
+            filtered,
+            () -> RelationTrees.withInputs(relation, List.of(left.forDuckDb(), right.forDuckDb())));
+  }
+
+  /**
+   * Has DuckDB compute a relation now if it reads only a few rows. Otherwise the logs that it is
+   * joined to would have to go to DuckDB as well.
+   */
+  private Node runIfSmall(Node node) {
+    Relation leaf = node.forDuckDb();
+    while (RelationTrees.inputs(leaf).size() == 1) {
+      leaf = RelationTrees.inputs(leaf).getFirst();
+    }
+    List<Type> types = typesOf(node);
+    if (types.isEmpty()
+        || inputs.held(leaf).filter(held -> held.rows().count() <= FEW_ROWS).isEmpty()) {
+      return node;
+    }
+    HeldRows rows = new HeldRows();
+    try {
+      place.execute(inputs, List.of(), List.of(new Target(node.forDuckDb(), types, rows)));
+      return ofInput(inputs.add(types, rows));
+    } catch (QueryException perhapsNeverNeeded) {
+      return node;
+    } catch (SQLException e) {
+      throw new UncheckedSqlException(e);
+    }
   }
 
   private int widthOf(Relation relation) {

@@ -215,8 +215,7 @@ public final class PhysicalPlanner {
     try {
       return switch (choose(relation, inputs, site)) {
         case Operator.Extend(Pipeline pipeline) -> Optional.of(pipeline);
-        case Operator.Group(Grouping grouping) ->
-            Optional.of(of(grouping.combiner().resultTypes()));
+        case Operator.Group(Grouping grouping) -> Optional.of(of(grouping.resultTypes()));
         case Operator.Match _ ->
             Optional.of(of(typesOf(join, inputs.getFirst(), inputs.getLast())));
         case Operator.Concatenate _ -> Optional.of(of(inputs.getFirst().types()));

@@ -12,6 +12,7 @@ import org.muster.core.plan.Type;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 import org.muster.core.schema.Timestamps;
+import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
@@ -59,18 +60,49 @@ public final class Constants {
     List<Expression> literals = new ArrayList<>();
     for (int row = 0; row < column.size(); row++) {
       if (!column.vector(0).isNull(row)) {
-        ByteBuffer bytes =
-            ByteBuffer.allocate(16)
-                .putLong(column.vector(1).value(row))
-                .putLong(column.vector(2).value(row));
-        int length = column.vector(0).value(row) == 4 ? 4 : 16;
-        Network.Builder address =
-            Network.newBuilder()
-                .setAddress(ByteString.copyFrom(bytes.array(), 16 - length, length));
-        literals.add(Expressions.literal(Type.Kind.INET, Literal.newBuilder().setNetwork(address)));
+        literals.add(
+            Expressions.literal(
+                Type.Kind.INET, Literal.newBuilder().setNetwork(network(column.vectors(), row))));
       }
     }
     return literals;
+  }
+
+  /** A literal for each column of the first row. Throws {@link Fallback} unless all are plain. */
+  public static List<Expression> literals(Rows rows, List<Type> types) {
+    List<Expression> literals = new ArrayList<>();
+    int field = 0;
+    for (Type type : types) {
+      List<Vector> fields = rows.vectors().subList(field, field + Field.of(type).size());
+      field += fields.size();
+      Literal literal =
+          fields.getFirst().isNull(0) ? Literal.getDefaultInstance() : literal(fields, type);
+      Fallback.unless(isPlain(literal, type));
+      literals.add(Expression.newBuilder().setType(type).setLiteral(literal).build());
+    }
+    return literals;
+  }
+
+  private static Literal literal(List<Vector> fields, Type type) {
+    Vector first = fields.getFirst();
+    Literal.Builder literal = Literal.newBuilder();
+    switch (type.getKind()) {
+      case BOOLEAN -> literal.setBoolean(first.value(0) != 0);
+      case TEXT -> literal.setText(first.text(0));
+      case INET, CIDR -> literal.setNetwork(network(fields, 0));
+      // The types whose numbers are not plain are turned away afterwards.
+      default -> literal.setInteger(first.narrowValues()[0]);
+    }
+    return literal.build();
+  }
+
+  private static Network.Builder network(List<Vector> fields, int row) {
+    ByteBuffer bytes =
+        ByteBuffer.allocate(16).putLong(fields.get(1).value(row)).putLong(fields.get(2).value(row));
+    int length = fields.getFirst().value(row) == 4 ? 4 : 16;
+    return Network.newBuilder()
+        .setAddress(ByteString.copyFrom(bytes.array(), 16 - length, length))
+        .setBits(fields.size() > 3 ? (int) fields.get(3).value(row) : 0);
   }
 
   /** Appends a plain literal so many times. */

@@ -23,11 +23,7 @@ final class FirstOccurrences {
   Vector of(int[] groups, int count, List<Vector> values) {
     numbers = numbers.length < count ? new int[count] : numbers;
     groupNumbers.clear();
-    groupNumbers.grow(count);
-    long[] widened = groupNumbers.values();
-    for (int row = 0; row < count; row++) {
-      widened[row] = groups[row];
-    }
+    groupNumbers.append(groups, count);
     int next = seen.count();
     seen.add(Stream.concat(Stream.of(groupNumbers), values.stream()).toList(), numbers);
     Vector first = values.getFirst();
@@ -43,6 +39,10 @@ final class FirstOccurrences {
       target[row] = isNew ? source[row] : 0;
     }
     return shown;
+  }
+
+  void expect(long rows) {
+    seen.expect(rows);
   }
 
   long bytes() {

@@ -25,6 +25,8 @@ public final class KeyTable {
   private static final int MOST_FIELDS = 64;
   private static final int ROWS_AT_A_TIME = 4096;
 
+  private static final int MOST_GROWTH = 8;
+
   /** Until it has this many slots, a table is kept emptier, since it fits in the cache anyway. */
   private static final int FEW_SLOTS = 1 << 17;
 
@@ -47,6 +49,7 @@ public final class KeyTable {
   private int[] slots = new int[64];
 
   private int count;
+  private long rowsToCome;
 
   // The rows at hand: their packed words, their hashes, and the places of those that need probing.
   private long[][] words = {};
@@ -64,6 +67,11 @@ public final class KeyTable {
         && types.stream()
             .noneMatch(
                 type -> type.getKind() == Type.Kind.DOUBLE || type.getKind() == Type.Kind.DECIMAL);
+  }
+
+  /** Says about how many rows will be added, so that the table can grow in fewer steps. */
+  public void expect(long rows) {
+    rowsToCome = rows;
   }
 
   public int count() {
@@ -94,7 +102,8 @@ public final class KeyTable {
         append(0);
       }
       int missing = tryOwnSlots(to - from, numbers, from);
-      makeRoom(count + missing);
+      rowsToCome -= to - from;
+      makeRoom(count + missing, (double) missing / (to - from));
       if (keys.length == 1) {
         addOneWord(missing, numbers, from);
       } else {
@@ -312,13 +321,20 @@ public final class KeyTable {
     return count++;
   }
 
-  private void makeRoom(int needed) {
+  /** The share is that of the latest rows whose keys may be new. */
+  private void makeRoom(int needed, double share) {
+    // The share of new keys falls as rows come, and says little at first.
+    long likely =
+        needed < 4 * ROWS_AT_A_TIME
+            ? needed
+            : needed + (long) (share * Math.max(0, rowsToCome) / 2);
+    int room = (int) Math.min(likely, (long) MOST_GROWTH * needed);
     if (needed > capacity()) {
-      int room = Math.max(needed, 2 * capacity());
-      Arrays.setAll(keys, word -> Arrays.copyOf(keys[word], room));
+      int length = Math.max(room, 2 * capacity());
+      Arrays.setAll(keys, word -> Arrays.copyOf(keys[word], length));
     }
     if (needed > slots.length / (slots.length < FEW_SLOTS ? 4 : 2)) {
-      enterAll(Integer.highestOneBit(needed) * (8 * needed < FEW_SLOTS ? 8 : 4));
+      enterAll(Integer.highestOneBit(room) * (8L * room <= FEW_SLOTS ? 8 : 4));
     }
   }
 

@@ -34,10 +34,19 @@ public final class Totals {
     resize(groups);
   }
 
+  /** Says about how many rows will be added. */
+  public void expect(long rows) {
+    for (Total total : totals) {
+      if (total.firstOccurrences != null) {
+        total.firstOccurrences.expect(rows);
+      }
+    }
+  }
+
   /** Makes room for this many groups, and for some more, since each batch of logs brings a few. */
   public void makeRoom(int groups) {
     if (groups > rowCounts.length) {
-      resize(Math.max(groups + groups / 8, rowCounts.length * 3 / 2));
+      resize(Math.max(groups + groups / 8, rowCounts.length * 2));
     }
   }
 

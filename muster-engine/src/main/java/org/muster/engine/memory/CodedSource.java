@@ -1,0 +1,80 @@
+package org.muster.engine.memory;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.muster.core.plan.Expression;
+import org.muster.core.plan.Type;
+import org.muster.engine.memory.expressions.Expressions;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.operators.NetworkSet;
+
+/**
+ * Rows whose addresses are held as codes in an {@link AddressDictionary}, and are decoded only for
+ * the rows and columns that are read (late materialisation).
+ *
+ * <p>After its {@link #columns} come others that no plan can name: the code of each address, and
+ * then the result of each search.
+ */
+sealed interface CodedSource extends Pipeline.Source permits Pipeline.Stored, Pipeline.Encoded {
+  /** Whether one of the networks holds the address in a column. */
+  record Search(int column, NetworkSet networks) {}
+
+  List<Type> columns();
+
+  List<Search> searches();
+
+  CodedSource withSearches(List<Search> searches);
+
+  @Override
+  default List<Type> types() {
+    List<Type> types = new ArrayList<>(columns());
+    Type code = Type.newBuilder().setKind(Type.Kind.INTEGER).build();
+    types.addAll(Collections.nCopies(addressesBefore(types.size()), code));
+    types.addAll(Collections.nCopies(searches().size(), Expressions.truth().getType()));
+    return types;
+  }
+
+  /** The column of addresses that these expressions read, if they read nothing else. */
+  default Optional<Integer> onlyAddressOf(List<Expression> expressions) {
+    List<Integer> read =
+        expressions.stream()
+            .flatMap(each -> Expressions.columnsOf(each).stream())
+            .distinct()
+            .toList();
+    return read.size() == 1 && isAddress(read.getFirst())
+        ? Optional.of(read.getFirst())
+        : Optional.empty();
+  }
+
+  /** The column of its codes if the expression is a column of addresses, and otherwise itself. */
+  default Expression coded(Expression expression) {
+    return expression.hasColumn() && isAddress(expression.getColumn())
+        ? Expressions.column(columns().size() + addressesBefore(expression.getColumn()))
+        : expression;
+  }
+
+  /** The searches that must be the same for this expression to mean the same. */
+  default List<Search> searchesOf(Expression expression) {
+    return Expressions.readsOnly(expression, columns().size()) ? List.of() : searches();
+  }
+
+  default boolean isAddress(int column) {
+    return column < columns().size() && columns().get(column).getKind() == Type.Kind.INET;
+  }
+
+  /** The place of a column's first vector in rows as they are held, where an address has one. */
+  default int vectorOf(int column) {
+    return Field.of(columns().subList(0, column)).size()
+        - (AddressDictionary.FIELDS.size() - 1) * addressesBefore(column);
+  }
+
+  private int addressesBefore(int end) {
+    int count = 0;
+    for (int column = 0; column < end; column++) {
+      count += isAddress(column) ? 1 : 0;
+    }
+    return count;
+  }
+}
