@@ -196,7 +196,7 @@ class PlanMeaningsTest {
     String sql =
         "SELECT count(*) FROM flows WHERE (%1$s) IN (SELECT %1$s FROM firewall WHERE action = 'reject')"
             .formatted(key);
-    var eager = new PassPlanner(Margins.STANDARD, Double.NEGATIVE_INFINITY);
+    var eager = new PassPlanner(Margins.STANDARD, Double.NEGATIVE_INFINITY, 0);
     var scout =
         (Pass.Scout) new Planner().firstPass(sql, SampleLogs.AS_OF, CostEstimator.TYPICAL, eager);
     List<Integer> found =

@@ -51,9 +51,14 @@ final class HintsTest {
   /** Takes every hint that it can, with margins so narrow that many groups stay at home. */
   private static final PassPlanner EAGER =
       new PassPlanner(
-          new Margins(1, 2, 6, 30, 1, Double.POSITIVE_INFINITY), Double.NEGATIVE_INFINITY);
+          new Margins(1, 2, 6, 30, 1, Double.POSITIVE_INFINITY),
+          Double.NEGATIVE_INFINITY,
+          Double.NEGATIVE_INFINITY);
 
   private static final CostEstimator FIVE_SITES = new CostEstimator(SiteStatistics.NONE, 5);
+
+  private static final CostEstimator FIVE_MASKED_SITES =
+      new CostEstimator(new SiteStatistics(Map.of(), true), 5);
 
   private enum Outcome {
     NO_HINT,
@@ -103,7 +108,8 @@ final class HintsTest {
         Kind kind = KINDS.get(seed % KINDS.size());
         String sql = new HintedQuestions(random, reference).draw(kind);
         Question question = new Question(seed, kind, sql, reference.ask(sql), after);
-        if (new Planner().firstPass(sql, SampleLogs.AS_OF, FIVE_SITES, EAGER)
+        CostEstimator estimator = seed % 2 == 0 ? FIVE_SITES : FIVE_MASKED_SITES;
+        if (new Planner().firstPass(sql, SampleLogs.AS_OF, estimator, EAGER)
             instanceof Pass.Scout scout) {
           trials.add(question.ask(scout, findings(before, scout)));
           List<Integer> fresh = findings(after, scout);

@@ -69,6 +69,11 @@ record RankedLogs(SampleLogs before, SampleLogs after) {
         : "203.0.%d.%d".formatted(100 + number % 17, number);
   }
 
+  /** All sites have the hosts of network 0. Each other network holds one site's pseudonyms. */
+  private static String host(int network, int number) {
+    return network == 0 ? "10.0.0." + number : "e000:%d::%d".formatted(network, number);
+  }
+
   private static String flow(Random random, String source, int site) {
     return String.join(
         ",",
@@ -76,7 +81,7 @@ record RankedLogs(SampleLogs before, SampleLogs after) {
         source,
         random.nextInt(6) == 0
             ? source(random, site)
-            : "10.0.%d.%d".formatted(site * random.nextInt(2), random.nextInt(12)),
+            : host(site * random.nextInt(2), random.nextInt(12)),
         random.nextInt(6) == 0 ? "" : "" + (20 + random.nextInt(1 + random.nextInt(30))),
         random.nextInt(4) == 0 ? "17" : "6",
         random.nextBoolean() ? "" : "" + 5 * random.nextInt(4),

@@ -97,7 +97,8 @@ final class Peer implements Closeable {
       ProtocolStack stack = protocol(identity, transport, ledger);
       stack.keepReceiptsWith(ledger::sealed);
       StatisticsCache statistics =
-          closer.register(new StatisticsCache(store, resources.housekeeping));
+          closer.register(
+              new StatisticsCache(store, identity.pseudonyms(), resources.housekeeping));
       questions =
           new PeerQuestions(
               loop,

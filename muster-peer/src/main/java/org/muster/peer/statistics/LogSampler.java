@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.IpAddress;
@@ -32,26 +33,30 @@ final class LogSampler {
   private final Snapshot snapshot;
   private final TableReader reader;
   private final Statement statement;
+  private final Pseudonyms pseudonyms;
 
-  private LogSampler(Snapshot snapshot, TableReader reader, Statement statement) {
+  private LogSampler(
+      Snapshot snapshot, TableReader reader, Statement statement, Pseudonyms pseudonyms) {
+    this.pseudonyms = pseudonyms;
     this.reader = reader;
     this.snapshot = snapshot;
     this.statement = statement;
   }
 
-  static SiteStatistics sample(Snapshot snapshot, Instant now) throws SQLException {
+  static SiteStatistics sample(Snapshot snapshot, Pseudonyms pseudonyms, Instant now)
+      throws SQLException {
     Map<Table, TableSample> samples = new EnumMap<>(Table.class);
     snapshot.read(
         reader -> {
           try (Statement statement = reader.connection().createStatement()) {
-            LogSampler sampler = new LogSampler(snapshot, reader, statement);
+            LogSampler sampler = new LogSampler(snapshot, reader, statement, pseudonyms);
             for (Table table : List.of(Table.FLOWS, Table.FIREWALL)) {
               sampler.log(table, now).ifPresent(sample -> samples.put(table, sample));
             }
             sampler.blocklist().ifPresent(sample -> samples.put(Table.BLOCKLIST, sample));
           }
         });
-    return new SiteStatistics(samples);
+    return new SiteStatistics(samples, pseudonyms.masks());
   }
 
   private Optional<TableSample> log(Table table, Instant now) throws SQLException {
@@ -124,7 +129,7 @@ final class LogSampler {
     };
   }
 
-  private static long code(Column column, ResultSet result, int field, @Nullable String direction)
+  private long code(Column column, ResultSet result, int field, @Nullable String direction)
       throws SQLException {
     if (isAddress(column)) {
       IpAddress address =
@@ -141,8 +146,11 @@ final class LogSampler {
     };
   }
 
-  /** Without a direction, only the address itself can tell. */
-  private static boolean isLocal(Column column, IpAddress address, @Nullable String direction) {
+  /** Where the site has not listed its networks, the direction can tell, or else the address. */
+  private boolean isLocal(Column column, IpAddress address, @Nullable String direction) {
+    if (pseudonyms.masks()) {
+      return pseudonyms.replacement(address.family(), address.high(), address.low()) != null;
+    }
     if (direction == null) {
       long bits = address.low();
       return address.family() == 4

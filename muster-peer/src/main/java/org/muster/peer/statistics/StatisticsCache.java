@@ -8,6 +8,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.muster.core.masking.Pseudonyms;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
@@ -26,6 +27,7 @@ public final class StatisticsCache implements Supplier<SiteStatistics>, Closeabl
   private static final Duration LIFE_UNUSED = Duration.ofMinutes(15);
 
   private final SiteStore store;
+  private final Pseudonyms pseudonyms;
   private final Future<?> checking;
   private volatile SiteStatistics statistics = SiteStatistics.NONE;
   private volatile boolean used;
@@ -34,7 +36,9 @@ public final class StatisticsCache implements Supplier<SiteStatistics>, Closeabl
   private long sampledSequence;
   private Instant sampledAt = Instant.EPOCH;
 
-  public StatisticsCache(SiteStore store, ScheduledExecutorService background) {
+  public StatisticsCache(
+      SiteStore store, Pseudonyms pseudonyms, ScheduledExecutorService background) {
+    this.pseudonyms = pseudonyms;
     this.store = store;
     checking =
         background.scheduleWithFixedDelay(
@@ -64,7 +68,7 @@ public final class StatisticsCache implements Supplier<SiteStatistics>, Closeabl
     sampledAt = now;
     used = false;
     try (Snapshot snapshot = store.pin()) {
-      statistics = LogSampler.sample(snapshot, now);
+      statistics = LogSampler.sample(snapshot, pseudonyms, now);
     } catch (SQLException | StoreException e) {
       LOG.warn(
           "The logs could not be sampled, so estimates rest on older ones: {}", e.getMessage());

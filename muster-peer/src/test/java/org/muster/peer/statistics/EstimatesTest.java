@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Table;
 import org.muster.core.query.Batch;
@@ -57,7 +58,7 @@ class EstimatesTest {
     for (int site = 0; site < SITES.size(); site++) {
       Feeder.start(pact.store(site), LOGS, SITES.get(site)).close();
       try (Snapshot snapshot = pact.store(site).pin()) {
-        STATISTICS.add(LogSampler.sample(snapshot, NOW));
+        STATISTICS.add(LogSampler.sample(snapshot, Pseudonyms.NONE, NOW));
       }
     }
   }
@@ -121,7 +122,7 @@ class EstimatesTest {
     TableSample week =
         TableSample.ofLog(Table.FLOWS, List.<long[]>of(new long[14]), 2_000_000, 0, Long.MAX_VALUE);
     String sql = "SELECT site, count(*) FROM flows WHERE src_ip = '203.0.113.9' GROUP BY 1";
-    assertThat(check(sql, new SiteStatistics(Map.of(Table.FLOWS, week)), 3000)).isEmpty();
+    assertThat(check(sql, new SiteStatistics(Map.of(Table.FLOWS, week), false), 3000)).isEmpty();
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Query;
@@ -35,7 +36,7 @@ public final class PassesBenchmark {
   private static final Instant NOW = Instant.ofEpochMilli(4_000_000_000_000L);
   private static final LogDesign LOGS =
       new LogDesign(1, 1, NOW.toEpochMilli(), 30, new LogDesign.TwoWay(0, 0));
-  private static final PassPlanner EAGER = new PassPlanner(Margins.STANDARD, 0);
+  private static final PassPlanner EAGER = new PassPlanner(Margins.STANDARD, 0, 0);
   private static final int ROUNDS = Integer.getInteger("runs", 9);
 
   private final LocalPact pact;
@@ -58,7 +59,7 @@ public final class PassesBenchmark {
       Feeder.start(pact.store(site), LOGS, "site-" + site).close();
     }
     try (Snapshot snapshot = pact.store(0).pin()) {
-      estimator = new CostEstimator(LogSampler.sample(snapshot, NOW), sites);
+      estimator = new CostEstimator(LogSampler.sample(snapshot, Pseudonyms.NONE, NOW), sites);
     }
   }
 

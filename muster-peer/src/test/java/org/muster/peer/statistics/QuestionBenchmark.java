@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Query;
@@ -55,7 +56,7 @@ public final class QuestionBenchmark {
     IntStream.range(0, sites).parallel().forEach(this::load);
     for (int asker : ASKERS) {
       try (Snapshot snapshot = pact.store(asker % sites).pin()) {
-        statistics.add(LogSampler.sample(snapshot, NOW));
+        statistics.add(LogSampler.sample(snapshot, Pseudonyms.NONE, NOW));
       }
     }
     statistics.add(SiteStatistics.NONE);

@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param sites how many sites the estimate is for
  * @param perSite all that the mean site sends
+ * @param workPerSite the rows that the mean site's operators take in, weighted by their cost
  * @param sent what the mean site sends on each exchange. For an exchange of a later stage, it is
  *     what all the stage's peers send together
  * @param atSites the step at the sites. It is as slow as the largest site
@@ -18,6 +19,7 @@ import java.util.List;
 public record Cost(
     int sites,
     Volume perSite,
+    double workPerSite,
     List<Volume> sent,
     Step atSites,
     Step aggregators,
@@ -61,6 +63,27 @@ public record Cost(
   private static final double FIXED_SECONDS = 0.7;
 
   private static final double SECONDS_PER_HOP = 0.15;
+
+  /** A row that a site sends is packed, checked, merged and reduced, which is this much work. */
+  private static final double WORK_PER_SENT_ROW = 5;
+
+  /** A second that the slowest reducers take is as bad as this many more rows from each site. */
+  private static final double ROWS_PER_SECOND_OF_REDUCING = 5_000;
+
+  /**
+   * One number by which plans can be compared. It is the rows that the mean site sends, with its
+   * own work and the wait for the reducers converted to rows.
+   */
+  public double price() {
+    return perSite.rows()
+        + priceOfWork()
+        + ROWS_PER_SECOND_OF_REDUCING * reducers.stream().mapToDouble(Step::seconds).sum();
+  }
+
+  /** The part of the price that is the site's own work. */
+  public double priceOfWork() {
+    return workPerSite / WORK_PER_SENT_ROW;
+  }
 
   /** The wait for the answer, in a pact with nothing else to do. */
   public double waitSeconds() {

@@ -60,7 +60,8 @@ final class Estimation {
     for (int stage = 1; stage < plan.getStagesCount(); stage++) {
       reducers.add(reduce(stage));
     }
-    return new Cost(setting.sites(), perSite, Arrays.asList(sent), sites, aggregators, reducers);
+    return new Cost(
+        setting.sites(), perSite, atSite.work, Arrays.asList(sent), sites, aggregators, reducers);
   }
 
   /** At best, the coverage can do without the large sites, and the others skip most rows. */
@@ -139,9 +140,13 @@ final class Estimation {
     List<SampledColumn> key = rows.at(exchange.getKeysList());
     long[] hashes = rows.keys(key);
     Frequencies frequencies = new Frequencies(hashes, rows.weights());
+    // Rows that merge by further keys, as those of a distinct count do, can still be many for a
+    // key.
+    boolean oneRowPerKey =
+        exchange.hasMerge() && exchange.getMerge().getAggregate().getKeysCount() <= key.size();
     double hottest = 0;
     for (int row = 0; row < hashes.length; row++) {
-      if (frequencies.times(hashes[row]) > 1 && !exchange.hasMerge()) {
+      if (frequencies.times(hashes[row]) > 1 && !oneRowPerKey) {
         double elsewhere = SampledRows.chanceElsewhere(key, row, outlook);
         hottest = Math.max(hottest, frequencies.weight(hashes[row]) * elsewhere);
       }

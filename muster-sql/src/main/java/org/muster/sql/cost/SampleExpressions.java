@@ -3,6 +3,7 @@ package org.muster.sql.cost;
 import static org.muster.sql.cost.ValueCodes.NULL;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -10,10 +11,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongBinaryOperator;
+import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Literal;
+import org.muster.core.plan.Network;
 import org.muster.core.plan.Type;
 import org.muster.core.runtime.Interruption;
 import org.muster.core.schema.IpAddress;
@@ -32,6 +35,12 @@ record SampleExpressions(SampledRows rows, Outlook outlook) {
           "day", 86_400_000_000L,
           "week", 604_800_000_000L,
           "month", 2_592_000_000_000L);
+
+  private static final Network PSEUDONYMS =
+      Network.newBuilder()
+          .setAddress(ByteString.copyFrom(Pseudonyms.RANGE.address().toBytes()))
+          .setBits(Pseudonyms.RANGE.bits())
+          .build();
 
   SampledColumn compute(Expression expression) {
     Interruption.check();
@@ -76,6 +85,9 @@ record SampleExpressions(SampledRows rows, Outlook outlook) {
     if (call.getOperator() == Operator.SITE_NAME) {
       return Optional.of(SampledColumn.SITE);
     }
+    if (testsForPseudonym(call) && arguments.getFirst().meaning() == Meaning.ADDRESS) {
+      return Optional.of(strict(arguments.subList(0, 1), (a, _) -> bit(ValueCodes.isLocal(a))));
+    }
     if (arguments.stream().anyMatch(this::cannotBeRead)) {
       return Optional.empty();
     }
@@ -112,6 +124,11 @@ record SampleExpressions(SampledRows rows, Outlook outlook) {
                   ? arithmetic(expression).map(rule -> strict(arguments, rule)).orElse(null)
                   : null;
         });
+  }
+
+  private static boolean testsForPseudonym(Call call) {
+    return call.getOperator() == Operator.IP_IN
+        && call.getArguments(1).getLiteral().getNetwork().equals(PSEUDONYMS);
   }
 
   /** How often this site sees a given address says little of how often the others do. */

@@ -10,10 +10,12 @@ import org.muster.core.plan.Table;
  * What the asking site knows of the pact's data: samples of its own tables.
  *
  * @param samples none for a table in which the site has no rows
+ * @param masksHosts whether the site shows its own hosts as pseudonyms. The others are taken to do
+ *     as it does
  */
-public record SiteStatistics(Map<Table, TableSample> samples) {
+public record SiteStatistics(Map<Table, TableSample> samples, boolean masksHosts) {
   /** Of a site without logs. */
-  public static final SiteStatistics NONE = new SiteStatistics(ImmutableMap.of());
+  public static final SiteStatistics NONE = new SiteStatistics(ImmutableMap.of(), false);
 
   /** The mean site of the pact for which Muster was designed logs this many flows in 15 minutes. */
   private static final double TYPICAL_FLOWS = 450_000;

@@ -56,7 +56,9 @@ public final class ValueCodes {
 
   static long subnet(long address, long ipv4Bits, long ipv6Bits) {
     long cleared;
-    if (family(address) == 4) {
+    if (address == NULL) {
+      return NULL;
+    } else if (family(address) == 4) {
       cleared = 32 - ipv4Bits;
     } else {
       cleared = ipv6Bits > 64 ? 0 : IPV6_HASH_BITS + Math.max(0, IPV6_PREFIX_BITS - ipv6Bits);

@@ -1,6 +1,8 @@
 package org.muster.sql.passes;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.time.Instant;
@@ -8,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -17,6 +20,7 @@ import org.muster.sql.cost.Cost;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.distribute.Distributor;
 import org.muster.sql.rewrite.Optimizer;
+import org.muster.sql.rewrite.OwnHosts;
 import org.muster.sql.tree.Node;
 import org.muster.sql.tree.QueryTree;
 
@@ -24,10 +28,12 @@ import org.muster.sql.tree.QueryTree;
  * Chooses by cost whether a question gets a scout, and which hints that looks for.
  *
  * @param rowsPerPass what one more pass costs, as the rows that each site could send instead
+ * @param leastGain by how much a rewrite of {@link OwnHosts} must lower a plan's {@link
+ *     Cost#price()}
  */
-public record PassPlanner(Margins margins, double rowsPerPass) {
+public record PassPlanner(Margins margins, double rowsPerPass, double leastGain) {
   public static final PassPlanner NEVER =
-      new PassPlanner(Margins.STANDARD, Double.POSITIVE_INFINITY);
+      new PassPlanner(Margins.STANDARD, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
 
   /** From about here on, two passes take less processor time. See journal/hint-then-prove.md. */
   private static final double ROWS_PER_PASS = 60_000;
@@ -37,6 +43,9 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
 
   /** This much of that budget is kept for answers alone. */
   private static final double RESERVED_BUDGET = 0.1;
+
+  /** A proof makes a plan larger, and can fail. That is worth about this many rows. */
+  private static final double LEAST_GAIN = 2_000;
 
   /** Each hint makes the plans larger, and is one more proof that can fail. */
   private static final int MOST_HINTS = 4;
@@ -48,8 +57,8 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
    * @param plain its plan in one pass
    */
   public record Question(QueryTree query, Plan plain, CostEstimator estimator, Instant asOf) {
-    double rowsPerSite(Plan plan) {
-      return estimator.estimate(plan, asOf).perSite().rows();
+    Cost cost(Plan plan) {
+      return estimator.estimate(plan, asOf);
     }
   }
 
@@ -60,12 +69,11 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
    * @param disclosureLeft the share of that budget which is left
    */
   public static PassPlanner suiting(double disclosureLeft) {
-    if (disclosureLeft < RESERVED_BUDGET) {
-      return NEVER;
-    }
-
+    double rowsPerPass = disclosureLeft < LOW_BUDGET ? 2 * ROWS_PER_PASS : ROWS_PER_PASS;
     return new PassPlanner(
-        Margins.STANDARD, disclosureLeft < LOW_BUDGET ? 2 * ROWS_PER_PASS : ROWS_PER_PASS);
+        Margins.STANDARD,
+        disclosureLeft < RESERVED_BUDGET ? Double.POSITIVE_INFINITY : rowsPerPass,
+        LEAST_GAIN);
   }
 
   /**
@@ -78,21 +86,16 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
       Question question, UnaryOperator<Plan> checking, UnaryOperator<Plan> finishing) {
     var plain = new Pass.Plain(finishing.apply(question.plain()));
     return Series.orPlain(
-        () -> {
-          return new Choice(question)
-              .series(checking)
-              .<Pass>map(series -> series.scout(finishing, plain))
-              .orElse(plain);
-        },
-        plain);
+        () -> new Choice(question, checking).withOwnHosts().first(finishing, plain), plain);
   }
 
   /** The texts for EXPLAIN: those of each pass's plan, under a heading if there are two. */
   public List<String> explain(
       Question question, UnaryOperator<Plan> checking, Function<Plan, List<String>> explain) {
-    Optional<Series> chosen = new Choice(question).series(checking);
+    Choice choice = new Choice(question, checking).withOwnHosts();
+    Optional<Series> chosen = choice.series();
     if (chosen.isEmpty()) {
-      return explain.apply(question.plain());
+      return explain.apply(choice.onePass);
     }
     Series series = chosen.get();
     List<String> texts = new ArrayList<>();
@@ -100,7 +103,7 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
         String.format(
             Locale.ROOT,
             "Two passes, since in one the mean site would send about %,.0f rows",
-            new BigDecimal(question.rowsPerSite(question.plain()), new MathContext(2))));
+            new BigDecimal(choice.rowsInOnePass(), new MathContext(2))));
     series.hints().forEach(hint -> texts.add("  " + hint.describe(series.margins())));
     texts.add("Pass 1 finds a hint, and is not stored");
     texts.addAll(explain.apply(series.scoutingPlan()));
@@ -109,19 +112,63 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
     return texts;
   }
 
-  /** Goes through one query from the top, and takes each hint that saves more than a pass costs. */
+  /**
+   * Decides what one query leaves to the sites that own a host. Then goes through it from the top,
+   * and takes each hint that saves more than a pass costs.
+   */
   private final class Choice {
     private final Question question;
-    private final Supplier<Double> plainRows;
+    private final UnaryOperator<Plan> checking;
+    private final Set<OwnHosts.Use> ownHosts;
+    private final Plan onePass;
+    private final Supplier<Cost> onePassCost;
     private final List<Hint> hints = new ArrayList<>();
 
-    Choice(Question question) {
+    Choice(Question question, UnaryOperator<Plan> checking) {
+      this(question, checking, ImmutableSet.of(), question.plain());
+    }
+
+    private Choice(
+        Question question, UnaryOperator<Plan> checking, Set<OwnHosts.Use> ownHosts, Plan onePass) {
       this.question = question;
-      plainRows = Suppliers.memoize(() -> question.rowsPerSite(question.plain()));
+      this.checking = checking;
+      this.ownHosts = ownHosts;
+      this.onePass = onePass;
+      onePassCost = Suppliers.memoize(() -> question.cost(onePass));
+    }
+
+    /** This choice, with each use of the sites' own hosts that lowers its price. */
+    Choice withOwnHosts() {
+
+      if (!question.estimator().statistics().masksHosts() || rowsInOnePass() <= leastGain) {
+        return this;
+      }
+      QueryTree optimized = Optimizer.optimize(question.query());
+      Choice best = this;
+      for (OwnHosts.Use use : OwnHosts.Use.values()) {
+        Set<OwnHosts.Use> uses = Sets.union(best.ownHosts, ImmutableSet.of(use));
+        Plan plan = Subtrees.distribute(optimized, List.of(), uses);
+        if (plan.hasCounterexamples() && !plan.equals(best.onePass)) {
+          Choice other = new Choice(question, checking, uses, checking.apply(plan));
+          best = best.price() - other.price() > leastGain ? other : best;
+        }
+      }
+      return best;
+    }
+
+    Pass first(UnaryOperator<Plan> finishing, Pass.Plain plain) {
+      Optional<Series> series = series();
+      if (series.isPresent()) {
+        return series.get().scout(finishing, plain);
+      }
+      Supplier<Pass> without = () -> new Choice(question, checking).first(finishing, plain);
+      return ownHosts.isEmpty()
+          ? plain
+          : new Pass.Hinted(finishing.apply(onePass), () -> Series.orPlain(without, plain), plain);
     }
 
     /** Empty if no hint pays. */
-    Optional<Series> series(UnaryOperator<Plan> checking) {
+    Optional<Series> series() {
       if (rowsPerPass < Double.POSITIVE_INFINITY) {
         visit(question.query().root());
       }
@@ -130,10 +177,22 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
       }
       // A ranking of so many groups is dear to scout twice, so it gets more candidates at once.
       boolean isDear =
-          hints.getFirst() instanceof RankingHint && plainRows.get() > margins.manyGroups();
+          hints.getFirst() instanceof RankingHint && rowsInOnePass() > margins.manyGroups();
       return Optional.of(
           Series.of(
-              question.query(), hints, isDear ? margins.withMoreCandidates() : margins, checking));
+              question.query(),
+              hints,
+              isDear ? margins.withMoreCandidates() : margins,
+              ownHosts,
+              checking));
+    }
+
+    private double price() {
+      return onePassCost.get().price();
+    }
+
+    private double rowsInOnePass() {
+      return onePassCost.get().perSite().rows();
     }
 
     private void visit(Node node) {
@@ -179,17 +238,20 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
 
     /** The scout's rows are counted twice, since the second pass sends about as many again. */
     private boolean pays(Hint hint, DoubleSupplier rowsKeptHome) {
-      if (plainRows.get() <= rowsPerPass) {
+      if (rowsInOnePass() <= rowsPerPass) {
         return false;
       }
-      Plan scout = Series.of(question.query(), List.of(hint), margins, plan -> plan).scoutingPlan();
-      return rowsKeptHome.getAsDouble() - 2 * question.rowsPerSite(scout) > rowsPerPass;
+      Cost scout =
+          question.cost(
+              Series.of(question.query(), List.of(hint), margins, ownHosts, plan -> plan)
+                  .scoutingPlan());
+      return rowsKeptHome.getAsDouble() - 2 * scout.perSite().rows() > rowsPerPass;
     }
 
     /** What the large side sends depends on what is done with the join, so the whole is planned. */
     private double rowsOfLarge(Sides sides) {
       QueryTree query = question.query();
-      return plainRows.get() - rowsFor(query.withRoot(withoutLarge(query.root(), sides)));
+      return rowsInOnePass() - rowsFor(query.withRoot(withoutLarge(query.root(), sides)));
     }
 
     @SuppressWarnings("ReferenceEquality") // A hint is about one place in the tree.
@@ -200,8 +262,8 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
     }
 
     private double rowsFor(QueryTree tree) {
-      return question.rowsPerSite(
-          Distributor.distribute(Optimizer.optimize(Optimizer.simplify(tree))));
+      QueryTree optimized = Optimizer.optimize(Optimizer.simplify(tree));
+      return question.cost(Subtrees.distribute(optimized, List.of(), ownHosts)).perSite().rows();
     }
 
     private boolean hasFewKeys(JoinKeysHint hint) {
@@ -209,8 +271,7 @@ public record PassPlanner(Margins margins, double rowsPerPass) {
         return true;
       }
       Plan keys = Distributor.distribute(Subtrees.asQuery(hint.likelyKeys(margins, Buckets.MOST)));
-      Cost cost = question.estimator().estimate(keys, question.asOf());
-      return cost.reducers().getLast().intake().rows() <= margins.joinKeys();
+      return question.cost(keys).reducers().getLast().intake().rows() <= margins.joinKeys();
     }
   }
 }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -15,6 +16,7 @@ import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.Plan;
 import org.muster.sql.distribute.Distributor;
 import org.muster.sql.rewrite.Optimizer;
+import org.muster.sql.rewrite.OwnHosts;
 import org.muster.sql.syntax.Rejection;
 import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.Node;
@@ -32,6 +34,7 @@ import org.muster.sql.tree.Variety;
  * the last resort.
  *
  * @param query the question, simplified but not yet optimized
+ * @param ownHosts what the pass that answers leaves to the sites that own a host
  * @param checking applied to each new plan
  */
 record Series(
@@ -39,15 +42,20 @@ record Series(
     List<Hint> hints,
     Margins margins,
     boolean mayWiden,
+    Set<OwnHosts.Use> ownHosts,
     UnaryOperator<Plan> checking) {
   /** A scout that overstates the groups is likely to need the wider margins, so it starts there. */
   static Series of(
-      QueryTree query, List<Hint> hints, Margins margins, UnaryOperator<Plan> checking) {
+      QueryTree query,
+      List<Hint> hints,
+      Margins margins,
+      Set<OwnHosts.Use> ownHosts,
+      UnaryOperator<Plan> checking) {
     boolean wide =
         hints.stream()
             .anyMatch(
                 hint -> hint instanceof RankingHint ranking && ranking.leaders().isOverstated());
-    return new Series(query, hints, wide ? margins.widened() : margins, !wide, checking);
+    return new Series(query, hints, wide ? margins.widened() : margins, !wide, ownHosts, checking);
   }
 
   /** A hint makes a plan larger, which may take it past a limit that the plain plan keeps to. */
@@ -127,7 +135,7 @@ record Series(
     Supplier<Pass> retry =
         () ->
             mayWiden
-                ? new Series(query, hints, margins.widened(), false, checking)
+                ? new Series(query, hints, margins.widened(), false, ownHosts, checking)
                     .scout(finishing, plain)
                 : plain;
     Function<Hint, List<List<Integer>>> found = hint -> requireNonNull(findings.get(hint));
@@ -148,9 +156,10 @@ record Series(
         ? Optional.empty()
         : Optional.of(
             checking.apply(
-                Distributor.distribute(
+                Subtrees.distribute(
                     Optimizer.optimize(Optimizer.simplify(query.withRoot(root))),
-                    counterexamples)));
+                    counterexamples,
+                    ownHosts)));
   }
 
   /** From the bottom up, so each proof is about inputs whose own proofs are made too. */

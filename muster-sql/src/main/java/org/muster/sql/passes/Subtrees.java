@@ -3,8 +3,12 @@ package org.muster.sql.passes;
 import com.google.common.collect.ImmutableMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.muster.core.plan.Call.Operator;
+import org.muster.core.plan.Plan;
+import org.muster.sql.distribute.Distributor;
 import org.muster.sql.rewrite.Optimizer;
+import org.muster.sql.rewrite.OwnHosts;
 import org.muster.sql.tree.Aggregation;
 import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.Node;
@@ -24,6 +28,13 @@ final class Subtrees {
    */
   static Node optimized(Node node) {
     return Optimizer.optimize(Optimizer.simplify(asQuery(node))).root();
+  }
+
+  /** The plan of an optimized query, which leaves these things to the sites that own a host. */
+  static Plan distribute(QueryTree query, List<Node> counterexamples, Set<OwnHosts.Use> ownHosts) {
+    OwnHosts.Conditional rewritten =
+        OwnHosts.rewrite(new OwnHosts.Conditional(query, counterexamples), ownHosts);
+    return Distributor.distribute(rewritten.query(), rewritten.counterexamples());
   }
 
   static QueryTree asQuery(Node node) {

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import java.util.List;
 import org.muster.sql.tree.Node;
 import org.muster.sql.tree.QueryTree;
+import org.muster.sql.tree.Variable;
 
 /** Applies the rules, in phases. */
 public final class Optimizer {
@@ -67,9 +68,7 @@ public final class Optimizer {
     node = once(node, new SplitDistinctAggregates());
     node = once(node, new TestGroupsRatherThanRows());
     node = once(node, new PushAggregateThroughJoin());
-    return query.withRoot(
-        PruneColumns.prune(
-            repeat(node, List.of(new SimplifyTerms(), new MergeProjects())), query.columns()));
+    return query.withRoot(narrow(node, query.columns()));
   }
 
   /** Tidies a tree that will run in one place, and gives the same columns. */
@@ -98,8 +97,14 @@ public final class Optimizer {
     return node;
   }
 
+  /** Drops the columns of an optimized tree that are not needed, and moves no filter. */
+  static Node narrow(Node node, List<Variable> columns) {
+    return PruneColumns.prune(
+        repeat(node, List.of(new SimplifyTerms(), new MergeProjects())), columns);
+  }
+
   /** From the bottom up, so the rule never sees what it has made. */
-  private static Node upward(Node node, Rule rule) {
+  static Node upward(Node node, Rule rule) {
     return rule.apply(node.mapInputs(input -> upward(input, rule)));
   }
 

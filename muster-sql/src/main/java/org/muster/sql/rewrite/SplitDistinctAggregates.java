@@ -1,6 +1,7 @@
 package org.muster.sql.rewrite;
 
 import com.google.common.collect.Maps;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -52,11 +53,16 @@ final class SplitDistinctAggregates implements Rule {
         .getValue()
         .putAll(plain);
 
+    return separately(aggregate, parts.values());
+  }
+
+  /** The aggregate's rows, from one aggregate for each part of its measures. */
+  static Node separately(Node.Aggregate aggregate, Collection<Map<Variable, Aggregation>> parts) {
     Map<Variable, Variable> gathered = Maps.toMap(aggregate.outputs(), Variable::holding);
     Node union =
         new Node.Union(
             List.copyOf(gathered.values()),
-            parts.values().stream().map(part -> branch(aggregate, part)).toList());
+            parts.stream().map(part -> branch(aggregate, part)).toList());
     Map<Variable, Aggregation> picks = new LinkedHashMap<>();
     aggregate
         .measures()
