@@ -1,4 +1,6 @@
 package org.muster.peer.policy;
+import org.muster.sql.cost.CostEstimator;
+import java.time.Instant;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -31,7 +33,10 @@ public final class AnnouncedRows {
   /** A LIMIT up to this is taken to be what the analyst expects. */
   private static final int LIKELY_LIMIT = 1_000;
 
-  private static final String TOO_LONG = "the answer has %d rows, which is more than was announced";
+  /** Statistics have a large budget, of which a guess may ask for this share. */
+private static final double SHARE_OF_LIMIT = 0.9;
+
+private static final String TOO_LONG = "the answer has %d rows, which is more than was announced";
   private static final Pattern LENGTH =
       Pattern.compile(TOO_LONG.formatted(0).replace("0", "(\\d{1,6})"));
   private static final JsonFactory JSON = new JsonFactory();
@@ -39,7 +44,7 @@ public final class AnnouncedRows {
   private AnnouncedRows() {}
 
   /** What to announce at first, or 0 if announcing would save the sites little. */
-  public static int guess(Plan plan) {
+  public static int guess(Plan plan, CostEstimator estimator, Instant asOf) {
     List<Relation> later = new ArrayList<>();
     for (int stage = 1; stage < plan.getStagesCount(); stage++) {
       plan.getStages(stage).getSharedList().forEach(shared -> collect(shared, later));
@@ -54,7 +59,31 @@ public final class AnnouncedRows {
     int listed =
         later.stream().mapToInt(relation -> relation.getValues().getRowsCount()).max().orElse(0);
     // The planner writes lists of two rows itself, and those do not lengthen an answer.
-    return FIRST_GUESS + (listed > 2 ? listed : 0);
+    return Math.max(FIRST_GUESS + (listed > 2 ? listed : 0), foreseen(plan, estimator, asOf)); }
+
+  /**
+   * The length of an answer that has a row for each site, port or minute, and otherwise 0.
+   * Announcing too few would have the whole query run twice. But too many would use up the budget,
+   * so this is a low estimate, and it is never used for an answer that shows addresses.
+   */
+  private static int foreseen(Plan plan, CostEstimator estimator, Instant asOf) {
+    PlanBounds bounds;
+    try {
+      bounds = new PlanBounds(plan);
+    } catch (Declined malformed) {
+      return 0;
+    }
+    List<Weight> columns = bounds.result().columns();
+    if (!bounds.isStatistics() && columns.stream().anyMatch(column -> column.identifying() > 0)) {
+      return 0;
+    }
+    double rows = estimator.bestCase(plan, asOf).resultRows() + FIRST_GUESS / 4.0;
+    if (bounds.isStatistics()) {
+      double rowBytes = columns.stream().mapToDouble(Weight::bits).sum() / Byte.SIZE;
+      double affordable = Resource.STATISTICS_BYTES.standard().perQuery() * SHARE_OF_LIMIT / rowBytes;
+      return (int) Math.min(2 * rows, Math.min(affordable, Disclosure.MOST_RESULT_ROWS));
+    }
+    return rows <= Math.max(estimator.sites(), LIKELY_LIMIT) + FIRST_GUESS ? (int) rows : 0;
   }
 
   /**

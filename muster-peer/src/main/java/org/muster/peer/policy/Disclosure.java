@@ -26,7 +26,7 @@ final class Disclosure {
    */
   private static final Size OUTCOME = new Size(128, 128);
 
-  private static final double MOST_RESULT_ROWS = 100_000;
+  static final double MOST_RESULT_ROWS = 100_000;
 
   /** All the bits of some rows, and how many of them can say who or when. */
   private record Size(double bits, double identifying) {

@@ -247,7 +247,7 @@ final class PeerQuestions implements Questions {
           if (objection.isEmpty()) {
             int announced =
                 announcesRows && !(pass instanceof Pass.Scout)
-                    ? AnnouncedRows.guess(pass.plan())
+                    ? AnnouncedRows.guess(pass.plan(), estimator, asOf())
                     : 0;
             loop.execute(() -> put(pass, announced));
           } else if (previous.hasRefusal() || previous.hasOverloaded()) {

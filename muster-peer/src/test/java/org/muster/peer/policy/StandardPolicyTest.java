@@ -1,4 +1,5 @@
 package org.muster.peer.policy;
+import org.muster.sql.cost.CostEstimator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,7 +31,7 @@ class StandardPolicyTest {
       for (String sql : Cookbook.questions()) {
         Plan plan = planner.plan(sql, now);
         Query.Builder query = Query.newBuilder().setPlan(plan);
-        query.getTermsBuilder().setAnnouncedRows(AnnouncedRows.guess(plan));
+        query.getTermsBuilder().setAnnouncedRows(AnnouncedRows.guess(plan, CostEstimator.TYPICAL, now));
         Contribution sent = site.contribute(0, query.build());
         assertThat(sent.hasRows()).as(sql).isTrue();
         Bundle bundle = sent.getRows().getBundle();

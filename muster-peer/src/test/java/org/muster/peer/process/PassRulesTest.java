@@ -1,4 +1,6 @@
 package org.muster.peer.process;
+import java.util.Map;
+import org.muster.sql.cost.SiteStatistics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -49,7 +51,15 @@ class PassRulesTest {
   }
 
   @Test
-  void aScoutThatGetsNoAnswerLeadsToThePlainPlan() {
+  void maskedSitesRankTheirOwnConversationsInOnePassAndAFailedProofLeadsToAScout() {
+    var masked = new CostEstimator(new SiteStatistics(Map.of(), true), 3000);
+    Pass first = new Planner().firstPass(SQL, Instant.now(), masked, PassPlanner.suiting(1));
+
+    assertThat(first).isInstanceOf(Pass.Hinted.class);
+    assertThat(after(first, UNPROVED)).isInstanceOf(Pass.Scout.class);
+  }
+
+  @Test void aScoutThatGetsNoAnswerLeadsToThePlainPlan() {
     assertThat(
             List.of(refusal(Reason.LATE), Outcome.newBuilder().setOverloaded("").build(), UNPROVED))
         .allMatch(outcome -> after(scout, outcome).equals(scout.plain()));

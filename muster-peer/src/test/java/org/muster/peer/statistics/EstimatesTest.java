@@ -100,7 +100,26 @@ class EstimatesTest {
   }
 
   @Test
-  void rowsThatMustMeetAtOnePeerAreTurnedAway() {
+  void aLargePactTurnsAwayWhatIsLikelyToMissItsDeadlineAndIsHeavyAtBest() {
+    Plan plan = new Planner().plan("SELECT max(gap) FROM (SELECT ts - lag(ts) OVER (PARTITION BY src_ip, dst_ip ORDER BY ts) AS gap FROM flows) g", NOW);
+    var estimator = new CostEstimator(STATISTICS.getFirst(), 3000);
+    double best = estimator.bestCase(plan, NOW).workSeconds();
+    double likely = estimator.estimate(plan, NOW).waitSeconds();
+
+    assertThat(TooExpensive.check(plan, NOW, estimator, Duration.ofMillis((long) (1100 * best)))).isPresent();
+    assertThat(TooExpensive.check(plan, NOW, estimator, Duration.ofMillis((long) (1100 * likely)))).isEmpty();
+  }
+
+  @Test
+  void theHostsOfOneScannerAreSeenToMeetAtOneReducer() {
+    Plan plan = new Planner().plan("SELECT src_ip, count(DISTINCT dst_ip) FROM flows WHERE tcp_flags = 2 GROUP BY 1", NOW);
+    Cost cost = new CostEstimator(STATISTICS.getFirst(), 3000).estimate(plan, NOW);
+    Cost.Step reducing = cost.reducers().getFirst();
+
+    assertThat(reducing.intake().rows()).isGreaterThan(3 * cost.perSite().rows() * 3000 / reducing.peers());
+  }
+
+  @Test void rowsThatMustMeetAtOnePeerAreTurnedAway() {
     String sql =
         "SELECT max(gap) FROM (SELECT ts - lag(ts) OVER (ORDER BY ts) AS gap FROM flows) g";
     assertThat(check(sql, STATISTICS.getFirst(), 3000).orElseThrow().reason()).contains("one peer");

@@ -15,6 +15,7 @@ import java.util.List;
  * @param atSites the step at the sites. It is as slow as the largest site
  * @param aggregators the step in which each aggregator merges its sites' rows
  * @param reducers a step for each stage after the first
+ * @param resultRows the rows of the answer
  */
 public record Cost(
     int sites,
@@ -23,7 +24,7 @@ public record Cost(
     List<Volume> sent,
     Step atSites,
     Step aggregators,
-    List<Step> reducers) {
+    List<Step> reducers, double resultRows) {
   /** Rows, and their size when packed. */
   public record Volume(double rows, double bytes) {
     static final Volume NONE = new Volume(0, 0);
@@ -64,8 +65,11 @@ public record Cost(
 
   private static final double SECONDS_PER_HOP = 0.15;
 
-  /** A row that a site sends is packed, checked, merged and reduced, which is this much work. */
-  private static final double WORK_PER_SENT_ROW = 5;
+  /**
+   * A row that a site sends is packed, checked, merged and reduced, which takes as long as five
+   * units of work. The other three are for its share of a thin link.
+   */
+  private static final double WORK_PER_SENT_ROW = 8;
 
   /** A second that the slowest reducers take is as bad as this many more rows from each site. */
   private static final double ROWS_PER_SECOND_OF_REDUCING = 5_000;

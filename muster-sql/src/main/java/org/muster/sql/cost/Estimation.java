@@ -39,6 +39,8 @@ final class Estimation {
 
   private final SampledRows[] arriving;
 
+private double resultRows;
+
   Estimation(Plan plan, SampleRelations.Setting setting) {
     this.plan = plan;
     this.setting = setting;
@@ -61,7 +63,7 @@ final class Estimation {
       reducers.add(reduce(stage));
     }
     return new Cost(
-        setting.sites(), perSite, atSite.work, Arrays.asList(sent), sites, aggregators, reducers);
+        setting.sites(), perSite, atSite.work, Arrays.asList(sent), sites, aggregators, reducers, resultRows);
   }
 
   /** At best, the coverage can do without the large sites, and the others skip most rows. */
@@ -139,20 +141,29 @@ final class Estimation {
     }
     List<SampledColumn> key = rows.at(exchange.getKeysList());
     long[] hashes = rows.keys(key);
-    Frequencies frequencies = new Frequencies(hashes, rows.weights());
-    // Rows that merge by further keys, as those of a distinct count do, can still be many for a
-    // key.
-    boolean oneRowPerKey =
-        exchange.hasMerge() && exchange.getMerge().getAggregate().getKeysCount() <= key.size();
-    double hottest = 0;
+    Frequencies frequencies = new Frequencies(hashes, unmergedWeights(exchange, rows));
+double hottest = 0;
     for (int row = 0; row < hashes.length; row++) {
-      if (frequencies.times(hashes[row]) > 1 && !oneRowPerKey) {
+      if (frequencies.times(hashes[row]) > 1 ) {
         double elsewhere = SampledRows.chanceElsewhere(key, row, outlook);
         hottest = Math.max(hottest, frequencies.weight(hashes[row]) * elsewhere);
       }
     }
     double busy = Math.clamp(rows.distinct(key, Outlook.EXPECTED), 1, partitions);
     return Math.max(1 / busy, hottest / rows.count());
+  }
+
+  /**
+   * The weights of the rows that merging leaves apart. A key can still have many of those, such as
+   * one for each host whose distinct count it wants.
+   */
+  private double[] unmergedWeights(Exchange exchange, SampledRows rows) {
+    double[] weights = rows.weights().clone();
+    if (exchange.hasMerge()) {
+      List<SampledColumn> groups = rows.at(exchange.getMerge().getAggregate().getKeysList());
+      Arrays.setAll(weights, row -> weights[row] * (1 - SampledRows.chanceElsewhere(groups, row, outlook)));
+    }
+    return weights;
   }
 
   private SampleRelations run(int stage, int places) {
@@ -164,7 +175,7 @@ final class Estimation {
       sent[number] = PackedSize.of(exchange, arriving[number], outlook);
     }
     if (stage == plan.getStagesCount() - 1) {
-      var _ = relations.estimate(plan.getResult());
+      resultRows = relations.estimate(plan.getResult()).count();
     }
     return relations;
   }

@@ -1,4 +1,6 @@
 package org.muster.sql.distribute;
+import java.util.Comparator;
+import org.muster.sql.tree.SqlType;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
@@ -55,17 +57,38 @@ record AggregatePlacer(Placer placer, Shipping shipping) {
     List<Variable> values = List.copyOf(Sets.difference(sent.keys().keySet(), groups));
     Node.Exchange.Route route;
     if (values.size() == 1 && spreadsBetter(values.getFirst(), groups, measures.values())) {
-      route = shipping.together(values);
+      route = shipping.together(ImmutableList.copyOf(Iterables.concat(Iterables.filter(groups, AggregatePlacer::isTimeBucket), values)));
     } else {
       // Few rows are better gathered at once than rehashed first, which costs a hop.
       boolean tiny =
           Variety.greatest(groups) == Variety.FEW
               && values.size() <= 1
               && !Variety.greatest(values).atLeast(Variety.MANY);
-      route = tiny ? Shipping.GATHER : shipping.together(spreading(groups));
+      route = tiny ? Shipping.GATHER : shipping.together(addressFirst(spreading(groups)));
     }
     return Preaggregation.finish(
-        aggregate, Shipping.send(input.with(sent), route).node(), keys, measures);
+        aggregate, Shipping.send(input.with(beginningWith(route.keys(), sent)), route).node(), keys, measures); }
+
+  /** Within an address, each bucket would take as many bytes as a whole time. */
+  private static boolean isTimeBucket(Variable key) {
+    return key.type().equals(SqlType.TIMESTAMP) && Variety.of(key) == Variety.FEW;
+  }
+
+  /**
+   * Rows are sorted by their route's keys before they are packed. Addresses pack several times as
+   * tightly in a few long sorted runs as in many short ones.
+   */
+  private static Collection<Variable> addressFirst(Collection<Variable> keys) {
+    return keys.stream()
+        .sorted(Comparator.comparing(key -> !key.type().isAddress() && Variety.of(key) != Variety.FEW))
+        .toList();
+  }
+
+  /** Aggregators can merge sorted runs without hashing them, if the first column is in order. */
+  private static Node.Aggregate beginningWith(List<Variable> first, Node.Aggregate groups) {
+    Map<Variable, Term> keys = Terms.identity(first);
+    keys.putAll(groups.keys());
+    return new Node.Aggregate(groups.input(), keys, groups.measures(), groups.step());
   }
 
   /**

@@ -17,15 +17,24 @@ public record TooExpensive(String reason, String advice) {
   /** Lesser work is too small to estimate well, and is left to run into its deadline. */
   private static final double LEAST_SECONDS = 2;
 
-  /** Turns a plan away if its work would outlast the deadline even in the best case. */
+  /** A plan that needs this share of its deadline at best does not owe its cost to guesses. */
+  private static final double SURE_SHARE = 1.0 / 3;
+
+  /**
+   * Turns a plan away if its work would outlast the deadline even in the best case. In a large pact,
+   * where a futile query holds up many others, it is enough that this is likely, and that the best
+   * case is heavy too.
+   */
   public static Optional<TooExpensive> check(
       Plan plan, Instant asOf, CostEstimator estimator, Duration deadline) {
     Cost best = estimator.bestCase(plan, asOf);
     double allowed = deadline.toMillis() / 1e3;
-    if (!(best.workSeconds() > Math.max(allowed, LEAST_SECONDS))) {
+    double tolerated = estimator.isLargePact() ? SURE_SHARE * allowed : allowed;
+    if (!(best.workSeconds() > Math.max(tolerated, LEAST_SECONDS))) {
       return Optional.empty();
     }
     Cost likely = estimator.estimate(plan, asOf);
+    if (Math.max(likely.waitSeconds(), best.workSeconds()) <= allowed) { return Optional.empty(); }
     String times =
         "This question would take %s sites about %s, and at best %s, but its deadline is %s: "
             .formatted(

@@ -27,25 +27,29 @@ import org.muster.sql.tree.QueryTree;
 /**
  * Chooses by cost whether a question gets a scout, and which hints that looks for.
  *
- * @param rowsPerPass what one more pass costs, as the rows that each site could send instead
- * @param leastGain by how much a rewrite of {@link OwnHosts} must lower a plan's {@link
- *     Cost#price()}
+ * @param rowsPerPass what one more pass costs apart from its work and its rows, as the rows that each site could send instead
+ * @param leastGain the share of a plan's {@link Cost#price()} that a use of {@link OwnHosts} must save
  */
 public record PassPlanner(Margins margins, double rowsPerPass, double leastGain) {
   public static final PassPlanner NEVER =
       new PassPlanner(Margins.STANDARD, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
 
-  /** From about here on, two passes take less processor time. See journal/hint-then-prove.md. */
-  private static final double ROWS_PER_PASS = 60_000;
+  /**
+   * For the frames and signatures of one more query, a second's wait, and the chance of a failed
+   * proof. See journal/own-hosts.md.
+   */
+  private static final double ROWS_PER_PASS = 25_000;
 
-  /** With less of the budget for disclosure left, a scout must save twice the usual rows. */
+  private static final double SHARE_FOR_FURTHER_HINT = 0.5;
+
+/** With less of the budget for disclosure left, a scout must save twice the usual rows. */
   private static final double LOW_BUDGET = 0.6;
 
   /** This much of that budget is kept for answers alone. */
   private static final double RESERVED_BUDGET = 0.1;
 
-  /** A proof makes a plan larger, and can fail. That is worth about this many rows. */
-  private static final double LEAST_GAIN = 2_000;
+  /** A smaller gain is within the error of the estimates, and not worth a proof that can fail. */
+private static final double LEAST_GAIN = 0.15;
 
   /** Each hint makes the plans larger, and is one more proof that can fail. */
   private static final int MOST_HINTS = 4;
@@ -94,11 +98,15 @@ public record PassPlanner(Margins margins, double rowsPerPass, double leastGain)
       Question question, UnaryOperator<Plan> checking, Function<Plan, List<String>> explain) {
     Choice choice = new Choice(question, checking).withOwnHosts();
     Optional<Series> chosen = choice.series();
+    List<String> texts = new ArrayList<>();
+    if (!choice.ownHosts.isEmpty()) {
+      texts.add("Each site finishes the work on its own masked hosts. The proof is that no two sites have the same pseudonyms");
+    }
     if (chosen.isEmpty()) {
-      return explain.apply(choice.onePass);
+      texts.addAll(explain.apply(choice.onePass));
+      return texts;
     }
     Series series = chosen.get();
-    List<String> texts = new ArrayList<>();
     texts.add(
         String.format(
             Locale.ROOT,
@@ -140,7 +148,7 @@ public record PassPlanner(Margins margins, double rowsPerPass, double leastGain)
     /** This choice, with each use of the sites' own hosts that lowers its price. */
     Choice withOwnHosts() {
 
-      if (!question.estimator().statistics().masksHosts() || rowsInOnePass() <= leastGain) {
+      if (!question.estimator().statistics().masksHosts() || rowsInOnePass() <= leastGain * price()) {
         return this;
       }
       QueryTree optimized = Optimizer.optimize(question.query());
@@ -150,7 +158,7 @@ public record PassPlanner(Margins margins, double rowsPerPass, double leastGain)
         Plan plan = Subtrees.distribute(optimized, List.of(), uses);
         if (plan.hasCounterexamples() && !plan.equals(best.onePass)) {
           Choice other = new Choice(question, checking, uses, checking.apply(plan));
-          best = best.price() - other.price() > leastGain ? other : best;
+          best = best.price() - other.price() > leastGain * best.price() ? other : best;
         }
       }
       return best;
@@ -236,16 +244,18 @@ public record PassPlanner(Margins margins, double rowsPerPass, double leastGain)
       return below;
     }
 
-    /** The scout's rows are counted twice, since the second pass sends about as many again. */
+    /**
+     * The scout's rows are counted twice, since the second pass sends about as many again. Only the
+     * first hint adds a pass, with its work. A further one adds a proof that can fail.
+     */
     private boolean pays(Hint hint, DoubleSupplier rowsKeptHome) {
-      if (rowsInOnePass() <= rowsPerPass) {
+      double least = hints.isEmpty() ? rowsPerPass : rowsPerPass * SHARE_FOR_FURTHER_HINT;
+      if (rowsInOnePass() <= least) {
         return false;
       }
-      Cost scout =
-          question.cost(
-              Series.of(question.query(), List.of(hint), margins, ownHosts, plan -> plan)
-                  .scoutingPlan());
-      return rowsKeptHome.getAsDouble() - 2 * scout.perSite().rows() > rowsPerPass;
+      Cost scout = question.cost(Series.of(question.query(), List.of(hint), margins, ownHosts, plan -> plan).scoutingPlan());
+      double work = hints.isEmpty() ? scout.priceOfWork() : 0;
+      return rowsKeptHome.getAsDouble() - 2 * scout.perSite().rows() - work > least;
     }
 
     /** What the large side sends depends on what is done with the join, so the whole is planned. */
