@@ -47,17 +47,23 @@ final class PlanShapeTest {
 
   @Test
   void pairsAreSortedSoThatTheyPackWellHoweverTheyAreSpelled() {
-    assertThat(sentBySites(plan("SELECT count(*) FROM (SELECT DISTINCT dst_port, src_ip FROM flows) p")))
+    assertThat(
+            sentBySites(
+                plan("SELECT count(*) FROM (SELECT DISTINCT dst_port, src_ip FROM flows) p")))
         .containsExactly("[src_ip, dst_port] by src_ip, dst_port, merged on the way");
     assertThat(sentBySites(plan("SELECT dst_port, count(DISTINCT src_ip) FROM flows GROUP BY 1")))
         .containsExactly("[src_ip, dst_port] by src_ip, merged on the way");
-    assertThat(sentBySites(plan("SELECT date_trunc('minute', ts), count(DISTINCT src_ip) FROM flows GROUP BY 1")))
+    assertThat(
+            sentBySites(
+                plan(
+                    "SELECT date_trunc('minute', ts), count(DISTINCT src_ip) FROM flows GROUP BY 1")))
         .singleElement()
         .asString()
         .contains("by time_bucket('60 seconds', ts), src_ip");
   }
 
-  @Test void againstAllBlocklistsEachSourceTravelsOnceAndOnlyWideNetworksAreCopied() {
+  @Test
+  void againstAllBlocklistsEachSourceTravelsOnceAndOnlyWideNetworksAreCopied() {
     Plan plan = plan(FLAGSHIP.formatted(""));
 
     assertThat(sentBySites(plan))

@@ -1,6 +1,4 @@
 package org.muster.peer.policy;
-import org.muster.sql.cost.CostEstimator;
-import java.time.Instant;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -8,6 +6,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +17,7 @@ import org.muster.core.plan.Measure;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.RelationTrees;
+import org.muster.sql.cost.CostEstimator;
 
 /**
  * The number of rows that an asker announces for an answer that has no small LIMIT.
@@ -34,9 +34,9 @@ public final class AnnouncedRows {
   private static final int LIKELY_LIMIT = 1_000;
 
   /** Statistics have a large budget, of which a guess may ask for this share. */
-private static final double SHARE_OF_LIMIT = 0.9;
+  private static final double SHARE_OF_LIMIT = 0.9;
 
-private static final String TOO_LONG = "the answer has %d rows, which is more than was announced";
+  private static final String TOO_LONG = "the answer has %d rows, which is more than was announced";
   private static final Pattern LENGTH =
       Pattern.compile(TOO_LONG.formatted(0).replace("0", "(\\d{1,6})"));
   private static final JsonFactory JSON = new JsonFactory();
@@ -59,7 +59,8 @@ private static final String TOO_LONG = "the answer has %d rows, which is more th
     int listed =
         later.stream().mapToInt(relation -> relation.getValues().getRowsCount()).max().orElse(0);
     // The planner writes lists of two rows itself, and those do not lengthen an answer.
-    return Math.max(FIRST_GUESS + (listed > 2 ? listed : 0), foreseen(plan, estimator, asOf)); }
+    return Math.max(FIRST_GUESS + (listed > 2 ? listed : 0), foreseen(plan, estimator, asOf));
+  }
 
   /**
    * The length of an answer that has a row for each site, port or minute, and otherwise 0.
@@ -80,7 +81,8 @@ private static final String TOO_LONG = "the answer has %d rows, which is more th
     double rows = estimator.bestCase(plan, asOf).resultRows() + FIRST_GUESS / 4.0;
     if (bounds.isStatistics()) {
       double rowBytes = columns.stream().mapToDouble(Weight::bits).sum() / Byte.SIZE;
-      double affordable = Resource.STATISTICS_BYTES.standard().perQuery() * SHARE_OF_LIMIT / rowBytes;
+      double affordable =
+          Resource.STATISTICS_BYTES.standard().perQuery() * SHARE_OF_LIMIT / rowBytes;
       return (int) Math.min(2 * rows, Math.min(affordable, Disclosure.MOST_RESULT_ROWS));
     }
     return rows <= Math.max(estimator.sites(), LIKELY_LIMIT) + FIRST_GUESS ? (int) rows : 0;

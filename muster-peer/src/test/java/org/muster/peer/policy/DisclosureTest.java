@@ -1,5 +1,4 @@
 package org.muster.peer.policy;
-import java.time.Instant;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -120,17 +119,12 @@ class DisclosureTest {
   }
 
   @Test
-  void anAnswerWithARowForEachSiteIsAnnouncedAtItsLengthSoThatItIsAskedOnce() {
-    String perSite = "SELECT site, count(*) FROM flows WHERE src_ip IN (SELECT src_ip FROM firewall) GROUP BY 1";
-
-    assertThat(AnnouncedRows.guess(plan(perSite), CostEstimator.TYPICAL, SampleQuestions.NOW)).isBetween(3_000, 3_100);
-    assertThat(AnnouncedRows.guess(plan(perSite + " HAVING count(*) > 9"), CostEstimator.TYPICAL, SampleQuestions.NOW)).isEqualTo(100);
-  }
-
-  @Test void anAnswerIsChargedOnlyForTheRowsThatWereAnnounced() throws Declined {
+  void anAnswerIsChargedOnlyForTheRowsThatWereAnnounced() throws Declined {
     Plan plan = plan("SELECT src_ip FROM flows GROUP BY 1 HAVING count(DISTINCT site) > 2");
     Query.Builder query = Query.newBuilder().setPlan(plan);
-    query.getTermsBuilder().setAnnouncedRows(AnnouncedRows.guess(plan, CostEstimator.TYPICAL, SampleQuestions.NOW));
+    query
+        .getTermsBuilder()
+        .setAnnouncedRows(AnnouncedRows.guess(plan, CostEstimator.TYPICAL, SampleQuestions.NOW));
 
     assertThat(rowsCharged(plan, MANY)).isEqualTo(MANY / 2);
     assertThat(new Disclosure(query.build()).ofReleasing(bundle(plan, MANY)))

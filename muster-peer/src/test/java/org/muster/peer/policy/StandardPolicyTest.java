@@ -1,5 +1,4 @@
 package org.muster.peer.policy;
-import org.muster.sql.cost.CostEstimator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,7 @@ import org.muster.core.query.Query;
 import org.muster.engine.LocalPact;
 import org.muster.sql.Cookbook;
 import org.muster.sql.Planner;
+import org.muster.sql.cost.CostEstimator;
 import org.muster.testkit.synthetic.Feeder;
 import org.muster.testkit.synthetic.LogDesign;
 
@@ -31,7 +31,9 @@ class StandardPolicyTest {
       for (String sql : Cookbook.questions()) {
         Plan plan = planner.plan(sql, now);
         Query.Builder query = Query.newBuilder().setPlan(plan);
-        query.getTermsBuilder().setAnnouncedRows(AnnouncedRows.guess(plan, CostEstimator.TYPICAL, now));
+        query
+            .getTermsBuilder()
+            .setAnnouncedRows(AnnouncedRows.guess(plan, CostEstimator.TYPICAL, now));
         Contribution sent = site.contribute(0, query.build());
         assertThat(sent.hasRows()).as(sql).isTrue();
         Bundle bundle = sent.getRows().getBundle();

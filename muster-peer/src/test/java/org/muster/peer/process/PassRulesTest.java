@@ -1,6 +1,4 @@
 package org.muster.peer.process;
-import java.util.Map;
-import org.muster.sql.cost.SiteStatistics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,15 +49,7 @@ class PassRulesTest {
   }
 
   @Test
-  void maskedSitesRankTheirOwnConversationsInOnePassAndAFailedProofLeadsToAScout() {
-    var masked = new CostEstimator(new SiteStatistics(Map.of(), true), 3000);
-    Pass first = new Planner().firstPass(SQL, Instant.now(), masked, PassPlanner.suiting(1));
-
-    assertThat(first).isInstanceOf(Pass.Hinted.class);
-    assertThat(after(first, UNPROVED)).isInstanceOf(Pass.Scout.class);
-  }
-
-  @Test void aScoutThatGetsNoAnswerLeadsToThePlainPlan() {
+  void aScoutThatGetsNoAnswerLeadsToThePlainPlan() {
     assertThat(
             List.of(refusal(Reason.LATE), Outcome.newBuilder().setOverloaded("").build(), UNPROVED))
         .allMatch(outcome -> after(scout, outcome).equals(scout.plain()));

@@ -24,12 +24,15 @@ import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
 import org.muster.engine.LocalPact;
+import org.muster.peer.policy.AnnouncedRows;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.Cost;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.sql.cost.TableSample;
 import org.muster.sql.explain.TooExpensive;
+import org.muster.sql.passes.Pass;
+import org.muster.sql.passes.PassPlanner;
 import org.muster.store.Snapshot;
 import org.muster.testkit.synthetic.Feeder;
 import org.muster.testkit.synthetic.LogDesign;
@@ -101,25 +104,63 @@ class EstimatesTest {
 
   @Test
   void aLargePactTurnsAwayWhatIsLikelyToMissItsDeadlineAndIsHeavyAtBest() {
-    Plan plan = new Planner().plan("SELECT max(gap) FROM (SELECT ts - lag(ts) OVER (PARTITION BY src_ip, dst_ip ORDER BY ts) AS gap FROM flows) g", NOW);
+    Plan plan =
+        new Planner()
+            .plan(
+                "SELECT max(gap) FROM (SELECT ts - lag(ts) OVER (PARTITION BY src_ip, dst_ip ORDER BY ts) AS gap FROM flows) g",
+                NOW);
     var estimator = new CostEstimator(STATISTICS.getFirst(), 3000);
     double best = estimator.bestCase(plan, NOW).workSeconds();
     double likely = estimator.estimate(plan, NOW).waitSeconds();
 
-    assertThat(TooExpensive.check(plan, NOW, estimator, Duration.ofMillis((long) (1100 * best)))).isPresent();
-    assertThat(TooExpensive.check(plan, NOW, estimator, Duration.ofMillis((long) (1100 * likely)))).isEmpty();
+    assertThat(TooExpensive.check(plan, NOW, estimator, Duration.ofMillis((long) (1100 * best))))
+        .isPresent();
+    assertThat(TooExpensive.check(plan, NOW, estimator, Duration.ofMillis((long) (1100 * likely))))
+        .isEmpty();
   }
 
   @Test
   void theHostsOfOneScannerAreSeenToMeetAtOneReducer() {
-    Plan plan = new Planner().plan("SELECT src_ip, count(DISTINCT dst_ip) FROM flows WHERE tcp_flags = 2 GROUP BY 1", NOW);
+    Plan plan =
+        new Planner()
+            .plan(
+                "SELECT src_ip, count(DISTINCT dst_ip) FROM flows WHERE tcp_flags = 2 GROUP BY 1",
+                NOW);
     Cost cost = new CostEstimator(STATISTICS.getFirst(), 3000).estimate(plan, NOW);
     Cost.Step reducing = cost.reducers().getFirst();
 
-    assertThat(reducing.intake().rows()).isGreaterThan(3 * cost.perSite().rows() * 3000 / reducing.peers());
+    assertThat(reducing.intake().rows())
+        .isGreaterThan(3 * cost.perSite().rows() * 3000 / reducing.peers());
   }
 
-  @Test void rowsThatMustMeetAtOnePeerAreTurnedAway() {
+  @Test
+  void anAnswerWithARowForEachSiteIsAnnouncedAtItsLengthSoThatItIsAskedOnce() {
+    String perSite =
+        "SELECT site, count(*) FROM flows f WHERE src_ip IN"
+            + " (SELECT src_ip FROM firewall w WHERE w.site <> f.site) GROUP BY 1";
+    var estimator = new CostEstimator(STATISTICS.getFirst(), 3000);
+
+    assertThat(AnnouncedRows.guess(new Planner().plan(perSite, NOW), estimator, NOW))
+        .isBetween(3_000, 3_100);
+    assertThat(
+            AnnouncedRows.guess(
+                new Planner().plan(perSite + " HAVING count(*) > 9", NOW), estimator, NOW))
+        .isEqualTo(100);
+  }
+
+  @Test
+  void maskedSitesRankTheirOwnConversationsInOnePassAndAFailedProofLeadsToAScout() {
+    String sql =
+        "SELECT src_ip, dst_ip, sum(bytes) FROM flows GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 9";
+    var masked = new CostEstimator(new SiteStatistics(STATISTICS.getLast().samples(), true), 3000);
+    var first = (Pass.Hinted) new Planner().firstPass(sql, NOW, masked, PassPlanner.suiting(1));
+
+    assertThat(masked.estimate(first.plan(), NOW).perSite().rows()).isLessThan(100);
+    assertThat(first.retry().get()).isInstanceOf(Pass.Scout.class);
+  }
+
+  @Test
+  void rowsThatMustMeetAtOnePeerAreTurnedAway() {
     String sql =
         "SELECT max(gap) FROM (SELECT ts - lag(ts) OVER (ORDER BY ts) AS gap FROM flows) g";
     assertThat(check(sql, STATISTICS.getFirst(), 3000).orElseThrow().reason()).contains("one peer");

@@ -24,7 +24,8 @@ public record Cost(
     List<Volume> sent,
     Step atSites,
     Step aggregators,
-    List<Step> reducers, double resultRows) {
+    List<Step> reducers,
+    double resultRows) {
   /** Rows, and their size when packed. */
   public record Volume(double rows, double bytes) {
     static final Volume NONE = new Volume(0, 0);

@@ -25,10 +25,13 @@ public record CostEstimator(SiteStatistics statistics, int sites) {
    */
   public Cost bestCase(Plan plan, Instant asOf) {
     return estimate(
-        plan, asOf, isLargePact() ? Outlook.BEST_IN_LARGE_PACT : Outlook.BEST_IN_SMALL_PACT); }
+        plan, asOf, isLargePact() ? Outlook.BEST_IN_LARGE_PACT : Outlook.BEST_IN_SMALL_PACT);
+  }
 
   /** Whether the pact is so large that its peers must be about as slow as estimates assume. */
-  public boolean isLargePact() { return sites >= LARGE_PACT; }
+  public boolean isLargePact() {
+    return sites >= LARGE_PACT;
+  }
 
   private Cost estimate(Plan plan, Instant asOf, Outlook outlook) {
     var setting =

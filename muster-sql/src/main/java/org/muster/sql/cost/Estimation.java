@@ -28,6 +28,9 @@ final class Estimation {
   /** A peer that takes in this many rows, and far more than its share, is a funnel. */
   private static final double FUNNEL_ROWS = 1e6;
 
+  /** An outside address with this share of one site's rows is likely to be busy at all of them. */
+  private static final double WIDESPREAD_SHARE = 0.01;
+
   private final Plan plan;
   private final SampleRelations.Setting setting;
   private final Outlook outlook;
@@ -39,7 +42,7 @@ final class Estimation {
 
   private final SampledRows[] arriving;
 
-private double resultRows;
+  private double resultRows;
 
   Estimation(Plan plan, SampleRelations.Setting setting) {
     this.plan = plan;
@@ -63,7 +66,14 @@ private double resultRows;
       reducers.add(reduce(stage));
     }
     return new Cost(
-        setting.sites(), perSite, atSite.work, Arrays.asList(sent), sites, aggregators, reducers, resultRows);
+        setting.sites(),
+        perSite,
+        atSite.work,
+        Arrays.asList(sent),
+        sites,
+        aggregators,
+        reducers,
+        resultRows);
   }
 
   /** At best, the coverage can do without the large sites, and the others skip most rows. */
@@ -142,11 +152,16 @@ private double resultRows;
     List<SampledColumn> key = rows.at(exchange.getKeysList());
     long[] hashes = rows.keys(key);
     Frequencies frequencies = new Frequencies(hashes, unmergedWeights(exchange, rows));
-double hottest = 0;
+    double hottest = 0;
     for (int row = 0; row < hashes.length; row++) {
-      if (frequencies.times(hashes[row]) > 1 ) {
+      if (frequencies.times(hashes[row]) > 1) {
         double elsewhere = SampledRows.chanceElsewhere(key, row, outlook);
-        hottest = Math.max(hottest, frequencies.weight(hashes[row]) * elsewhere);
+        boolean isEverywhere =
+            elsewhere > 0
+                && !outlook.isHopeful()
+                && frequencies.times(hashes[row]) > WIDESPREAD_SHARE * TableSample.ROWS;
+        hottest =
+            Math.max(hottest, frequencies.weight(hashes[row]) * (isEverywhere ? 1 : elsewhere));
       }
     }
     double busy = Math.clamp(rows.distinct(key, Outlook.EXPECTED), 1, partitions);
@@ -160,8 +175,11 @@ double hottest = 0;
   private double[] unmergedWeights(Exchange exchange, SampledRows rows) {
     double[] weights = rows.weights().clone();
     if (exchange.hasMerge()) {
-      List<SampledColumn> groups = rows.at(exchange.getMerge().getAggregate().getKeysList());
-      Arrays.setAll(weights, row -> weights[row] * (1 - SampledRows.chanceElsewhere(groups, row, outlook)));
+      List<Integer> further = new ArrayList<>(exchange.getMerge().getAggregate().getKeysList());
+      further.removeAll(exchange.getKeysList());
+      List<SampledColumn> groups = rows.at(further);
+      Arrays.setAll(
+          weights, row -> weights[row] * (1 - SampledRows.chanceElsewhere(groups, row, outlook)));
     }
     return weights;
   }

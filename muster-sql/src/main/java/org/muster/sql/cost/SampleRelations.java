@@ -287,7 +287,9 @@ final class SampleRelations {
     SampledRows grouped = input.groupedBy(keys, outlook).withColumns(columns);
     double read = isOverScan(aggregate.getInput()) ? lastScanShare : 1;
     // A distinct measure keeps each group's values, which are mostly too many for the cache.
-    boolean isLarge = grouped.count() > GROUPS_IN_CACHE || aggregate.getMeasuresList().stream().anyMatch(Measure::getDistinct);
+    boolean isLarge =
+        grouped.count() > GROUPS_IN_CACHE
+            || aggregate.getMeasuresList().stream().anyMatch(Measure::getDistinct);
     work += input.count() * read * (isLarge ? 1 : 2 * SCAN_WORK);
     lastGroupedRows = input.count();
     return keys.isEmpty() ? grouped.withCount(1) : grouped;

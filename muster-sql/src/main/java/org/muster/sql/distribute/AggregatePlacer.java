@@ -1,11 +1,10 @@
 package org.muster.sql.distribute;
-import java.util.Comparator;
-import org.muster.sql.tree.SqlType;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +15,7 @@ import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.Node;
 import org.muster.sql.tree.Nodes;
 import org.muster.sql.tree.Preaggregation;
+import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
 import org.muster.sql.tree.Uniqueness;
@@ -57,7 +57,11 @@ record AggregatePlacer(Placer placer, Shipping shipping) {
     List<Variable> values = List.copyOf(Sets.difference(sent.keys().keySet(), groups));
     Node.Exchange.Route route;
     if (values.size() == 1 && spreadsBetter(values.getFirst(), groups, measures.values())) {
-      route = shipping.together(ImmutableList.copyOf(Iterables.concat(Iterables.filter(groups, AggregatePlacer::isTimeBucket), values)));
+      route =
+          shipping.together(
+              ImmutableList.copyOf(
+                  Iterables.concat(
+                      Iterables.filter(groups, AggregatePlacer::isTimeBucket), values)));
     } else {
       // Few rows are better gathered at once than rehashed first, which costs a hop.
       boolean tiny =
@@ -67,7 +71,11 @@ record AggregatePlacer(Placer placer, Shipping shipping) {
       route = tiny ? Shipping.GATHER : shipping.together(addressFirst(spreading(groups)));
     }
     return Preaggregation.finish(
-        aggregate, Shipping.send(input.with(beginningWith(route.keys(), sent)), route).node(), keys, measures); }
+        aggregate,
+        Shipping.send(input.with(beginningWith(route.keys(), sent)), route).node(),
+        keys,
+        measures);
+  }
 
   /** Within an address, each bucket would take as many bytes as a whole time. */
   private static boolean isTimeBucket(Variable key) {
@@ -80,7 +88,8 @@ record AggregatePlacer(Placer placer, Shipping shipping) {
    */
   private static Collection<Variable> addressFirst(Collection<Variable> keys) {
     return keys.stream()
-        .sorted(Comparator.comparing(key -> !key.type().isAddress() && Variety.of(key) != Variety.FEW))
+        .sorted(
+            Comparator.comparing(key -> !key.type().isAddress() && Variety.of(key) != Variety.FEW))
         .toList();
   }
 

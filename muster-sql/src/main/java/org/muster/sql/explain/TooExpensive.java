@@ -21,9 +21,9 @@ public record TooExpensive(String reason, String advice) {
   private static final double SURE_SHARE = 1.0 / 3;
 
   /**
-   * Turns a plan away if its work would outlast the deadline even in the best case. In a large pact,
-   * where a futile query holds up many others, it is enough that this is likely, and that the best
-   * case is heavy too.
+   * Turns a plan away if its work would outlast the deadline even in the best case. In a large
+   * pact, where a futile query holds up many others, it is enough that this is likely, and that the
+   * best case is heavy too.
    */
   public static Optional<TooExpensive> check(
       Plan plan, Instant asOf, CostEstimator estimator, Duration deadline) {
@@ -34,7 +34,9 @@ public record TooExpensive(String reason, String advice) {
       return Optional.empty();
     }
     Cost likely = estimator.estimate(plan, asOf);
-    if (Math.max(likely.waitSeconds(), best.workSeconds()) <= allowed) { return Optional.empty(); }
+    if (Math.max(likely.waitSeconds(), best.workSeconds()) <= allowed) {
+      return Optional.empty();
+    }
     String times =
         "This question would take %s sites about %s, and at best %s, but its deadline is %s: "
             .formatted(

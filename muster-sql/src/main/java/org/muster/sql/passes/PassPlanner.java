@@ -27,8 +27,10 @@ import org.muster.sql.tree.QueryTree;
 /**
  * Chooses by cost whether a question gets a scout, and which hints that looks for.
  *
- * @param rowsPerPass what one more pass costs apart from its work and its rows, as the rows that each site could send instead
- * @param leastGain the share of a plan's {@link Cost#price()} that a use of {@link OwnHosts} must save
+ * @param rowsPerPass what one more pass costs apart from its work and its rows, as the rows that
+ *     each site could send instead
+ * @param leastGain the share of a plan's {@link Cost#price()} that a use of {@link OwnHosts} must
+ *     save
  */
 public record PassPlanner(Margins margins, double rowsPerPass, double leastGain) {
   public static final PassPlanner NEVER =
@@ -40,16 +42,19 @@ public record PassPlanner(Margins margins, double rowsPerPass, double leastGain)
    */
   private static final double ROWS_PER_PASS = 25_000;
 
+  /** However long the scan, sending more rows than this would hold up the thin links for longer. */
+  private static final double MOST_FOR_WORK = 75_000;
+
   private static final double SHARE_FOR_FURTHER_HINT = 0.5;
 
-/** With less of the budget for disclosure left, a scout must save twice the usual rows. */
+  /** With less of the budget for disclosure left, a scout must save twice the usual rows. */
   private static final double LOW_BUDGET = 0.6;
 
   /** This much of that budget is kept for answers alone. */
   private static final double RESERVED_BUDGET = 0.1;
 
   /** A smaller gain is within the error of the estimates, and not worth a proof that can fail. */
-private static final double LEAST_GAIN = 0.15;
+  private static final double LEAST_GAIN = 0.15;
 
   /** Each hint makes the plans larger, and is one more proof that can fail. */
   private static final int MOST_HINTS = 4;
@@ -100,7 +105,8 @@ private static final double LEAST_GAIN = 0.15;
     Optional<Series> chosen = choice.series();
     List<String> texts = new ArrayList<>();
     if (!choice.ownHosts.isEmpty()) {
-      texts.add("Each site finishes the work on its own masked hosts. The proof is that no two sites have the same pseudonyms");
+      texts.add(
+          "Each site finishes the work on its own masked hosts. The proof is that no two sites have the same pseudonyms");
     }
     if (chosen.isEmpty()) {
       texts.addAll(explain.apply(choice.onePass));
@@ -148,7 +154,8 @@ private static final double LEAST_GAIN = 0.15;
     /** This choice, with each use of the sites' own hosts that lowers its price. */
     Choice withOwnHosts() {
 
-      if (!question.estimator().statistics().masksHosts() || rowsInOnePass() <= leastGain * price()) {
+      if (!question.estimator().statistics().masksHosts()
+          || rowsInOnePass() <= leastGain * price()) {
         return this;
       }
       QueryTree optimized = Optimizer.optimize(question.query());
@@ -253,8 +260,11 @@ private static final double LEAST_GAIN = 0.15;
       if (rowsInOnePass() <= least) {
         return false;
       }
-      Cost scout = question.cost(Series.of(question.query(), List.of(hint), margins, ownHosts, plan -> plan).scoutingPlan());
-      double work = hints.isEmpty() ? scout.priceOfWork() : 0;
+      Cost scout =
+          question.cost(
+              Series.of(question.query(), List.of(hint), margins, ownHosts, plan -> plan)
+                  .scoutingPlan());
+      double work = hints.isEmpty() ? Math.min(scout.priceOfWork(), MOST_FOR_WORK) : 0;
       return rowsKeptHome.getAsDouble() - 2 * scout.perSite().rows() - work > least;
     }
 
