@@ -4,6 +4,7 @@ import com.google.common.base.Enums;
 import com.google.common.primitives.Doubles;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.muster.client.display.Errors;
 import org.muster.client.display.Format;
 import org.muster.client.display.ProgressLine;
 import org.muster.client.display.TextTable;
+import org.muster.client.export.Export;
 
 /** One analyst's settings and last answer. A user's mistake throws an IllegalArgumentException. */
 final class Session {
@@ -123,8 +125,14 @@ final class Session {
   }
 
   private void save(Path file) throws IOException {
-    Format chosen = file.toString().endsWith(".json") ? Format.JSON : Format.CSV;
-    Files.writeString(file, chosen.render(last()));
+    Answer answer = last();
+    try (Writer writer = Files.newBufferedWriter(file)) {
+      if (file.toString().endsWith(".json")) {
+        writer.write(Format.JSON.render(answer));
+      } else {
+        Export.CSV.write(answer, null, writer);
+      }
+    }
     out.print("Saved " + file + ", which " + CoverageText.summary(last()));
   }
 

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -18,11 +19,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
 import org.muster.client.Question;
 import org.muster.client.display.DeclineText;
+import org.muster.core.plan.FilterKind;
+import org.muster.core.plan.FilterRole;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
@@ -42,8 +46,11 @@ import org.muster.sql.InvalidQueryException;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.sql.explain.TooExpensive;
+import org.muster.sql.filter.FilterPlanner;
 import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Answers a client's question: plans it off the loop, runs one query on the loop for each pass, and
@@ -51,6 +58,8 @@ import org.muster.sql.passes.PassPlanner;
  */
 @SuppressWarnings("UndefinedEquals") // A future is equal only to itself, which is what is meant.
 final class PeerQuestions implements Questions {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerQuestions.class);
+
   private static final long PROGRESS_EVERY_MILLIS = 200;
 
   /**
@@ -69,6 +78,7 @@ final class PeerQuestions implements Questions {
   private final ProtocolStack stack;
   private final SharedResources resources;
   private final Supplier<SiteStatistics> statistics;
+  private final Supplier<? extends Map<FilterKind, FilterRole.Use>> leases;
   private final DoubleSupplier disclosureLeft;
   private final boolean announcesRows;
   private final Set<CompletableFuture<Verdict>> open = ConcurrentHashMap.newKeySet();
@@ -77,6 +87,7 @@ final class PeerQuestions implements Questions {
   /**
    * Takes the questions of one peer.
    *
+   * @param leases the leased filters that a question may use. They are read on the loop
    * @param disclosureLeft the share of its budget for disclosure that this site has left as an
    *     asker, by its own ledger. It is read on the loop
    * @param announcesRows whether to tell the sites how long an answer should be, which is needless
@@ -87,8 +98,10 @@ final class PeerQuestions implements Questions {
       ProtocolStack stack,
       SharedResources resources,
       Supplier<SiteStatistics> statistics,
+      Supplier<? extends Map<FilterKind, FilterRole.Use>> leases,
       DoubleSupplier disclosureLeft,
       boolean announcesRows) {
+    this.leases = leases;
     this.disclosureLeft = disclosureLeft;
     this.statistics = statistics;
     this.announcesRows = announcesRows;
@@ -105,6 +118,13 @@ final class PeerQuestions implements Questions {
   @Override
   public CompletableFuture<Verdict> ask(Question question, Consumer<Progress> watcher) {
     return new Inquiry(question, watcher).start();
+  }
+
+  @Override
+  public CompletableFuture<Verdict> askAndStoreIf(Question question, Predicate<ByteString> test) {
+    Inquiry inquiry = new Inquiry(question, null);
+    inquiry.storageTest = test;
+    return inquiry.start();
   }
 
   @Override
@@ -145,6 +165,9 @@ final class PeerQuestions implements Questions {
     private final long deadline;
     private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
     private volatile boolean isPut;
+
+    /** Decides whether the answer is stored. It is set before the start, or never. */
+    private @Nullable Predicate<ByteString> storageTest;
 
     // Touched only on the loop.
     private Cancellable timer = Cancellable.NOTHING;
@@ -203,8 +226,13 @@ final class PeerQuestions implements Questions {
 
     private void startPlanning() {
       PassPlanner passes = PassPlanner.suiting(disclosureLeft.getAsDouble());
+      FilterPlanner filters =
+          Double.isInfinite(passes.rowsPerPass())
+              ? FilterPlanner.NEVER
+              : FilterPlanner.standard(leases.get(), Instant.ofEpochMilli(loop.wallClock()));
       plan(
-          estimator -> resources.planner.firstPass(question.sql(), asOf(), estimator, passes),
+          estimator ->
+              resources.planner.firstPass(question.sql(), asOf(), estimator, passes, filters),
           Outcome.getDefaultInstance());
     }
 
@@ -292,9 +320,25 @@ final class PeerQuestions implements Questions {
       long millis = PassRules.millisFor(pass, deadline - loop.now());
       Asking asking = stack.ask(planned, millis, outcome -> afterPass(pass, outcome));
       query = asking;
+      Predicate<ByteString> test = storageTest;
+      if (test != null) {
+        asking.storeOnlyIf((draft, store) -> decideOnStoring(test, draft, store));
+      }
       if (watcher != null) {
         watch(asking, watcher);
       }
+    }
+
+    private void decideOnStoring(Predicate<ByteString> test, PackedAnswer draft, Runnable store) {
+      offTheLoop(
+          Thread::startVirtualThread,
+          () -> {
+            if (test.test(AnswerCodec.open(draft))) {
+              loop.execute(store);
+            } else {
+              verdict.complete(new Verdict.Unstored());
+            }
+          });
     }
 
     /**
@@ -314,6 +358,9 @@ final class PeerQuestions implements Questions {
     /** Asks again if the answer was longer than announced, goes on to the next pass, or ends. */
     private void afterPass(Pass pass, Outcome outcome) {
       timer.cancel();
+      if (pass instanceof Pass.Filtered && outcome.hasFailure()) {
+        LOG.info("event=filtered_pass_failed {}", outcome.getFailure());
+      }
       OptionalInt rows = AnnouncedRows.correction(outcome.getFailure());
       if (rows.isPresent() && ++corrections <= MOST_CORRECTIONS) {
         put(pass, corrections < MOST_CORRECTIONS ? rows.getAsInt() : 0);
