@@ -227,7 +227,7 @@ final class PeerQuestions implements Questions {
     private void startPlanning() {
       PassPlanner passes = PassPlanner.suiting(disclosureLeft.getAsDouble());
       FilterPlanner filters =
-          passes.equals(PassPlanner.NEVER)
+          Double.isInfinite(passes.rowsPerPass())
               ? FilterPlanner.NEVER
               : FilterPlanner.standard(leases.get(), Instant.ofEpochMilli(loop.wallClock()));
       plan(
@@ -275,7 +275,7 @@ final class PeerQuestions implements Questions {
           if (objection.isEmpty()) {
             int announced =
                 announcesRows && !(pass instanceof Pass.Scout)
-                    ? AnnouncedRows.guess(pass.plan())
+                    ? AnnouncedRows.guess(pass.plan(), estimator, asOf())
                     : 0;
             loop.execute(() -> put(pass, announced));
           } else if (previous.hasRefusal() || previous.hasOverloaded()) {

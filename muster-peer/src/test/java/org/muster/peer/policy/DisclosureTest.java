@@ -173,7 +173,9 @@ class DisclosureTest {
   void anAnswerIsChargedOnlyForTheRowsThatWereAnnounced() throws Declined {
     Plan plan = plan("SELECT src_ip FROM flows GROUP BY 1 HAVING count(DISTINCT site) > 2");
     Query.Builder query = Query.newBuilder().setPlan(plan);
-    query.getTermsBuilder().setAnnouncedRows(AnnouncedRows.guess(plan));
+    query
+        .getTermsBuilder()
+        .setAnnouncedRows(AnnouncedRows.guess(plan, CostEstimator.TYPICAL, SampleQuestions.NOW));
 
     assertThat(rowsCharged(plan, MANY)).isEqualTo(MANY / 2);
     assertThat(new Disclosure(query.build()).ofReleasing(bundle(plan, MANY)))
