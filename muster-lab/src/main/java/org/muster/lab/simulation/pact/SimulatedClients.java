@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.muster.core.plan.Plan;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Terms;
+import org.muster.lab.simulation.model.ModelFilterWork;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.protocol.answers.AnswerCodec;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
@@ -21,6 +23,7 @@ public final class SimulatedClients {
   private final List<String> answerIds = new ArrayList<>();
   private int asked;
   private int waiting;
+  private boolean usesFilters;
 
   public SimulatedClients(World world) {
     this.world = world;
@@ -28,6 +31,11 @@ public final class SimulatedClients {
 
   public void reportTo(Auditor auditor) {
     auditors.add(auditor);
+  }
+
+  /** From now on, flagships ask for as many sites as a leased filter needs. */
+  public void useLeasedFilters() {
+    usesFilters = true;
   }
 
   /** Asks a question. It calls back exactly once, at the latest a second after the deadline. */
@@ -55,11 +63,12 @@ public final class SimulatedClients {
       world.schedule(0, () -> ending.accept(read(turnedAway.get())));
       return;
     }
+    Plan plan = usesFilters ? ModelFilterWork.planWith(shape, asker.offeredLeases()) : shape.plan();
     asker
         .stack()
         .ask(
             new PlannedQuestion(
-                question.sql(), shape.plan(), asker.host().loop().wallClock(), terms, "analyst"),
+                question.sql(), plan, asker.host().loop().wallClock(), terms, "analyst"),
             terms.getDeadlineMillis(),
             outcome -> ending.accept(read(outcome)));
   }
