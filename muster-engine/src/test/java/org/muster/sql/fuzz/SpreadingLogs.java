@@ -35,11 +35,11 @@ final class SpreadingLogs {
       for (int source = 0; source < SOURCES_PER_PORT; source++) {
         Collections.shuffle(sites, random);
         int first = FIRST_REACH[random.nextInt(FIRST_REACH.length)];
-        int second = first + (random.nextInt(8) == 0 ? 1 : 0);
+        int second = first + (random.nextInt(8) == 0 ? 1 + random.nextInt(6) : 0);
         int last = second + (random.nextInt(4) == 0 ? 1 + random.nextInt(4) : 0);
         for (int place = 0; place < Math.min(SITES, last); place++) {
           int period = place < first ? 0 : place < second ? 1 : 2;
-          for (int flows = 1 + random.nextInt(3); flows > 0; flows--) {
+          for (int flows = 1 + random.nextInt(source == 0 ? 14 : 3); flows > 0; flows--) {
             rows.add(row(random, period, sites.get(place), port, source));
             period += random.nextInt(PERIODS - period);
           }

@@ -24,7 +24,7 @@ SELECT f.src_ip, w.src_ip FROM (SELECT DISTINCT src_ip FROM firewall WHERE dst_p
 SELECT src_ip, count(*) FROM flows WHERE {rows} AND dst_ip IN ({widespread}) GROUP BY 1
 SELECT src_ip FROM flows WHERE {rows} GROUP BY 1 HAVING count(DISTINCT site) {many} OR sum(bytes) > 1500
 SELECT src_ip FROM flows WHERE {rows} GROUP BY 1 HAVING NOT count(DISTINCT site) {many}
-SELECT src_ip FROM flows WHERE {rows} GROUP BY 1 HAVING count(*) {many}
+SELECT src_ip, count(DISTINCT site) FROM flows WHERE ts >= now() - INTERVAL '16 minutes' GROUP BY 1 HAVING count(*) {many}
 SELECT src_ip, count(DISTINCT site) FROM flows WHERE {rows} GROUP BY 1 HAVING sum(packets) {many}
 SELECT src_ip FROM flows WHERE {rows} GROUP BY 1 HAVING count(DISTINCT site) + 3 {many}
 SELECT subnet(src_ip, 24) FROM flows WHERE {rows} GROUP BY 1 HAVING count(DISTINCT site) {many}

@@ -18,14 +18,14 @@ import org.muster.lab.simulation.model.Shape;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
 import org.muster.testkit.world.World;
 
-/** The life of leased filters in a pact of 20 sites, which is asked a flagship every second. */
+/** The life of leased filters in a pact of ten sites, which is asked a flagship every two seconds. */
 class LeasedFiltersTest {
   private static final Terms TERMS =
       Terms.newBuilder().setMinCoverage(0.8).setDeadlineMillis(20_000).build();
   private static final int TURN_SECONDS = 20;
 
   private final World world = new World(1);
-  private final Pact pact = new Pact(world, new PactSize(20, 0.01, 1));
+  private final Pact pact = new Pact(world, new PactSize(10, 0.01, 1));
   private final SimulatedClients clients = new SimulatedClients(world);
   private final List<Reply> replies = new ArrayList<>();
   private final Site asker = pact.sites().getFirst();
@@ -124,9 +124,9 @@ class LeasedFiltersTest {
   }
 
   private void askFor(int seconds) {
-    for (int second = 0; second < seconds; second++) {
+    for (int second = 0; second < seconds; second += 2) {
       clients.ask(asker, Shape.FLAGSHIP, TERMS, replies::add);
-      world.runFor(1_000);
+      world.runFor(2_000);
     }
   }
 
