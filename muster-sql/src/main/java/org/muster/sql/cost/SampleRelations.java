@@ -56,6 +56,9 @@ final class SampleRelations {
   private static final double NETWORKS_HOLDING_AN_ADDRESS = 1e-4;
   private static final double WIDE_NETWORKS = 0.05;
 
+  /** Nearly all groups have one of this many sizes. */
+  private static final int USUAL_COUNTS = 16;
+
   private static final int TIME_COLUMN = 1;
 
   private final Setting setting;
@@ -280,7 +283,11 @@ final class SampleRelations {
       columns.add(
           switch (measure.getFunction()) {
             case MIN, MAX, BOOL_AND, BOOL_OR -> input.columns().get(measure.getArguments(0));
-            case COUNT -> computed(groups).withDomain(16);
+            case COUNT -> computed(groups).withDomain(USUAL_COUNTS);
+            case SUM ->
+                computed(groups)
+                    .withDomain(
+                        USUAL_COUNTS * input.columns().get(measure.getArguments(0)).domain());
             default -> computed(groups);
           });
     }

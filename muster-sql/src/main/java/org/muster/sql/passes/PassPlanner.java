@@ -43,7 +43,7 @@ public record PassPlanner(Margins margins, double rowsPerPass, double leastGain)
   private static final double ROWS_PER_PASS = 25_000;
 
   /** However long the scan, sending more rows than this would hold up the thin links for longer. */
-  private static final double MOST_FOR_WORK = 75_000;
+  private static final double MOST_FOR_WORK = 30_000;
 
   private static final double SHARE_FOR_FURTHER_HINT = 0.5;
 
@@ -155,7 +155,7 @@ public record PassPlanner(Margins margins, double rowsPerPass, double leastGain)
     Choice withOwnHosts() {
 
       if (!question.estimator().statistics().masksHosts()
-          || rowsInOnePass() <= leastGain * price()) {
+          || rowsInOnePass() <= leastGain * onePassCost.get().price()) {
         return this;
       }
       QueryTree optimized = Optimizer.optimize(question.query());
@@ -165,7 +165,7 @@ public record PassPlanner(Margins margins, double rowsPerPass, double leastGain)
         Plan plan = Subtrees.distribute(optimized, List.of(), uses);
         if (plan.hasCounterexamples() && !plan.equals(best.onePass)) {
           Choice other = new Choice(question, checking, uses, checking.apply(plan));
-          best = best.price() - other.price() > leastGain * best.price() ? other : best;
+          best = saves(best.onePassCost.get(), other.onePassCost.get()) ? other : best;
         }
       }
       return best;
@@ -193,17 +193,28 @@ public record PassPlanner(Margins margins, double rowsPerPass, double leastGain)
       // A ranking of so many groups is dear to scout twice, so it gets more candidates at once.
       boolean isDear =
           hints.getFirst() instanceof RankingHint && rowsInOnePass() > margins.manyGroups();
-      return Optional.of(
-          Series.of(
-              question.query(),
-              hints,
-              isDear ? margins.withMoreCandidates() : margins,
-              ownHosts,
-              checking));
+      Function<Set<OwnHosts.Use>, Series> using =
+          uses ->
+              Series.of(
+                  question.query(),
+                  hints,
+                  isDear ? margins.withMoreCandidates() : margins,
+                  uses,
+                  checking);
+      Series series = using.apply(ownHosts);
+      if (!ownHosts.contains(OwnHosts.Use.AS_KEYS)) {
+        return Optional.of(series);
+      }
+      // The hints may keep the same rows at home, and then splitting them off is only more work.
+      Series unsplit =
+          using.apply(Sets.difference(ownHosts, ImmutableSet.of(OwnHosts.Use.AS_KEYS)));
+      boolean splits =
+          saves(question.cost(unsplit.examplePlan()), question.cost(series.examplePlan()));
+      return Optional.of(splits ? series : unsplit);
     }
 
-    private double price() {
-      return onePassCost.get().price();
+    private boolean saves(Cost without, Cost with) {
+      return without.price() - with.price() > leastGain * without.price();
     }
 
     private double rowsInOnePass() {

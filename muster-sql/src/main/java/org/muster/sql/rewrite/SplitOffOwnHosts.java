@@ -39,9 +39,7 @@ record SplitOffOwnHosts(OwnHosts hosts) {
       return sort.mapInputs(
           input -> split(input, rows -> new Node.Sort(rows, sort.order(), 0, count)));
     }
-    if (node instanceof Node.Aggregate groups
-        && groups.measures().values().stream().allMatch(Aggregation::isMergeable)
-        && canBeSplit(groups.input())) {
+    if (node instanceof Node.Aggregate groups && merges(groups) && canBeSplit(groups.input())) {
       return splitBelow(groups);
     }
     return node.mapInputs(this::rewrite);
@@ -57,10 +55,29 @@ record SplitOffOwnHosts(OwnHosts hosts) {
         groups, split(groups.input(), rows -> subtotals.mapInputs(_ -> rows)), keys, measures);
   }
 
+  private static boolean merges(Node.Aggregate groups) {
+    return groups.measures().values().stream().allMatch(Aggregation::isMergeable);
+  }
+
   private static boolean canBeSplit(Node rows) {
-    return isRowByRow(rows)
-        ? canBeSplit(rows.inputs().getFirst())
-        : !Home.runs(rows) && !addressKeys(rows).isEmpty();
+    return keysForSplitting(rows) > 0;
+  }
+
+  /**
+   * By how many addresses the rows would be split. A row stays at home if any of those is a
+   * pseudonym, so an aggregate that can add up the parts gives way to an input that has more.
+   */
+  private static int keysForSplitting(Node rows) {
+    if (isRowByRow(rows)) {
+      return keysForSplitting(rows.inputs().getFirst());
+    }
+    int keys = Home.runs(rows) ? 0 : addressKeys(rows).size();
+    boolean givesWay =
+        keys > 0
+            && rows instanceof Node.Aggregate groups
+            && merges(groups)
+            && keysForSplitting(groups.input()) > keys;
+    return givesWay ? 0 : keys;
   }
 
   private static boolean isRowByRow(Node node) {
