@@ -8,6 +8,7 @@ import static org.muster.lab.testpact.Launcher.muster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +37,8 @@ import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.PactSite;
 import org.muster.lab.testpact.TestPact;
 import org.muster.peer.configuration.ConfigurationFile;
+import org.muster.peer.statistics.MaskingShare;
+import org.muster.sql.cost.SiteStatistics;
 
 /**
  * Real processes under the default policy. The hospital and the college use the same private
@@ -158,6 +161,17 @@ class MaskingIT {
     assertThat(foreign.exit()).isEqualTo(1);
     assertThat(foreign.err()).contains("Only its own site can resolve it");
     assertThat(foreign.out()).contains(pseudonym(college));
+  }
+
+  @Test
+  void anAskerThatMasksLearnsFromAnAnswerThatOthersDoNot() throws IOException {
+    var own = new SiteStatistics(Map.of(), true);
+    MaskingShare share = new MaskingShare();
+    assertThat(share.applyTo(own).masksHosts()).isTrue();
+
+    share.learnFrom(ByteString.copyFromUtf8(ask(hospital, "SELECT count(*) FROM sites").json()), 0);
+
+    assertThat(share.applyTo(own).masksHosts()).isFalse();
   }
 
   @Test

@@ -38,6 +38,7 @@ import org.muster.engine.lanes.Lanes;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Verdict;
 import org.muster.peer.policy.AnnouncedRows;
+import org.muster.peer.statistics.MaskingShare;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.answers.AnswerCodec;
 import org.muster.protocol.dataflow.asking.Asking;
@@ -78,6 +79,7 @@ final class PeerQuestions implements Questions {
   private final ProtocolStack stack;
   private final SharedResources resources;
   private final Supplier<SiteStatistics> statistics;
+  private final MaskingShare masking = new MaskingShare();
   private final Supplier<? extends Map<FilterKind, FilterRole.Use>> leases;
   private final DoubleSupplier disclosureLeft;
   private final boolean announcesRows;
@@ -267,7 +269,7 @@ final class PeerQuestions implements Questions {
       @Override
       public void run() {
         try {
-          CostEstimator estimator = new CostEstimator(statistics.get(), members);
+          CostEstimator estimator = new CostEstimator(masking.applyTo(statistics.get()), members);
           Pass pass = planner.apply(estimator);
           Duration allowed = Duration.ofMillis(question.terms().getDeadlineMillis());
           Optional<TooExpensive> objection =
@@ -375,8 +377,11 @@ final class PeerQuestions implements Questions {
         case ANSWER ->
             offTheLoop(
                 resources.answerThreads,
-                () ->
-                    verdict.complete(new Verdict.Answered(AnswerCodec.open(outcome.getAnswer()))));
+                () -> {
+                  ByteString answer = AnswerCodec.open(outcome.getAnswer());
+                  masking.learnFrom(answer, loop.now());
+                  verdict.complete(new Verdict.Answered(answer));
+                });
         case REFUSAL -> verdict.complete(new Verdict.Refused(explained(outcome.getRefusal())));
         case OVERLOADED -> overloaded(outcome.getOverloaded());
         case FAILURE, KIND_NOT_SET -> verdict.complete(new Verdict.Failed(outcome.getFailure()));

@@ -72,15 +72,19 @@ public record Cost(
    */
   private static final double WORK_PER_SENT_ROW = 8;
 
+  /** What a query costs a site even if it reads and sends nothing. */
+  private static final double FIXED_PRICE = 5_000;
+
   /** A second that the slowest reducers take is as bad as this many more rows from each site. */
   private static final double ROWS_PER_SECOND_OF_REDUCING = 5_000;
 
   /**
    * One number by which plans can be compared. It is the rows that the mean site sends, with its
-   * own work and the wait for the reducers converted to rows.
+   * own work, the fixed costs and the wait for the reducers converted to rows.
    */
   public double price() {
-    return perSite.rows()
+    return FIXED_PRICE
+        + perSite.rows()
         + priceOfWork()
         + ROWS_PER_SECOND_OF_REDUCING * reducers.stream().mapToDouble(Step::seconds).sum();
   }

@@ -10,8 +10,7 @@ import org.muster.core.plan.Table;
  * What the asking site knows of the pact's data: samples of its own tables.
  *
  * @param samples none for a table in which the site has no rows
- * @param masksHosts whether the site shows its own hosts as pseudonyms. The others are taken to do
- *     as it does
+ * @param masksHosts whether nearly all sites show their own hosts as pseudonyms, as far as is known
  */
 public record SiteStatistics(Map<Table, TableSample> samples, boolean masksHosts) {
   /** Of a site without logs. */
