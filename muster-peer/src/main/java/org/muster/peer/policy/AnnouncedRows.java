@@ -40,14 +40,7 @@ public final class AnnouncedRows {
 
   /** What to announce at first, or 0 if announcing would save the sites little. */
   public static int guess(Plan plan) {
-    List<Relation> later = new ArrayList<>();
-    for (int stage = 1; stage < plan.getStagesCount(); stage++) {
-      plan.getStages(stage).getSharedList().forEach(shared -> collect(shared, later));
-    }
-    plan.getExchangesList().stream()
-        .filter(exchange -> exchange.getStage() > 0)
-        .forEach(exchange -> collect(exchange.getSource(), later));
-    collect(plan.getResult(), later);
+    List<Relation> later = afterTheSites(plan);
     if (onlyCombines(later) || mostRows(plan) <= LIKELY_LIMIT) {
       return 0;
     }
@@ -83,6 +76,23 @@ public final class AnnouncedRows {
       throw new UncheckedIOException(impossible);
     }
     return count > announced ? Optional.of(TOO_LONG.formatted(count)) : Optional.empty();
+  }
+
+  /** Whether no site can have sent more rows than the answer has, unless a LIMIT cut it short. */
+  static boolean showsAllThatIsSent(Plan plan) {
+    return onlyCombines(afterTheSites(plan));
+  }
+
+  private static List<Relation> afterTheSites(Plan plan) {
+    List<Relation> later = new ArrayList<>();
+    for (int stage = 1; stage < plan.getStagesCount(); stage++) {
+      plan.getStages(stage).getSharedList().forEach(shared -> collect(shared, later));
+    }
+    plan.getExchangesList().stream()
+        .filter(exchange -> exchange.getStage() > 0)
+        .forEach(exchange -> collect(exchange.getSource(), later));
+    collect(plan.getResult(), later);
+    return later;
   }
 
   /** If so, each row that a site sends shows in the answer, and the site is charged for those. */

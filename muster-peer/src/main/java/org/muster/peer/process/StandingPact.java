@@ -3,8 +3,10 @@ package org.muster.peer.process;
 import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.muster.core.runtime.Loop;
+import org.muster.peer.api.AnswerSummary;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Questions.Question;
 import org.muster.peer.api.Verdict;
@@ -24,16 +26,27 @@ record StandingPact(String site, Loop loop, ProtocolStack stack, Meters meters, 
   public Result ask(Question question, Predicate<ByteString> isWorthStoring)
       throws InterruptedException, ExecutionException {
     loop.execute(() -> meters.start(site, question.analyst()));
-    CompletableFuture<Verdict> verdict = questions.askAndStoreIf(question, isWorthStoring);
+    AtomicInteger rows = new AtomicInteger();
+    CompletableFuture<Verdict> verdict =
+        questions.askAndStoreIf(
+            question,
+            draft -> {
+              rows.set(AnswerSummary.of(draft).rows());
+              return isWorthStoring.test(draft);
+            });
     try {
-      return verdict.thenApplyAsync(ending -> result(question, ending), loop::execute).get();
+      return verdict
+          .thenApplyAsync(ending -> result(question, ending, rows.get()), loop::execute)
+          .get();
     } finally {
       verdict.cancel(false);
     }
   }
 
-  private Result result(Question question, Verdict verdict) {
+  private Result result(Question question, Verdict verdict, int rows) {
     return new Result(
-        verdict, meters.stop(site, question.analyst()), stack.overlay().roster().members().size());
+        verdict,
+        meters.stop(site, question.analyst(), rows),
+        stack.overlay().roster().members().size());
   }
 }

@@ -1,0 +1,51 @@
+package org.muster.peer.policy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.muster.core.query.Query;
+
+class MetersTest {
+  private static final String CALLERS =
+      "SELECT src_ip, count(*) FROM flows WHERE dst_ip = '203.0.113.9' GROUP BY 1";
+
+  private final Meters meters = new Meters(Policy.STANDARD);
+
+  @Test
+  void aLookUpCostsWhatItsAnswerShowsThoughThisSiteSentNothing() {
+    assertThat(rowsTaken(CALLERS, 0)).isLessThan(5);
+    assertThat(rowsTaken(CALLERS, 1_000)).isGreaterThan(500);
+  }
+
+  @Test
+  void aQuestionThatFiltersWhatSitesSendCostsItsLimitEvenWithNoRows() {
+    assertThat(rowsTaken(CALLERS + " HAVING count(*) > 9 LIMIT 100", 0)).isBetween(50.0, 110.0);
+  }
+
+  @Test
+  void onlyTheMeteredAnalystAtTheMeteredSiteCounts() {
+    Query query = query(CALLERS);
+    meters.start("here", "ada");
+    meters.charged(query, Map.of(Resource.WORK_MILLIS, 9_000L));
+    meters.charged(query.toBuilder().setAnalyst("bob").build(), Map.of(Resource.WORK_MILLIS, 1L));
+    meters.charged(query.toBuilder().setAskingSite("x").build(), Map.of(Resource.WORK_MILLIS, 1L));
+    assertThat(meters.stop("here", "ada", 0)).isEqualTo(0.01);
+  }
+
+  /** The share that was taken, as that share of the budget for rows. */
+  private double rowsTaken(String sql, int answerRows) {
+    meters.start("here", "ada");
+    meters.admitted(query(sql));
+    return meters.stop("here", "ada", answerRows)
+        * Policy.STANDARD.allowance(Resource.DISCLOSED_ROWS).perHour();
+  }
+
+  private static Query query(String sql) {
+    return Query.newBuilder()
+        .setAskingSite("here")
+        .setAnalyst("ada")
+        .setPlan(SampleQuestions.plan(sql))
+        .build();
+  }
+}
