@@ -99,23 +99,24 @@ public final class InMemoryEngine {
     }
 
     // Rows that are known not to fit should not be unpacked or paired in vain.
+    Pages source = Pages.of(pipeline, resources);
     long expected =
         switch (pipeline.source()) {
           case Pipeline.Streamed streamed when pipeline.conditions().isEmpty() ->
               streamed.rows().count();
+          case Pipeline.Encoded encoded when pipeline.conditions().isEmpty() ->
+              encoded.rows().size();
           case Pairs pairs when pipeline.conditions().isEmpty() -> pairs.count();
-          default -> 0;
+          default -> source instanceof StoredPages stored ? stored.count() : 0;
         };
     Scalar outputs = outputsOf(pipeline);
     Iterator<Rows> pages =
-        Iterators.transform(
-            Pages.of(pipeline, resources).read(), page -> new Rows(outputs.evaluate(page)));
+        Iterators.transform(source.read(), page -> new Rows(outputs.evaluate(page)));
     return gather(pages, pipeline.types(), expected, resources);
   }
 
   public Pipeline aggregate(Pipeline input, Grouping grouping) {
-    Rows groups = new Aggregation(input, grouping, resources).run();
-    return Pipeline.of(new Pipeline.Held(grouping.combiner().resultTypes(), HeldRows.of(groups)));
+    return Pipeline.of(new Aggregation(input, grouping, resources).run());
   }
 
   public Pipeline join(Pipeline left, Pipeline right, HashJoin join) {
@@ -124,9 +125,59 @@ public final class InMemoryEngine {
         : join.probe(left, hold(right), this, resources);
   }
 
+  /**
+   * An inner, semi or anti join with exactly one row, as a filter and a projection of the left
+   * side. So a threshold or a total that is joined to the logs does not make them leave their
+   * compact form.
+   */
+  public Pipeline joinOneRow(Pipeline left, Pipeline.Held right, Join join) {
+    List<Expression> constants = Constants.literals(right.rows().read().next(), right.types());
+    Fallback.unless(left.supports(constants));
+    Pipeline pairs =
+        left.project(
+            Stream.concat(Expressions.columns(left.outputs().size()).stream(), constants.stream())
+                .toList());
+    List<Expression> conditions = join.getConditionsList();
+    Fallback.unless(conditions.stream().allMatch(pairs::supportsCondition));
+    if (join.getKind() == Join.Kind.ANTI) {
+      Expression all =
+          Expressions.condition(
+              Call.Operator.AND, plus(conditions, Expressions.truth()).toArray(Expression[]::new));
+      conditions =
+          List.of(
+              Expressions.condition(
+                  Call.Operator.NOT,
+                  Expressions.condition(
+                      Call.Operator.IS_NOT_DISTINCT_FROM, all, Expressions.truth())));
+      Fallback.unless(pairs.supports(conditions));
+    }
+    Pipeline matched = pairs.filter(conditions);
+    return join.getKind() == Join.Kind.INNER
+        ? matched
+        : matched.project(Expressions.columns(left.outputs().size()));
+  }
+
   /** A semi, anti or mark join that asks whether one of the networks holds a column's address. */
   public Pipeline search(Pipeline left, int column, NetworkSet networks, Join.Kind kind) {
-    return marked(left, kind, List.of(Expressions.column(column)), networks::holds);
+    Expression address = left.outputs().get(column);
+    if (!(left.source() instanceof CodedSource coded) || !address.hasColumn()) {
+      return marked(left, kind, List.of(Expressions.column(column)), networks::holds);
+    }
+    // Over codes the search is one more column, so that no row has to be copied.
+    Expression found = Expressions.column(coded.types().size());
+    CodedSource searched =
+        coded.withSearches(
+            plus(coded.searches(), new CodedSource.Search(address.getColumn(), networks)));
+    if (kind == Join.Kind.MARK) {
+      return new Pipeline(searched, left.conditions(), plus(left.outputs(), found));
+    }
+    Expression kept =
+        kind == Join.Kind.SEMI ? found : Expressions.condition(Call.Operator.NOT, found);
+    return new Pipeline(searched, plus(left.conditions(), kept), left.outputs());
+  }
+
+  private static <T> List<T> plus(List<T> list, T last) {
+    return Stream.concat(list.stream(), Stream.of(last)).toList();
   }
 
   /**
@@ -190,7 +241,8 @@ public final class InMemoryEngine {
     // Inverting the bits reverses the order. The queue holds the greatest, with their least first.
     long inversion = key.getDescending() ? 0 : -1;
     LongPriorityQueue best = new LongHeapPriorityQueue();
-    (pages instanceof StoredPages stored ? stored.read(key.getDescending()) : pages.read())
+    pages
+        .read(key.getDescending())
         .forEachRemaining(page -> offer(values.evaluate(page).getFirst(), inversion, best, count));
     if (best.size() < count) {
       return input;

@@ -2,6 +2,7 @@ package org.muster.engine.memory;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.muster.core.plan.Column;
@@ -27,15 +28,34 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
   private static final int MOST_EXPRESSION_BYTES = 512 << 10;
 
   /** Where the rows come from. */
-  public sealed interface Source permits Stored, Streamed, Held, Pairs {
+  public sealed interface Source permits CodedSource, Streamed, Held, Pairs {
     List<Type> types();
   }
 
   /** A table of the site's, with every column but {@code site}. */
-  record Stored(Table table) implements Source {
+  record Stored(Table table, List<Type> columns, List<Search> searches) implements CodedSource {
+    Stored(Table table) {
+      this(table, Schema.ingestedColumns(table).stream().map(Column::getType).toList(), List.of());
+    }
+
     @Override
-    public List<Type> types() {
-      return Schema.ingestedColumns(table).stream().map(Column::getType).toList();
+    public Stored withSearches(List<Search> others) {
+      return new Stored(table, columns, others);
+    }
+  }
+
+  /**
+   * The groups of an aggregate, whose addresses are still codes. The dictionaries are by column.
+   */
+  record Encoded(
+      List<Type> columns,
+      Rows rows,
+      Map<Integer, AddressDictionary> dictionaries,
+      List<Search> searches)
+      implements CodedSource {
+    @Override
+    public Encoded withSearches(List<Search> others) {
+      return new Encoded(columns, rows, dictionaries, others);
     }
   }
 
@@ -56,7 +76,8 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
   }
 
   public static Pipeline of(Source source) {
-    return new Pipeline(source, List.of(), Expressions.columns(source.types().size()));
+    List<Type> columns = source instanceof CodedSource coded ? coded.columns() : source.types();
+    return new Pipeline(source, List.of(), Expressions.columns(columns.size()));
   }
 
   public static Pipeline of(Scan scan, String site) {

@@ -34,10 +34,19 @@ public final class Totals {
     resize(groups);
   }
 
+  /** Says about how many rows will be added. */
+  public void expect(long rows) {
+    for (Total total : totals) {
+      if (total.firstOccurrences != null) {
+        total.firstOccurrences.expect(rows);
+      }
+    }
+  }
+
   /** Makes room for this many groups, and for some more, since each batch of logs brings a few. */
   public void makeRoom(int groups) {
     if (groups > rowCounts.length) {
-      resize(Math.max(groups + groups / 8, rowCounts.length * 3 / 2));
+      resize(Math.max(groups + groups / 8, rowCounts.length * 2));
     }
   }
 
@@ -69,16 +78,16 @@ public final class Totals {
     return new Rows(vectors);
   }
 
-  /** The places in the array of those groups that have any rows. */
-  public int[] placesWithRows(int[] groups) {
+  /** Those of the groups that have any rows, in the same order. */
+  public int[] withRows(int[] groups) {
     int[] counts = rowCounts;
-    int[] places = new int[groups.length];
+    int[] kept = new int[groups.length];
     int count = 0;
-    for (int place = 0; place < groups.length; place++) {
-      places[count] = place;
-      count += -counts[groups[place]] >>> 31;
+    for (int group : groups) {
+      kept[count] = group;
+      count += -counts[group] >>> 31;
     }
-    return count == places.length ? places : Arrays.copyOf(places, count);
+    return count == kept.length ? kept : Arrays.copyOf(kept, count);
   }
 
   /** A row for each of these groups, after its row of the keys. The totals stay as they are. */
@@ -189,12 +198,14 @@ public final class Totals {
     private void compare(int[] groups, int count, Vector input) {
       long[] extremes = results.values();
       long[] values = input.values();
+      boolean[] nulls = input.nulls();
+      // Inverting the bits reverses the order.
+      long inversion = step.kind == Kind.LEAST ? -1 : 0;
       for (int row = 0; row < count; row++) {
-        if (!input.isNull(row)) {
-          long known = extremes[groups[row]];
-          extremes[groups[row]] =
-              step.kind == Kind.LEAST ? Math.min(known, values[row]) : Math.max(known, values[row]);
-        }
+        int group = groups[row];
+        long known = extremes[group] ^ inversion;
+        long value = nulls != null && nulls[row] ? Long.MIN_VALUE : values[row] ^ inversion;
+        extremes[group] = (value > known ? value : known) ^ inversion;
       }
     }
 
