@@ -108,6 +108,12 @@ class HttpApiIT {
     assertThat(api(3).download(export + "?format=csv")).contains("\"'=1\"");
     assertThat(api.call(export + "?format=stix&column=label", "").code()).isEqualTo("bad_request");
 
+    String many =
+        "SELECT DISTINCT '11.0.0.0'::inet + n FROM sites, generate_series(1, 30000) AS g(n)";
+    String large = ask(1, question(many)).json().path("id").asText();
+    assertThat(api.call("GET /v1/exports/" + large + "?format=stix", "").code())
+        .isEqualTo("too_large");
+
     api.call("DELETE" + path, "");
     assertThat(api.call("GET" + path, "").status()).isEqualTo(404);
   }

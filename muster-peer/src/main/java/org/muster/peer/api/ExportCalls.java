@@ -6,6 +6,7 @@ import com.google.common.base.Enums;
 import com.google.protobuf.ByteString;
 import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.util.Locale;
 import java.util.concurrent.Executor;
@@ -19,6 +20,30 @@ import org.muster.peer.http.HttpException;
 
 /** The HTTP call that gives a stored answer as a file for another tool. */
 public final class ExportCalls {
+  /**
+   * A reply waits in memory until its client has read it. A STIX bundle takes 650 bytes for each
+   * indicator, so this has room for 25,000.
+   */
+  private static final int MOST_BYTES = 16 << 20;
+
+  private static final class TooLarge extends IOException {}
+
+  /** Collects a file, and throws as soon as it is too large. */
+  private static final class BoundedFile extends OutputStream {
+    final ByteString.Output bytes = ByteString.newOutput();
+
+    @Override
+    public void write(int one) throws TooLarge {
+      write(new byte[] {(byte) one}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] more, int offset, int length) throws TooLarge {
+      checkSize((long) bytes.size() + length);
+      bytes.write(more, offset, length);
+    }
+  }
+
   private ExportCalls() {}
 
   public static void addTo(Routes routes, Questions questions, Executor threads) {
@@ -43,14 +68,29 @@ public final class ExportCalls {
   private static void reply(
       Exchange exchange, ByteString json, Export format, @Nullable String column) {
     try {
+      checkSize(json.size());
       Answer answer = Answer.parse(json.toStringUtf8());
-      ByteString.Output file = ByteString.newOutput();
+      BoundedFile file = new BoundedFile();
       format.write(answer, column, new BufferedWriter(new OutputStreamWriter(file, UTF_8)));
-      exchange.replyWithFile(format.fileName(answer), format.mediaType(), file.toByteString());
+      exchange.replyWithFile(
+          format.fileName(answer), format.mediaType(), file.bytes.toByteString());
+    } catch (TooLarge _) {
+      exchange.reply(
+          new HttpException(
+              413,
+              "too_large",
+              "A peer exports %d MB at most. `muster export` has no such limit."
+                  .formatted(MOST_BYTES >> 20)));
     } catch (IllegalArgumentException unfit) {
       exchange.reply(HttpException.badRequest(String.valueOf(unfit.getMessage())));
     } catch (IOException | RuntimeException bug) {
       exchange.fail(bug);
+    }
+  }
+
+  private static void checkSize(long bytes) throws TooLarge {
+    if (bytes > MOST_BYTES) {
+      throw new TooLarge();
     }
   }
 }
