@@ -46,6 +46,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [spreading-answers.md](spreading-answers.md): replicas over the whole pact, signed receipts, quotas and the reserve, and what they cost
 - [convoys.md](convoys.md): getting a surge through thin links
 - [hint-then-prove.md](hint-then-prove.md): rankings and selective joins in two passes that share no state, and why there is no leased filter
+- [own-hosts.md](own-hosts.md): what the hunt makes sites send, and finishing the rows of a masked host at its own site
 - [filter-pass.md](filter-pass.md): a first pass that only filters, built and left out
 - [healing.md](healing.md): spreading the end of a partition, in eight forms
 - [links.md](links.md): TLS, framing and pacing
@@ -85,6 +86,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [attacking-the-policy.md](attacking-the-policy.md): an independent attempt to beat the bound on one asker, and the three holes that it found
 - [masking.md](masking.md): showing a site's own hosts as pseudonyms, instead of declining
 - [analyst-tools.md](analyst-tools.md), [postgres-protocol.md](postgres-protocol.md): the clients
+- [standing-questions.md](standing-questions.md): telling news from churn, ticks that store nothing, pacing, webhooks and exports
 - [peer-footprint.md](peer-footprint.md): what a peer's JVM costs
 - [collectors.md](collectors.md): why a starved peer replied late, and four collectors compared
 - [starting-sooner.md](starting-sooner.md): where a joiner's 13 seconds went

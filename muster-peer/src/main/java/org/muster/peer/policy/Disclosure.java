@@ -31,7 +31,7 @@ final class Disclosure {
   /** A proof that fails under a leased filter names some buckets, which a plan can fill at will. */
   private static final Size SUSPECTS = suspects();
 
-  private static final double MOST_RESULT_ROWS = 100_000;
+  static final double MOST_RESULT_ROWS = 100_000;
 
   /** All the bits of some rows, and how many of them can say who or when. */
   private record Size(double bits, double identifying) {
