@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.muster.core.roster.Member;
@@ -60,13 +63,40 @@ class CellsTest {
             .mapToObj(cell -> cells.owner(3, cell, _ -> true).orElseThrow().site())
             .toList();
     assertThat(overlay(owners.getFirst()).neighbours()).containsAll(owners.subList(1, 64));
-    var links =
-        ROSTER.members().stream()
-            .filter(member -> !member.site().equals(owners.getFirst()))
-            .mapToInt(member -> overlay(member.site()).neighbours().size())
-            .summaryStatistics();
+
+    IntSummaryStatistics links = new IntSummaryStatistics();
+    IntSummaryStatistics linksWithoutPartners = new IntSummaryStatistics();
+    for (Member member : ROSTER.members()) {
+      if (!member.site().equals(owners.getFirst())) {
+        Set<String> neighbours = new HashSet<>(overlay(member.site()).neighbours());
+        links.accept(neighbours.size());
+        neighbours.removeAll(ownersOfPartnerSlots(cells, member));
+        linksWithoutPartners.accept(neighbours.size());
+      }
+    }
+    assertThat(linksWithoutPartners.getAverage()).isLessThan(100);
+    assertThat(linksWithoutPartners.getMax()).isLessThan(170);
     assertThat(links.getAverage()).isLessThan(140);
     assertThat(links.getMax()).isLessThan(300);
+  }
+
+  /**
+   * For each slot that the member owns, the owner of the partner slot in every other cell. These
+   * links are the whole price of keeping aggregators and reducers on different peers.
+   */
+  private static Set<String> ownersOfPartnerSlots(Cells cells, Member member) {
+    int home = cells.cellOf(member.id());
+    Set<String> partners = new HashSet<>();
+    for (int slot = 0; slot < cells.slots(); slot++) {
+      if (cells.owner(slot, home, _ -> true).orElseThrow().equals(member)) {
+        for (int cell = 0; cell < cells.count(); cell++) {
+          if (cell != home) {
+            partners.add(cells.owner(Cells.partnerOf(slot), cell, _ -> true).orElseThrow().site());
+          }
+        }
+      }
+    }
+    return partners;
   }
 
   @Test

@@ -7,6 +7,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,6 +26,8 @@ class LostAggregatorTest {
 
   private final Trial trial = new Run(Setup.of(1), _ -> {}, false).found(SITES, 1);
   private final Site asker = trial.anyServing();
+  private final List<String> aggregators = new ArrayList<>();
+  private final List<String> reducers = new ArrayList<>();
 
   @Test
   void rowsTravelWhileOneCellStillWaitsForAStalledSite() {
@@ -48,11 +51,37 @@ class LostAggregatorTest {
   @ParameterizedTest
   @EnumSource(names = {"HISTOGRAM", "HOT_JOIN"})
   void aCellThatIsLostOnceItsRowsAreOutCostsNothing(Shape shape) {
-    List<Site> lost = loseACellWhoseRowsAreOut(false);
+    List<Site> lost = loseACellWhoseRowsAreOut(false, _ -> true);
 
     assertThat(covered(trial.ask(asker, shape))).isEqualTo(SITES);
     assertThat(lost).isNotEmpty();
     assertThat(trial.pact.counters()).containsEntry("rounds", 1L);
+  }
+
+  /** These questions have a reducer in every cell, and only that peer of the cell survives. */
+  @ParameterizedTest
+  @EnumSource(names = {"FLAGSHIP", "FEEDBACK", "TOP_TALKERS", "FLAGSHIP_ANY_BLOCKLIST"})
+  void norDoesItCostAHeavyQuestionAnything(Shape shape) {
+    trial.pact.sites().forEach(site -> site.model().delayEachJob(300));
+
+    List<Site> lost = loseACellWhoseRowsAreOut(true, site -> !reducers.contains(site.name()));
+
+    assertThat(covered(trial.ask(asker, shape))).isEqualTo(SITES);
+    assertThat(lost).isNotEmpty();
+    assertThat(trial.pact.counters()).containsEntry("rounds", 1L);
+  }
+
+  /** The aggregator pushes that partition again, so even the reducer's own site stays covered. */
+  @ParameterizedTest
+  @EnumSource(names = {"FLAGSHIP", "FEEDBACK", "TOP_TALKERS", "FLAGSHIP_ANY_BLOCKLIST"})
+  void aReducerThatIsLostWithAllButItsCellsAggregatorCostsNoSite(Shape shape) {
+    trial.pact.sites().forEach(site -> site.model().delayEachJob(300));
+
+    List<Site> lost = loseACellWhoseRowsAreOut(true, site -> !aggregators.contains(site.name()));
+
+    assertThat(covered(trial.ask(asker, shape))).isEqualTo(SITES);
+    assertThat(lost).isNotEmpty();
+    assertThat(trial.pact.counters().get("rounds")).isLessThanOrEqualTo(2L);
   }
 
   /**
@@ -63,10 +92,12 @@ class LostAggregatorTest {
   void aCellThatIsLostWithItsReducerCostsOnlyItsOwnSites(Shape shape) {
     trial.pact.sites().forEach(site -> site.model().delayEachJob(300));
 
-    List<Site> lost = loseACellWhoseRowsAreOut(true);
+    List<Site> lost = loseACellWhoseRowsAreOut(true, _ -> true);
 
     assertThat(covered(trial.ask(asker, shape))).isEqualTo(SITES - lost.size());
     assertThat(lost).isNotEmpty();
+    // The aggregator and the reducer are two peers, and the loss of each may start one more round.
+    assertThat(trial.pact.counters().get("rounds")).isLessThanOrEqualTo(3L);
   }
 
   /** The peer still answers probes, so it is never suspected. */
@@ -92,17 +123,33 @@ class LostAggregatorTest {
     assertThat(hung).isNotEmpty();
   }
 
+  @Test
+  void soIsARootWhoseEngineHangs() {
+    List<String> hung = new ArrayList<>();
+    watch(
+        (from, to, purpose, _) -> {
+          if (purpose.equals("aggregate report") && hung.isEmpty() && isAway(from)) {
+            hung.add(to);
+            trial.pact.site(to).model().hang();
+          }
+        });
+
+    assertThat(covered(trial.ask(asker, Shape.FLAGSHIP))).isEqualTo(SITES);
+    assertThat(hung).isNotEmpty();
+  }
+
   /**
-   * Cuts the power of the first cell that has delivered all its rows, and that has a reducer or
-   * not.
+   * Cuts the power of some sites in the first cell that has delivered all its rows, and that has a
+   * reducer or not.
    */
-  private List<Site> loseACellWhoseRowsAreOut(boolean withReducer) {
-    List<String> reducers = new ArrayList<>();
+  private List<Site> loseACellWhoseRowsAreOut(boolean withReducer, Predicate<Site> isLost) {
     List<Site> lost = new ArrayList<>();
     watch(
         (from, to, purpose, frame) -> {
           if (purpose.equals("reduce")) {
             reducers.add(to);
+          } else if (purpose.equals("aggregate")) {
+            aggregators.add(to);
           }
           AggregateReport report = reportIn(purpose, frame);
           if (report.getComplete()
@@ -113,6 +160,7 @@ class LostAggregatorTest {
                   == reducers.stream().anyMatch(site -> trial.pact.areCellMates(site, from))) {
             trial.pact.sites().stream()
                 .filter(site -> trial.pact.areCellMates(site.name(), from))
+                .filter(isLost)
                 .forEach(lost::add);
             lost.forEach(site -> trial.faults.strike(site, Outage.POWER_LOSS));
           }
