@@ -11,6 +11,8 @@ import org.muster.core.plan.Plan;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Query;
+import org.muster.core.query.Terms;
+import org.muster.core.runtime.Cancellable;
 import org.muster.core.query.Receipt;
 import org.muster.core.roster.Directory;
 import org.muster.core.runtime.Disk;
@@ -132,6 +134,11 @@ public final class ProtocolStack {
   /** To be asked once for each question, when its first pass has been planned. */
   public Optional<Outcome> turnAway(Plan plan, long remainingMillis) {
     return dataflow.turnAway(plan, remainingMillis);
+  }
+
+  /** Counts a question as part of the pact's queue, until the result is cancelled. */
+  public Cancellable countPlanning(Terms terms) {
+    return dataflow.countPlanning(terms);
   }
 
   public Asking ask(PlannedQuestion question, long remainingMillis, Consumer<Outcome> done) {

@@ -34,6 +34,7 @@ import org.muster.core.query.Progress;
 import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
+import org.muster.core.runtime.Scope;
 import org.muster.engine.lanes.Lanes;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Verdict;
@@ -173,7 +174,7 @@ final class PeerQuestions implements Questions {
 
     // Touched only on the loop.
     private Cancellable timer = Cancellable.NOTHING;
-    private Cancellable planning = Cancellable.NOTHING;
+    private Scope planning = new Scope();
     private Cancellable query = Cancellable.NOTHING;
     private int corrections;
 
@@ -245,7 +246,10 @@ final class PeerQuestions implements Questions {
     private void plan(Function<CostEstimator, Pass> planner, Outcome previous) {
       if (!verdict.isDone()) {
         int members = Math.max(1, stack.overlay().roster().members().size());
-        planning = resources.planningThreads.submit(0, 0, new Planning(members, planner, previous));
+        planning = new Scope();
+        planning.add(stack.countPlanning(question.terms()));
+        planning.add(
+            resources.planningThreads.submit(0, 0, new Planning(members, planner, previous)));
       }
     }
 
@@ -301,6 +305,7 @@ final class PeerQuestions implements Questions {
     }
 
     private void put(Pass pass, int announced) {
+      planning.cancel();
       if (!isPut && !verdict.isDone()) {
         stack.turnAway(pass.plan(), deadline - loop.now()).ifPresent(this::conclude);
       }

@@ -11,6 +11,8 @@ import org.muster.core.plan.Plan;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Query;
 import org.muster.core.query.Receipt;
+import org.muster.core.query.Terms;
+import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.dataflow.admission.Admission;
 import org.muster.protocol.dataflow.aggregator.Aggregator;
 import org.muster.protocol.dataflow.asking.Asking;
@@ -112,6 +114,11 @@ public final class Dataflow {
   /** The outcome of a planned question that would wait in the pact's queue until it is too late. */
   public Optional<Outcome> turnAway(Plan plan, long remainingMillis) {
     return overloadedUnless(context.admission().hasRoom(plan, remainingMillis));
+  }
+
+  /** Counts a question as part of the pact's queue while it is being planned. */
+  public Cancellable countPlanning(Terms terms) {
+    return context.admission().atAskingPeer(terms);
   }
 
   private Optional<Outcome> overloadedUnless(boolean hasRoom) {

@@ -7,6 +7,7 @@ import org.muster.core.plan.Plan;
 import org.muster.core.query.LookUps;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
+import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
 import org.muster.core.transport.LoadReport;
@@ -44,6 +45,9 @@ public final class Admission {
    */
   private static final double OTHER_CELLS_WEIGHT = 0.25;
 
+  /** One question never counts as more than this many, or it alone could fill the queue. */
+  private static final int MOST_WEIGHT = 8;
+
   private final Overlay overlay;
   private final List<LongSupplier> queues = new ArrayList<>();
   private final OwnLoad own;
@@ -71,7 +75,7 @@ public final class Admission {
    * the queue and would make it seem shorter than it is, so it counts only once it is overdue.
    */
   public Cancellable aggregating(Query query) {
-    long deadline = deadlineOf(query);
+    long deadline = deadlineOf(query.getTerms());
     // A question in several passes ends only once, and its wait includes the earlier passes.
     if (query.getScout()) {
       return own.hold(1, deadline);
@@ -90,11 +94,13 @@ public final class Admission {
   }
 
   /**
-   * Counts a query whose answer this peer is storing, until the result is cancelled. Its
-   * aggregators have been let go and only this cell hears of it, so it stands for one of each cell.
+   * Counts a question that this peer is planning, or whose answer it is storing, until the result
+   * is cancelled. It has no aggregators just then, and only this cell hears of it, so it stands for
+   * one of each cell.
    */
-  public Cancellable storing(Query query) {
-    return own.hold(Cells.of(overlay.roster()).count(), deadlineOf(query));
+  public Cancellable atAskingPeer(Terms terms) {
+    int cells = Cells.of(overlay.roster()).count();
+    return own.hold(Math.min(cells, MOST_WEIGHT), deadlineOf(terms));
   }
 
   /** For the asking peer: whether a question with this much time left is worth planning. */
@@ -148,9 +154,9 @@ public final class Admission {
     }
   }
 
-  private static long deadlineOf(Query query) {
+  private static long deadlineOf(Terms terms) {
     return Math.clamp(
-        query.getTerms().getDeadlineMillis(), SHORTEST_DEADLINE_MILLIS, Timetable.LONGEST_MILLIS);
+        terms.getDeadlineMillis(), SHORTEST_DEADLINE_MILLIS, Timetable.LONGEST_MILLIS);
   }
 
   private long backlogMillis() {

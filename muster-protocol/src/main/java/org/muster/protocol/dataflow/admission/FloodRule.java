@@ -25,7 +25,7 @@ final class FloodRule {
    * Over this further share of the deadline, a query's chance falls to nothing. With a sharp limit,
    * the peer whose figures are lowest would take all the room, and would fill it in bursts.
    */
-  private static final double TAPER_SHARE = 0.12;
+  private static final double TAPER_SHARE = 0.1;
 
   /** A limit stays in force for this long after the queue has last reached it. */
   private static final long MEMORY_MILLIS = 10_000;
@@ -33,10 +33,8 @@ final class FloodRule {
   /** The pact is full if more than this share of the queries run out of time. */
   private static final double MOST_LATE_SHARE = 0.25;
 
-  /** A growing queue is a flood once it is this long, and heading for the second share. */
-  private static final double LONG_SHARE = 0.5;
-
-  private static final double TOO_LONG_SHARE = 0.9;
+  /** If they still do so after this many deadlines, the cause is a flood and not a cold start. */
+  private static final double DEADLINES_TO_RECOVER = 2;
 
   /**
    * The rate of ends is far too low on cold peers and while a queue builds up. So unless that rate
@@ -82,23 +80,19 @@ final class FloodRule {
    *     would stop its growth, and the rest would admit all of their own clients' questions
    */
   void review(List<Queue> views, boolean othersSeeAFlood) {
-    if (views.stream().allMatch(FloodRule::isSaturated) && views.getFirst().isStanding()) {
-      capacity.note(views.stream().mapToDouble(Queue::rate).min().orElseThrow());
+    Queue whole = views.getFirst();
+    if (whole.isStanding() && whole.measuredMillis() > SATURATED_SHARE * whole.deadlineMillis()) {
+      capacity.note(whole.rate());
     }
     boolean areLate = views.stream().allMatch(queue -> queue.lateShare() > MOST_LATE_SHARE);
-    // Most queries run out of time, though they were admitted under the higher limit.
-    boolean staysLate =
-        views.stream()
-            .allMatch(
-                queue ->
-                    queue.lateShare() > 2 * MOST_LATE_SHARE
-                        && full.ageMillis() > queue.deadlineMillis());
     if (areLate || (full.isInForce() && full.isReachedBy(views))) {
       full.impose();
     }
-    if (staysLate
-        || views.stream().allMatch(this::isSwelling)
-        || ((isFlooded() || othersSeeAFlood) && flood.isReachedBy(views))) {
+    boolean stayLate = areLate && full.ageMillis() > DEADLINES_TO_RECOVER * whole.deadlineMillis();
+    boolean isSwelling =
+        views.stream().allMatch(queue -> isSwelling(queue, queue.expectedMillis()))
+            && isSwelling(whole, believedMillis(whole));
+    if (stayLate || isSwelling || ((isFlooded() || othersSeeAFlood) && flood.isReachedBy(views))) {
       flood.impose();
     }
   }
@@ -116,15 +110,13 @@ final class FloodRule {
     return full.admits(views, remainingMillis);
   }
 
-  private static boolean isSaturated(Queue queue) {
-    return queue.measuredMillis() > SATURATED_SHARE * queue.deadlineMillis();
-  }
-
-  /** Whether the queue is long, and would be too long after one more window of such growth. */
-  private boolean isSwelling(Queue queue) {
-    double share = believedMillis(queue) / queue.deadlineMillis();
+  /** Whether this wait is long, and would be too long after one more window of steady growth. */
+  private static boolean isSwelling(Queue queue, double waitMillis) {
+    double share = waitMillis / queue.deadlineMillis();
     double growth = queue.steadyGrowth();
-    return growth > 0 && share > LONG_SHARE && share * (1 + growth) > TOO_LONG_SHARE;
+    return growth > 0
+        && share > FLOOD_SHARE + TAPER_SHARE
+        && share * (1 + growth) > OwnLoad.LATE_SHARE;
   }
 
   /** The expected wait, as far as the evidence for the pact's rate goes. */

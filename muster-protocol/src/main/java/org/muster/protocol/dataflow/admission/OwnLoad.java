@@ -19,7 +19,7 @@ final class OwnLoad {
   static final long WINDOW_MILLIS = STEPS * STEP_MILLIS;
 
   /** A query that has used this share of its deadline has missed it, or very nearly. */
-  private static final double LATE_SHARE = 0.9;
+  static final double LATE_SHARE = 0.9;
 
   /** Many frames carry a report, so one is used for this long. */
   private static final long REUSE_MILLIS = 100;
