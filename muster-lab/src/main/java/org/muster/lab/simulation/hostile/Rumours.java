@@ -21,7 +21,7 @@ record Rumours(Overlay overlay, Transport transport) {
                   .setBacklogMillis(600_000)
                   .setOpen(100_000)
                   .addAllGrowth(List.of(20_000, 20_000, 20_000))
-                  .addEnds(100)
+                  .setEnded(100)
                   .setLate(100)
                   .setWaitMillis(2_000_000)
                   .setDeadlineMillis(2_000_000))

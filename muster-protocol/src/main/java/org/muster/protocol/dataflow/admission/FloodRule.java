@@ -43,7 +43,7 @@ final class FloodRule {
    */
   private static final double MOST_EXTRAPOLATION = 2;
 
-  /** A level rate is believed if the queue grows this many times as fast as it is served. */
+  /** The rate is believed if the queue grows this many times as fast as it is served. */
   private static final double STEEP_RATIO = 1.75;
 
   /** Nor is it believed if it already predicts more than this share, as it does in a burst. */
@@ -82,7 +82,8 @@ final class FloodRule {
   void review(List<Queue> views, boolean othersSeeAFlood) {
     Queue whole = views.getFirst();
     if (whole.isStanding() && whole.measuredMillis() > SATURATED_SHARE * whole.deadlineMillis()) {
-      capacity.note(whole.rate());
+      // Ends come in a rush while a queue drains, so the rate must also agree with Little's law.
+      capacity.note(Math.min(whole.rate(), whole.open() / whole.measuredMillis()));
     }
     boolean areLate = views.stream().allMatch(queue -> queue.lateShare() > MOST_LATE_SHARE);
     if (areLate || (full.isInForce() && full.isReachedBy(views))) {
@@ -125,8 +126,7 @@ final class FloodRule {
       return queue.open() / Math.max(queue.rate(), capacity.value());
     }
     boolean isRateKnown =
-        queue.hasLevelRate()
-            && queue.latestGrowthRate() > STEEP_RATIO * queue.rate()
+        queue.steepness() > STEEP_RATIO
             && queue.expectedMillis() < BELIEVABLE_SHARE * queue.deadlineMillis();
     return isRateKnown
         ? queue.expectedMillis()

@@ -1,6 +1,5 @@
 package org.muster.protocol.dataflow.admission;
 
-import com.google.common.primitives.Ints;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.BooleanSupplier;
@@ -90,15 +89,13 @@ final class OwnLoad {
     if (!changes.isEmpty()) {
       int[] growth = new int[STEPS];
       changes.forEach(change -> growth[stepOf(change.at())] += change.queries());
-      measured.addAllGrowth(Ints.asList(growth));
-    }
-    if (!ends.isEmpty()) {
-      int[] counts = new int[STEPS];
-      ends.forEach(end -> counts[stepOf(end.at())]++);
-      measured.addAllEnds(Ints.asList(counts));
+      for (int queries : growth) {
+        measured.addGrowth(queries);
+      }
     }
     for (End end : ends) {
       measured
+          .setEnded(measured.getEnded() + 1)
           .setLate(
               measured.getLate() + (end.waitMillis() >= lateMillis(end.deadlineMillis()) ? 1 : 0))
           .setWaitMillis(measured.getWaitMillis() + end.waitMillis())

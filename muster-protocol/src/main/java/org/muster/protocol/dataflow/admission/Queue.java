@@ -18,14 +18,10 @@ final class Queue {
   /** A queue that grows by less than this share in a step has merely fluctuated. */
   private static final double LEAST_GROWTH = 0.1;
 
-  /** Two counts of ends within this ratio show a level rate. */
-  private static final double LEVEL_RATIO = 1.25;
-
   /** A false sum beyond this would swamp the others' digits, and could not be taken out again. */
   private static final long LARGEST_SUM = 1L << 36;
 
   private final double[] growth = new double[STEPS];
-  private final double[] ends = new double[STEPS];
   private double open;
   private double ended;
   private double counted;
@@ -35,18 +31,12 @@ final class Queue {
 
   /** Adds a report of this age. A negative weight takes it out again. */
   Queue add(LoadReport report, long ageMillis, double weight) {
-    double itsEnds = 0;
-    for (int step = 0; step < Math.min(STEPS, report.getEndsCount()); step++) {
-      int count = Math.max(0, report.getEnds(step));
-      ends[step] += weight * count;
-      itsEnds += count;
-    }
     // A peer that is given no new query sends nothing, so its queue is taken to drain meanwhile.
-    double drained = itsEnds * ageMillis / WINDOW_MILLIS;
+    double drained = (double) report.getEnded() * ageMillis / WINDOW_MILLIS;
     open += weight * Math.max(0, report.getOpen() - drained);
-    counted += weight * (report.getOpen() + itsEnds);
-    ended += weight * itsEnds;
-    late += weight * Math.clamp(report.getLate(), 0, itsEnds);
+    counted += weight * ((double) report.getOpen() + report.getEnded());
+    ended += weight * report.getEnded();
+    late += weight * report.getLate();
     waitMillis += weight * Math.clamp(report.getWaitMillis(), 0, LARGEST_SUM);
     deadlineMillis += weight * Math.clamp(report.getDeadlineMillis(), 0, LARGEST_SUM);
     for (int step = 0; step < Math.min(STEPS, report.getGrowthCount()); step++) {
@@ -58,7 +48,6 @@ final class Queue {
   Queue copy() {
     Queue copy = new Queue();
     System.arraycopy(growth, 0, copy.growth, 0, STEPS);
-    System.arraycopy(ends, 0, copy.ends, 0, STEPS);
     copy.open = open;
     copy.ended = ended;
     copy.counted = counted;
@@ -77,22 +66,14 @@ final class Queue {
     return Arrays.stream(growth).sum() <= LEAST_GROWTH * open;
   }
 
-  /** By how many queries it has grown in the newest step, per millisecond. */
-  double latestGrowthRate() {
-    return growth[0] / OwnLoad.STEP_MILLIS;
-  }
-
   /** Queries that have ended in time, per millisecond. */
   double rate() {
     return Math.max(1, ended - late) / WINDOW_MILLIS;
   }
 
-  /** Whether about as many queries have ended in the newest step as in the oldest. */
-  boolean hasLevelRate() {
-    double newest = ends[0];
-    double oldest = ends[STEPS - 1];
-    return ended >= ENOUGH_ENDS
-        && Math.max(newest, oldest) < LEVEL_RATIO * Math.min(newest, oldest);
+  /** How many times as fast as it is served the queue has just grown; 0 if too few have ended. */
+  double steepness() {
+    return ended < ENOUGH_ENDS ? 0 : growth[0] / OwnLoad.STEP_MILLIS / rate();
   }
 
   /** How long a new query would take, by Little's law: those open, over the rate of timely ends. */

@@ -169,7 +169,7 @@ class FloodRuleTest {
         LoadReport.newBuilder()
             .setFlooded(true)
             .setOpen(Integer.MAX_VALUE)
-            .addEnds(10_000)
+            .setEnded(10_000)
             .setLate(10_000)
             .setWaitMillis(Long.MAX_VALUE)
             .setDeadlineMillis(Long.MAX_VALUE)
